@@ -5,7 +5,8 @@
 - **Cause:** the server took both for [controllers outside its configuration](store-outage-stops-cached-reads.md). It had never connected to the short-lived process, and it did not verify announcements.
 - **Fix:** an announcement makes the server connect to its configured controllers at once, and look for the sender's process marker. It ignores a sender whose marker the store lacks.
 - **Remains:** a controller on a copy that first announces itself during the outage cannot be verified, and ends the reads
-  (`a_standby_that_starts_on_a_copy_during_an_outage_stops_no_reads` expects that failure). So does a standby that ends before the server has connected to it
+  (`a_standby_that_starts_on_a_copy_during_an_outage_stops_no_reads` expects that failure).
+- **A standby that ended before the server had connected to it** stayed unknown. An announcement now has the host name and the listen address, and a configured process replaces the earlier ones at its address
   (`a_standby_that_ends_before_the_server_connects_to_it_stops_no_reads`).
 - **Cost:** one read of the marker per announced process, and one per announcement from a copy.
 - **Tests:** `restarts_of_a_configured_standby_stop_no_reads_in_an_outage_of_the_store` and `a_standby_on_a_copy_stops_no_reads_in_an_outage_of_the_store`.

@@ -16,7 +16,6 @@
   database that has no owner, and the route follows.
 - **Other inputs,** from the history tester: a late `expire_versions` above the durable LSN expired later commits. It now has a number, and the client sends at most
   the durable LSN. An HTTP caller could not mark a retry. A `PATCH` of a database now stores its `request_id` in the catalog, and `Idempotency-Key` becomes the `call_id`.
-- **Remains:** a node cannot order the requests of clients before 0.3.0, or an HTTP call that has no such mark or has never succeeded. `Idempotency-Key` does not
-  outlast the controller's process.
+- **Remains:** a node cannot order the requests of clients before 0.3.0. For HTTP, see [the delayed HTTP call](delayed-http-call.md).
 - **Cost:** two optional fields, one more round trip per call, and up to 8.3 MiB per node.
 - **Tests:** `delayed_requests.rs` of the controller, `a_delayed_attempt_of_a_finished_call_does_not_revert_the_retention`.

@@ -27,6 +27,7 @@ impl Retry {
         let request = Request::Controller(Box::new(request));
         let mut header = CallHeader::new(&link.connector.environment);
         header.call_id = call_id.unwrap_or(header.call_id);
+        header.is_idempotency_key = call_id.is_some();
         let mut previous_message = None;
         loop {
             let attempt = header.create_attempt(request.clone());

@@ -15,8 +15,8 @@ use pagestore_protocol::{
 };
 use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseDiagnostics, DatabaseId, DatabaseStatus,
-    ErrorCode, Lsn, PageSize, ReservationOutcome, ServerAddress, VersionQuery, WriterEpoch,
-    WriterToken, WrittenPages,
+    ErrorCode, Lsn, PageSize, ReservationOutcome, RetentionCondition, ServerAddress, VersionQuery,
+    WriterEpoch, WriterToken, WrittenPages,
 };
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -484,7 +484,16 @@ impl Database {
 
     /// Sets how long history stays readable. `None` keeps all of it.
     pub async fn set_retention(&self, retention_s: Option<u64>) -> Result<(), ApiError> {
-        let request = ServerRequest::SetRetention { retention_s };
+        self.set_retention_if(retention_s, None).await
+    }
+
+    /// Like [`Self::set_retention`], for a call that is made on behalf of a request that may be delayed.
+    pub async fn set_retention_if(
+        &self,
+        retention_s: Option<u64>,
+        condition: Option<RetentionCondition>,
+    ) -> Result<(), ApiError> {
+        let request = ServerRequest::SetRetention { retention_s, condition };
         self.call_server(request, self.shared.config.request_timeout).await
     }
 

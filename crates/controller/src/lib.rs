@@ -26,6 +26,7 @@ mod databases;
 mod deletions;
 mod finalization;
 mod fleet;
+mod idempotency;
 mod leader;
 mod listing;
 mod log_servers;

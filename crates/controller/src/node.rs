@@ -150,11 +150,13 @@ pub async fn start(
         local_address: local_address.clone(),
         catalog: LocalCatalog(node.clone()),
     });
+    let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let announcing_node = node.clone();
     let announcements = run_announcements(
         (node.bucket.clone(), cluster_id),
         environment.clone(),
         authenticator.clone(),
+        format!("{host_name} {local_address}"),
         move || announcing_node.get_leader().is_ok(),
     );
     let acceptor = Acceptor {
@@ -170,7 +172,6 @@ pub async fn start(
     let accept =
         acceptor.run(listener, move |connection| connection_node.serve_connection(connection));
     let stop = CancellationToken::new();
-    let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let terms = node.clone().run_terms(
         catalog_bucket,
         qualify_listen_address(&local_address, &host_name),

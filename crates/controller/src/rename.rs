@@ -14,7 +14,7 @@ use pagestore_protocol::{
         DatabaseSelector, DatabaseUpdate, OwnerSettingsUpdate, ServerRequest, UpdatedDatabase,
     },
 };
-use pagestore_types::{ApiError, DatabaseName, DatabaseStatus, LimitsUpdate};
+use pagestore_types::{ApiError, DatabaseName, DatabaseStatus, ErrorCode, LimitsUpdate};
 use serde::de::IgnoredAny;
 
 use crate::{
@@ -38,6 +38,10 @@ impl Leader {
         let settings = update.owner_settings.unwrap_or_default();
         settings.limits.validate_values()?;
         let (renames, has_reservation) = (&self.routes.renames, settings != Default::default());
+        let _name_guard = match has_reservation {
+            true => Some(renames.lock_name(new_name).await),
+            false => None,
+        };
         // It precedes the first change, and from there on no other call can make the attempt fail.
         let record_changes = |id| {
             fence.record_change(Setting::Binding(new_name))?;
@@ -63,10 +67,7 @@ impl Leader {
             })?;
             if has_reservation {
                 record_changes(record.id)?;
-                state.push_level_3_change(Change::SetReservedName(
-                    record.id,
-                    Some(new_name.clone()),
-                ));
+                state.set_reserved_name(record.id, Some(new_name.clone()));
             }
             let guard = renames.begin_attempt(record.id, has_reservation);
             Ok((record, Some(guard)))
@@ -137,31 +138,47 @@ impl Leader {
         if name_version.is_none() && settings.is_none() {
             return Ok(None);
         }
-        let OwnerSettingsUpdate { retention_s, limits } = settings.unwrap_or_default();
+        let OwnerSettingsUpdate { retention_s, retention_condition: condition, limits } =
+            settings.unwrap_or_default();
         let requests = [
             name_version.map(|name_version| ServerRequest::RaiseNameVersion { name_version }),
             (limits != LimitsUpdate::default())
                 .then_some(ServerRequest::UpdateLimits { update: limits }),
-            retention_s.map(|retention_s| ServerRequest::SetRetention { retention_s }),
+            retention_s.map(|retention_s| ServerRequest::SetRetention { retention_s, condition }),
         ];
         let database_id = record.id;
         let state = self.routes.wait_for_route(&database_id.into(), None).await?;
         let owner = state.get_live_owner(state.select_database(&database_id.into())?)?.clone();
         drop(state);
         self.term.reach_failpoint("rename.before_owner", database_id).await?;
+        let get_status = async || {
+            let request = Request::GetStatus { database_id };
+            self.fleet
+                .send_request(&owner, database_id, request)
+                .await?
+                .decode_json::<DatabaseStatus>()
+        };
         let calls = async {
+            if let Some((new_s, condition)) = retention_s.zip(condition)
+                && requests.iter().flatten().count() > 1
+            {
+                // The retention changes last, and its refusal must leave the other settings unchanged.
+                let status = get_status().await?;
+                condition.check_change(status.retention_s, status.retention_version, new_s)?;
+            }
             for request in requests.into_iter().flatten() {
                 self.fleet.call_server::<IgnoredAny>(&owner, database_id, request).await?;
             }
             match settings {
-                Some(_) => {
-                    let request = Request::GetStatus { database_id };
-                    self.fleet.send_request(&owner, database_id, request).await?.decode_json()
-                }
+                Some(_) => get_status().await.map(Some),
                 None => Ok(None),
             }
         };
-        calls.await.inspect_err(|_| self.fleet.record_blocked_request(&owner))
+        calls.await.inspect_err(|error: &ApiError| {
+            if error.code != ErrorCode::InvalidArgument {
+                self.fleet.record_blocked_request(&owner);
+            }
+        })
     }
 }
 

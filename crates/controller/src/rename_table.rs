@@ -4,13 +4,20 @@
 //! requests from taking the new name and from renaming or deleting the database, so nothing refuses the
 //! rename once a setting has changed. It outlasts a failed attempt, so that this holds for the retry too.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
-use pagestore_types::DatabaseId;
+use pagestore_types::{DatabaseId, DatabaseName};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{
+    sync::{Mutex as AsyncMutex, OwnedMutexGuard},
+    time::Instant,
+};
 
-use crate::catalog::{CatalogState, Change, Transaction};
+use crate::catalog::{CatalogState, Transaction};
 
 /// It exceeds the time for which the HTTP API retries a call.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(12);
@@ -19,6 +26,7 @@ pub(crate) struct RenameTable(Mutex<Renames>);
 
 #[derive(Default)]
 struct Renames {
+    name_locks: BTreeMap<DatabaseName, Weak<AsyncMutex<()>>>,
     attempt_counts: BTreeMap<DatabaseId, usize>,
     /// When each reservation ends, or `None` while an attempt uses it.
     reservation_end_times: BTreeMap<DatabaseId, Option<Instant>>,
@@ -40,6 +48,19 @@ impl RenameTable {
         let end_time = Some(Instant::now() + RESERVATION_TIMEOUT);
         let reservation_end_times = state.reserved_names.keys().map(|&id| (id, end_time)).collect();
         Self(Mutex::new(Renames { reservation_end_times, ..Renames::default() }))
+    }
+
+    /// Waits for the earlier attempts that reserve `name`. A refusal would leave their order to the
+    /// callers' backoff, in which one can starve.
+    pub async fn lock_name(&self, name: &DatabaseName) -> OwnedMutexGuard<()> {
+        let lock = {
+            let locks = &mut self.0.lock().name_locks;
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(name).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(name.clone(), Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
     }
 
     pub fn begin_attempt(&self, id: DatabaseId, has_reservation: bool) -> RenameGuard<'_> {
@@ -65,7 +86,7 @@ impl RenameTable {
 
     pub fn end_reservation(&self, transaction: &mut Transaction, id: DatabaseId) {
         self.0.lock().reservation_end_times.remove(&id);
-        transaction.push_level_3_change(Change::SetReservedName(id, None));
+        transaction.set_reserved_name(id, None);
     }
 
     pub fn record_interruption(&self, id: DatabaseId, name_version: u64) {

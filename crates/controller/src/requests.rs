@@ -11,8 +11,9 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::{
-    finalization::Finalization, leader::Leader, node::Node, request_record::RequestRecord,
-    routes::LookupPermits, tokens::TokenAdministration, usage::collect_usage,
+    finalization::Finalization, idempotency::find_call_digest, leader::Leader, node::Node,
+    request_record::RequestRecord, routes::LookupPermits, tokens::TokenAdministration,
+    usage::collect_usage,
 };
 
 /// An operation that has been recorded continues after this, and a repeated request joins it.
@@ -74,8 +75,10 @@ impl Node {
             return Ok(response);
         }
         let leader = self.get_leader()?;
-        let execute =
-            |fence| self.execute_request(&leader, principal, lookup_permits, *request, fence);
+        let digest = header.and_then(|header| find_call_digest(header, &request));
+        let execute = |fence| {
+            self.execute_request(&leader, principal, lookup_permits, *request, fence, digest)
+        };
         let result = leader.change_sequencer.run_change(0, header, execute).await;
         key.inspect(|&key| self.completed_calls.record_result(key, &result));
         result
@@ -88,12 +91,21 @@ impl Node {
         lookup_permits: &LookupPermits,
         request: ControllerRequest,
         fence: Fence,
+        call_digest: Option<u128>,
     ) -> Result<Response, ApiError> {
         let mut record = RequestRecord::new(&self.metrics, principal, &request);
         let dispatch = timeout(REQUEST_TIMEOUT, async {
+            if call_digest
+                .is_some_and(|it| leader.catalog.get_state().completed_calls.contains(&it))
+            {
+                return leader.answer_completed_call(request).await;
+            }
             let needs_backup = changes_catalog_setting(&request);
             let response =
                 self.dispatch_request(leader, principal, lookup_permits, request, &fence).await?;
+            if let Some(digest) = call_digest {
+                leader.record_completed_call(digest).await?;
+            }
             if needs_backup {
                 leader.catalog.ensure_backup_or_record_lag(&leader.term.bucket).await;
             }

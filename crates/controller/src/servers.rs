@@ -165,14 +165,26 @@ impl ServerAdministration {
         update.limits.validate_values()?;
         self.term.ensure_finalized("a cluster default")?;
         let set_defaults = self.term.catalog.transact(|transaction| {
+            let (mut defaults, version) =
+                (transaction.defaults, transaction.default_retention_version);
+            if let Some((new_s, condition)) = update.retention_s.zip(update.retention_condition) {
+                condition.check_change(defaults.retention_s, version, new_s)?;
+            }
             fence.record_change(Setting::Defaults)?;
-            let mut defaults = transaction.defaults;
+            if update.retention_s.is_some() {
+                transaction.push_level_3_change(Change::SetDefaultRetentionVersion(version + 1));
+            }
             defaults.retention_s = update.retention_s.unwrap_or(defaults.retention_s);
             update.limits.apply_to(&mut defaults.limits);
             transaction.push(Change::SetDefaults(defaults));
             Ok(())
         });
         set_defaults.await.map(|()| self.describe_cluster())
+    }
+
+    pub fn get_server(&self, id: &ServerId) -> Result<ServerInfo, ApiError> {
+        let state = self.term.catalog.get_state();
+        Ok(self.describe_server(&state, state.get_server(id)?))
     }
 
     pub fn list_servers(&self) -> Vec<ServerInfo> {
@@ -196,6 +208,7 @@ impl ServerAdministration {
             format_level: self.term.bucket.get_format_level(),
             retired_log_count: state.retired_logs.len(),
             defaults: state.defaults,
+            default_retention_version: state.default_retention_version,
             replication: self.log_servers.describe_replication(),
             busiest_databases: self.list_busiest_databases(&state),
             process_id: self.process_id,

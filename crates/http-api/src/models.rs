@@ -6,8 +6,8 @@ use chrono::{DateTime, SecondsFormat};
 use pagestore_client::Client;
 use pagestore_protocol::Access;
 use pagestore_protocol::control::{
-    CreateOptions, DatabaseInfo, DatabaseList, DatabaseState, DeletedDatabaseList, DeletionResult,
-    IssuedToken, ServerInfo, ServerLoad, ServerState,
+    ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseState, DeletedDatabaseList,
+    DeletionResult, IssuedToken, ServerInfo, ServerLoad, ServerState,
 };
 use pagestore_types::{
     ApiError, CommitInfo, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName,
@@ -64,6 +64,8 @@ pub struct DatabaseDetails {
     pub oldest_lsn: u64,
     /// Null keeps all history.
     pub retention_s: Option<u64>,
+    /// Rises with every call that sets `retention_s`.
+    pub retention_version: u64,
     /// This and the next two are the limits in force. Null is no limit.
     pub max_size_bytes: Option<u64>,
     pub max_reads_per_s: Option<u64>,
@@ -117,6 +119,7 @@ impl DatabaseDetails {
             durable_lsn: status.durable_lsn.0,
             oldest_lsn: status.oldest_lsn.0,
             retention_s: status.retention_s,
+            retention_version: status.retention_version,
             max_size_bytes: status.limits.max_size_bytes,
             max_reads_per_s: status.limits.max_reads_per_s,
             max_ingest_bytes_per_s: status.limits.max_ingest_bytes_per_s,
@@ -198,15 +201,25 @@ impl From<DeletedDatabaseList> for DeletedDatabaseListing {
 #[derive(Debug, Serialize, ToSchema)]
 pub struct Defaults {
     pub retention_s: Option<u64>,
+    /// Rises with every call that sets `retention_s`.
+    pub retention_version: u64,
     pub max_size_bytes: Option<u64>,
     pub max_reads_per_s: Option<u64>,
     pub max_ingest_bytes_per_s: Option<u64>,
 }
 
-impl From<DatabaseDefaults> for Defaults {
-    fn from(DatabaseDefaults { retention_s, limits }: DatabaseDefaults) -> Self {
+impl From<ClusterInfo> for Defaults {
+    fn from(cluster: ClusterInfo) -> Self {
+        let DatabaseDefaults { retention_s, limits } = cluster.defaults;
+        let retention_version = cluster.default_retention_version;
         let DatabaseLimits { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s } = limits;
-        Self { retention_s, max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s }
+        Self {
+            retention_s,
+            retention_version,
+            max_size_bytes,
+            max_reads_per_s,
+            max_ingest_bytes_per_s,
+        }
     }
 }
 

@@ -73,12 +73,14 @@ impl Manifest {
         format_level: FormatLevel,
     ) -> Self {
         let layers = Vec::from_iter(layers);
-        let &Self { oldest_lsn, branch_point, usage, schema_rewind_lsn, .. } = self;
+        let &Self { oldest_lsn, branch_point, usage, schema_rewind_lsn, retention_version, .. } =
+            self;
         let mut manifest = Self {
             oldest_lsn,
             branch_point,
             usage,
             schema_rewind_lsn,
+            retention_version,
             version_holds: self.version_holds.clone(),
             ..self.create_branch(database, self.flushed, layers.iter().copied())
         };

@@ -104,7 +104,7 @@ define_earlier_version! {
         may_have_orphans: bool,
         layer_lists: Vec<ObjectName>,
         layers: Vec<LayerDescriptorV1>,
-    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids }
+    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids, retention_version }
 }
 
 define_earlier_version! {
@@ -129,7 +129,7 @@ define_earlier_version! {
         name_version: u64,
         settings: DatabaseSettings,
         usage: UsageCounters,
-    } adds { commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids }
+    } adds { commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids, retention_version }
 }
 
 define_earlier_version! {
@@ -158,7 +158,37 @@ define_earlier_version! {
         hold_token_generations: BTreeMap<u64, u64>,
         durability_marks: Vec<DurabilityMark>,
         schema_rewind_lsn: Lsn,
-    } adds { earlier_ids }
+    } adds { earlier_ids, retention_version }
+}
+
+define_earlier_version! {
+    ManifestV4 for Manifest {
+        database_id: DatabaseId,
+        version: u64,
+        generation: Generation,
+        ownership: Ownership,
+        page_size: PageSize,
+        retention_s: Option<u64>,
+        flushed: CommitInfo,
+        oldest_lsn: Lsn,
+        writer_epochs: Vec<WriterEpochStart>,
+        version_holds: Vec<VersionHold>,
+        may_have_orphans: bool,
+        layer_lists: Vec<ObjectName>,
+        layers: Vec<Arc<LayerDescriptor>>,
+        branch_point: Option<BranchPoint>,
+        branch_ids: BTreeSet<DatabaseId>,
+        origin_id: Option<DatabaseId>,
+        deletion: Option<RecoverableDeletion>,
+        name_version: u64,
+        settings: DatabaseSettings,
+        usage: UsageCounters,
+        commit_digests: Vec<CommitDigest>,
+        hold_token_generations: BTreeMap<u64, u64>,
+        durability_marks: Vec<DurabilityMark>,
+        schema_rewind_lsn: Lsn,
+        earlier_ids: BTreeSet<DatabaseId>,
+    } adds { retention_version }
 }
 
 macro_rules! implement_stored_format {
@@ -190,7 +220,7 @@ macro_rules! implement_stored_format {
     };
 }
 
-implement_stored_format!(Manifest, b"PSMF", 4, 1: ManifestV1, 2: ManifestV2, 3: ManifestV3);
+implement_stored_format!(Manifest, b"PSMF", 5, 1: ManifestV1, 2: ManifestV2, 3: ManifestV3, 4: ManifestV4);
 implement_stored_format!(LayerList, b"PSLL", 2, 1: LayerListV1);
 
 #[cfg(test)]
@@ -204,8 +234,9 @@ mod tests {
         let commit_digests = vec![CommitDigest { lsn: Lsn(1), hash: 2 }];
         let committed = Manifest { commit_digests, ..plain.clone() };
         let undeleted = Manifest { earlier_ids: [DatabaseId(3)].into(), ..plain.clone() };
+        let configured = Manifest { retention_version: 1, ..plain.clone() };
         for (manifest, expected_version) in
-            [(plain, 1), (branched, 2), (committed, 3), (undeleted, 4)]
+            [(plain, 1), (branched, 2), (committed, 3), (undeleted, 4), (configured, 5)]
         {
             let encoded = manifest.encode();
             assert_eq!(encoded[4], expected_version);

@@ -100,6 +100,8 @@ pub struct Manifest {
     /// The former ids of an undeleted branch with layers that end at or below its branch point, unless
     /// `origin_id` identifies those. Empty below format level 3.
     pub earlier_ids: BTreeSet<DatabaseId>,
+    /// The number of calls that have set `retention_s`. Zero below format level 3.
+    pub retention_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,6 +146,7 @@ impl Manifest {
             durability_marks: Vec::new(),
             schema_rewind_lsn: Lsn::ZERO,
             earlier_ids: BTreeSet::new(),
+            retention_version: 0,
         }
     }
 

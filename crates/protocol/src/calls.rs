@@ -31,6 +31,8 @@ struct CallMessage<T> {
     call_id: Option<u64>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     fencing_number: Option<FencingNumber>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_idempotency_key: bool,
     #[serde(flatten)]
     message: T,
 }
@@ -43,11 +45,24 @@ struct IgnoredFields {}
 pub struct CallHeader {
     pub call_id: u64,
     pub fencing_number: Option<FencingNumber>,
+    /// A delayed caller can send `call_id` again and obtain a new fencing number, so the controller
+    /// stores that the call has succeeded.
+    pub is_idempotency_key: bool,
 }
 
 impl CallHeader {
     pub fn new(environment: &Environment) -> Self {
-        Self { call_id: environment.generate_u64(), fencing_number: None }
+        Self {
+            call_id: environment.generate_u64(),
+            fencing_number: None,
+            is_idempotency_key: false,
+        }
+    }
+
+    /// Like [`CallKey`], but from the JSON of `request`, which later releases keep.
+    pub fn compute_digest(&self, request: &ControllerRequest) -> u128 {
+        let hash = blake3::hash(&[&self.call_id.to_le_bytes()[..], &encode_json(request)].concat());
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 
     /// Adds the header to `request` if that changes a setting.
@@ -111,10 +126,16 @@ impl Request {
     /// Adds the header that `json`, the encoding of this control message, may have.
     pub(crate) fn decode_call_header(self, json: &[u8]) -> Result<Self, ApiError> {
         if self.needs_call_id()
-            && let CallMessage { call_id: Some(call_id), fencing_number, message: IgnoredFields {} } =
-                decode_json(json)?
+            && let CallMessage {
+                call_id: Some(call_id),
+                fencing_number,
+                is_idempotency_key,
+                message: IgnoredFields {},
+            } = decode_json(json)?
         {
-            return Ok(CallHeader { call_id, fencing_number }.create_attempt(self));
+            return Ok(
+                CallHeader { call_id, fencing_number, is_idempotency_key }.create_attempt(self)
+            );
         }
         Ok(self)
     }
@@ -127,15 +148,26 @@ impl FrameWriter {
         header: CallHeader,
         request: &Request,
     ) {
-        let (call_id, fencing_number) = (Some(header.call_id), header.fencing_number);
+        let CallHeader { call_id, fencing_number, is_idempotency_key } = header;
+        let call_id = Some(call_id);
         match request {
             Request::Server { database_id, request: message } => {
                 let fields: &[&[u8]] = &[&database_id.0.to_le_bytes()];
-                let json = encode_json(&CallMessage { call_id, fencing_number, message });
+                let json = encode_json(&CallMessage {
+                    call_id,
+                    fencing_number,
+                    is_idempotency_key,
+                    message,
+                });
                 self.push_frame(kind::SERVER_CONTROL, request_id, fields, &[json]);
             }
             Request::Controller(message) => {
-                let json = encode_json(&CallMessage { call_id, fencing_number, message });
+                let json = encode_json(&CallMessage {
+                    call_id,
+                    fencing_number,
+                    is_idempotency_key,
+                    message,
+                });
                 self.push_frame(kind::CONTROLLER_CONTROL, request_id, &[], &[json]);
             }
             _ => self.push_request(request_id, request),

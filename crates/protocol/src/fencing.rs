@@ -148,7 +148,7 @@ mod tests {
         fencing_number: Option<FencingNumber>,
         setting: usize,
     ) -> Option<FencingNumber> {
-        let header = Some(CallHeader { call_id: 0, fencing_number });
+        let header = Some(CallHeader { call_id: 0, fencing_number, is_idempotency_key: false });
         let change = async |fence: Fence| fence.record_change(setting).map(|()| Response::Pong);
         let result = sequencer.run_change(0, header, change).now_or_never().unwrap();
         FencingNumber::from_response(&result.unwrap())

@@ -184,10 +184,14 @@ async fn execute_request(
         ServerRequest::Flush => encode_result(get_attachment().await?.flush().await),
         ServerRequest::Compact => encode_result(get_attachment().await?.compact().await),
         ServerRequest::Evict => encode_result(get_attachment().await?.evict().await),
-        ServerRequest::SetRetention { retention_s } => {
+        ServerRequest::SetRetention { retention_s, condition } => {
             let attachment = &get_attachment().await?;
             let change = |fence: Fence| async move {
-                let check = move || fence.record_change(Setting::Retention(database_id));
+                let check = move |current_s, version| {
+                    condition
+                        .map_or(Ok(()), |it| it.check_change(current_s, version, retention_s))?;
+                    fence.record_change(Setting::Retention(database_id))
+                };
                 encode_result(attachment.set_retention_if(retention_s, check).await)
             };
             sequencer.run_change(attachment.get_generation().0, header, change).await
@@ -361,8 +365,11 @@ async fn execute_request(
             };
             Ok(describe_database(&server, &attachment))
         }
-        ServerRequest::AnnounceController { process_id } => {
-            server.ownership_lease.record_controller(process_id, &server.authenticator).await;
+        ServerRequest::AnnounceController { process_id, address } => {
+            server
+                .ownership_lease
+                .record_controller(process_id, address, &server.authenticator)
+                .await;
             encode_result(Ok(()))
         }
         ServerRequest::Failpoint(request) => {

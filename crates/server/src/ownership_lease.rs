@@ -42,6 +42,7 @@ pub(crate) struct OwnershipLease {
 
 struct Announcement {
     time: Instant,
+    address: Option<String>,
     /// The controller runs on another store, such as a copy, so it cannot take over.
     is_foreign: bool,
 }
@@ -66,9 +67,14 @@ impl OwnershipLease {
     }
 
     /// While the store is unreachable, the last result of the controller's verification stays.
-    pub async fn record_controller(&self, process_id: ProcessId, authenticator: &Authenticator) {
+    pub async fn record_controller(
+        &self,
+        process_id: ProcessId,
+        address: Option<String>,
+        authenticator: &Authenticator,
+    ) {
         let time = Instant::now();
-        let announcement = Announcement { time, is_foreign: false };
+        let announcement = Announcement { time, address, is_foreign: false };
         self.unlisted_controllers.lock().entry(process_id).or_insert(announcement).time = time;
         self.announcement_signal.notify_one();
         let is_foreign = match authenticator.verify_peer(Some(process_id)).await {
@@ -81,8 +87,15 @@ impl OwnershipLease {
         }
     }
 
+    /// Also removes the earlier processes at their addresses, which have ended.
     pub fn remove_configured_controllers(&self, link: &ControllerLink) {
-        self.unlisted_controllers.lock().retain(|&process_id, _| !link.has_controller(process_id));
+        let mut controllers = self.unlisted_controllers.lock();
+        let configured =
+            controllers.extract_if(.., |&process_id, _| link.has_controller(process_id));
+        for (_, Announcement { time, address, .. }) in Vec::from_iter(configured) {
+            controllers
+                .retain(|_, it| address.is_none() || it.address != address || it.time > time);
+        }
     }
 
     /// Records that a controller has accepted the heartbeat of `request_time`.

@@ -133,6 +133,8 @@ pub(crate) async fn prefetch_layers(
     if hot_set.layers.is_empty() {
         return Ok(());
     }
+    // A deletion that cannot reach this server waits for this timeout, so it covers every step.
+    let start_time = tokio::time::Instant::now();
     let bucket = files.remote.get_bucket(Priority::Prefetch);
     let read_catalog = async {
         let stored = read_manifest(bucket, database_id).await?;
@@ -149,6 +151,7 @@ pub(crate) async fn prefetch_layers(
         biased;
         _ = cancellation.changed() => None,
         listing = read_catalog => listing?,
+        () = tokio::time::sleep(download_timeout) => None,
     };
     let Some((manifest, catalog)) = listing else { return Ok(()) };
     // Generation 0 never owns a manifest, so a layer that the source has compacted away meanwhile
@@ -160,6 +163,7 @@ pub(crate) async fn prefetch_layers(
         .map(|d| Layer::new(&store, LayerDescriptor::clone(d), true))
         .collect();
     store.adopt_spare_directory(&layers).await;
+    let download_timeout = download_timeout.saturating_sub(start_time.elapsed());
     let (priority, load_timeout) = match hot_set.remaining_time {
         Some(remaining_time) => (Priority::Handover, download_timeout.min(remaining_time)),
         None => (Priority::Prefetch, download_timeout),

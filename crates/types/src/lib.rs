@@ -9,6 +9,7 @@ mod error;
 mod identifiers;
 mod names;
 mod record;
+mod retention;
 mod scalars;
 mod secret;
 mod settings;
@@ -26,6 +27,7 @@ pub use identifiers::{
 };
 pub use names::{DatabaseName, ServerId, Zone};
 pub use record::{Operation, Record, RecordError};
+pub use retention::RetentionCondition;
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
 pub use secret::Secret;
 pub use settings::{

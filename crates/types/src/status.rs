@@ -17,6 +17,9 @@ pub struct DatabaseStatus {
     pub durable_lsn: Lsn,
     pub oldest_lsn: Lsn,
     pub retention_s: Option<u64>,
+    /// Rises with every call that sets `retention_s`.
+    #[serde(default)]
+    pub retention_version: u64,
     /// The limits in force: those of the database, or else the cluster defaults.
     #[serde(default)]
     pub limits: DatabaseLimits,

@@ -154,6 +154,7 @@ impl Model {
                 durable_lsn: self.get_durable_lsn(),
                 oldest_lsn: Lsn::ZERO,
                 retention_s: None,
+                retention_version: 0,
                 limits: Default::default(),
                 writer_epoch: self.get_epoch(),
             })),

@@ -71,13 +71,15 @@ pub async fn update_defaults(options: DefaultsOptions) -> Result<()> {
     let client = options.connection.connect().await?;
     let update = DefaultsUpdate {
         retention_s: options.retention.retention.map(|retention| retention.0),
+        retention_condition: None,
         limits: options.limits.to_update(),
     };
-    let defaults = match update == DefaultsUpdate::default() {
-        true => client.get_cluster().await?.defaults,
-        false => client.update_defaults(update).await?,
-    };
-    options.output.print(&Defaults::from(defaults), |_| {
+    if update != DefaultsUpdate::default() {
+        client.update_defaults(update).await?;
+    }
+    let cluster = client.get_cluster().await?;
+    let defaults = cluster.defaults;
+    options.output.print(&Defaults::from(cluster), |_| {
         format_table([
             ["retention of new databases".to_owned(), format_retention(defaults.retention_s)],
             ["limits".to_owned(), format_limits(defaults.limits)],

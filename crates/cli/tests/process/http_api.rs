@@ -14,7 +14,7 @@ async fn create_is_idempotent_and_delete_frees_the_name() {
     let created = cluster.call("PUT /v1/databases/a", Value::Null).await;
     let expected_fields = json!({
         "name": "a", "state": "active", "generation": 1, "page_size": 8192, "page_count": 0,
-        "durable_lsn": 0, "oldest_lsn": 0, "retention_s": null,
+        "durable_lsn": 0, "oldest_lsn": 0, "retention_s": null, "retention_version": 0,
     });
     for (field, expected) in expected_fields.as_object().unwrap() {
         assert_eq!(created.get(field), Some(expected), "{field}");

@@ -23,6 +23,7 @@ pub(crate) async fn run_announcements(
     (bucket, cluster_id): (Bucket, ClusterId),
     environment: Environment,
     authenticator: Authenticator,
+    own_address: String,
     is_active: impl Fn() -> bool,
 ) {
     let reader = CatalogReader { bucket, cluster_id };
@@ -32,7 +33,10 @@ pub(crate) async fn run_announcements(
             // The handshake presents no process id, which a server without the store could not verify.
             let announce = async |address: String| {
                 let connection = Connection::connect(&environment, &address, &token).await?;
-                let request = ServerRequest::AnnounceController { process_id };
+                let request = ServerRequest::AnnounceController {
+                    process_id,
+                    address: Some(own_address.clone()),
+                };
                 connection.call_server::<()>(DatabaseId(0), request, CALL_TIMEOUT).await?;
                 Ok::<_, ApiError>(())
             };

@@ -233,6 +233,44 @@ pub(crate) enum Change {
     SetRebalanceTime(DatabaseId, Option<Timestamp>),
     /// Since format level 3. The name that an unfinished update of the database has reserved.
     SetReservedName(DatabaseId, Option<DatabaseName>),
+    /// Since format level 3. The number of calls that have set the default retention.
+    SetDefaultRetentionVersion(u64),
+    /// Since format level 3. The digest of a call with an idempotency key that has succeeded.
+    PutCompletedCall(u128),
+}
+
+/// No database has this id.
+const RESERVATION_ID: DatabaseId = DatabaseId(0);
+
+impl Change {
+    /// Returns the form of a `SetReservedName` that a catalog of `level` can store. At level 2 that is an
+    /// `AbandonCreation` of no database, which has no effect in release 0.2.0. Level 1 has no renames.
+    pub fn encode_reservation(
+        level: FormatLevel,
+        id: DatabaseId,
+        name: Option<DatabaseName>,
+    ) -> Option<Self> {
+        if level >= FormatLevel::V3 {
+            return Some(Self::SetReservedName(id, name));
+        }
+        let message = format!("{id} {}", name.as_ref().map_or("", DatabaseName::as_str));
+        (level == FormatLevel::V2).then_some(Self::AbandonCreation(
+            RESERVATION_ID,
+            ErrorCode::Unavailable,
+            message,
+        ))
+    }
+
+    /// The inverse of [`Self::encode_reservation`]. Any other change is returned as it is.
+    pub fn decode_reservation(self) -> Self {
+        if let Self::AbandonCreation(RESERVATION_ID, _, message) = &self
+            && let Some((id, name)) = message.split_once(' ')
+            && let Ok(id) = id.parse()
+        {
+            return Self::SetReservedName(id, name.parse().ok());
+        }
+        self
+    }
 }
 
 impl Serialize for Change {

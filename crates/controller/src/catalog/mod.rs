@@ -40,7 +40,7 @@ pub(crate) use format::{
     ServerRecord,
 };
 pub(crate) use naming_requests::NamingRequest;
-use pagestore_types::{ApiError, DatabaseId, LogId, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, envelope::FormatLevel};
 use parking_lot::Mutex;
 pub use recovery::{CatalogRecovery, CatalogRepair, ManifestSummary};
 pub(crate) use state::CatalogState;
@@ -113,6 +113,13 @@ impl Transaction {
         match self.required_level >= FormatLevel::V3 {
             true => self.push(change),
             false => self.state.apply(change),
+        }
+    }
+
+    pub fn set_reserved_name(&mut self, id: DatabaseId, name: Option<DatabaseName>) {
+        match Change::encode_reservation(self.required_level, id, name.clone()) {
+            Some(change) => self.push(change),
+            None => self.state.apply(Change::SetReservedName(id, name)),
         }
     }
 

@@ -13,7 +13,7 @@ use pagestore_types::{
 };
 
 use super::{
-    Change, DatabaseRecord, EndedLogState, NamingRequest, Operation, ServerRecord,
+    Change, DatabaseRecord, EndedLogState, MoveReason, NamingRequest, Operation, ServerRecord,
     deleted::DeletedDatabases, naming_requests::NamingRequests,
 };
 
@@ -22,6 +22,10 @@ use super::{
 const MAX_TRIMMED_LOG_COUNT: usize = 256;
 /// A request whose error has been displaced is told to retry.
 const MAX_CREATION_ERROR_COUNT: usize = 1024;
+/// Two chunks of a snapshot.
+const MAX_COMPLETED_CALL_COUNT: usize = 16_384;
+/// More than the moves with a prefetch that can run at once.
+const MAX_CANCELLED_MOVE_COUNT: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct CatalogState {
@@ -37,6 +41,13 @@ pub(crate) struct CatalogState {
     /// Below format level 3 they are not stored, and last for one term.
     pub naming_requests: NamingRequests,
     pub defaults: DatabaseDefaults,
+    /// Below format level 3 it lasts for one term.
+    pub default_retention_version: u64,
+    /// The latest calls with an idempotency key that have succeeded, oldest first. Empty below format level 3.
+    pub completed_calls: Vector<u128>,
+    /// The latest moves that have ended without reaching their destination, oldest first. That server may
+    /// still be prefetching.
+    pub cancelled_moves: Vector<(DatabaseId, ServerId)>,
     /// Purged databases whose objects may still exist.
     pub pending_purges: OrdSet<DatabaseId>,
     /// The new ids of those that have been undeleted. Below format level 3 they last for one term.
@@ -47,7 +58,7 @@ pub(crate) struct CatalogState {
     pub is_rebalance_paused: bool,
     /// The recently rebalanced databases. Below format level 3 they last for one term.
     pub rebalance_times: OrdMap<DatabaseId, Timestamp>,
-    /// The new names of unfinished updates. Below format level 3 they last for one term.
+    /// The new names of unfinished updates. At format level 1 they last for one term.
     pub reserved_names: OrdMap<DatabaseId, DatabaseName>,
     /// The level that every node must support, and in whose formats the catalog is stored.
     pub required_level: FormatLevel,
@@ -66,10 +77,17 @@ pub(crate) struct CatalogState {
 
 impl CatalogState {
     pub fn apply(&mut self, change: Change) {
-        match change {
+        match change.decode_reservation() {
             Change::PutDatabase(record) | Change::PutDatabaseWithCounters(record, _) => {
                 let previous = self.databases.insert(record.id, record.clone());
                 self.update_indexes(record.id, previous.as_deref(), Some(&record));
+                if let Some(server) = previous.as_ref().and_then(|it| it.get_prefetching_server())
+                    && record.get_prefetching_server() != Some(server)
+                    && record.server != *server
+                {
+                    let entry = (record.id, server.clone());
+                    push_bounded(&mut self.cancelled_moves, entry, MAX_CANCELLED_MOVE_COUNT);
+                }
             }
             Change::RemoveDatabase(id) => {
                 self.remove_database(id);
@@ -82,15 +100,17 @@ impl CatalogState {
             }
             Change::AbandonCreation(id, code, message) => {
                 self.remove_database(id);
-                self.creation_errors.push_back((id, ApiError::new(code, message)));
-                if self.creation_errors.len() > MAX_CREATION_ERROR_COUNT {
-                    self.creation_errors.pop_front();
-                }
+                let entry = (id, ApiError::new(code, message));
+                push_bounded(&mut self.creation_errors, entry, MAX_CREATION_ERROR_COUNT);
             }
             Change::PutNamingRequest(request, id) => {
                 self.naming_requests.insert_request(request, id)
             }
             Change::SetDefaults(defaults) => self.defaults = defaults,
+            Change::SetDefaultRetentionVersion(version) => self.default_retention_version = version,
+            Change::PutCompletedCall(digest) => {
+                push_bounded(&mut self.completed_calls, digest, MAX_COMPLETED_CALL_COUNT)
+            }
             Change::PutUndeletedId(id, new_id) => _ = self.undeleted_ids.insert(id, new_id),
             Change::FinishPurge(id) => {
                 self.pending_purges.remove(&id);
@@ -113,10 +133,7 @@ impl CatalogState {
             Change::PutEndedLog(id, EndedLogState::Trimmed) => {
                 self.retired_logs.remove(&id);
                 self.trimmed_logs.retain(|other_id| *other_id != id);
-                self.trimmed_logs.push_back(id);
-                if self.trimmed_logs.len() > MAX_TRIMMED_LOG_COUNT {
-                    self.trimmed_logs.pop_front();
-                }
+                push_bounded(&mut self.trimmed_logs, id, MAX_TRIMMED_LOG_COUNT);
             }
             Change::SetRebalanceTime(id, Some(time)) => _ = self.rebalance_times.insert(id, time),
             Change::SetRebalanceTime(id, None) => _ = self.rebalance_times.remove(&id),
@@ -162,6 +179,7 @@ impl CatalogState {
         let put_log = |state| move |&id| Change::PutEndedLog(id, state);
         let required_level = Some(self.required_level).filter(|level| *level > FormatLevel::V1);
         let defaults = Some(self.defaults).filter(|defaults| *defaults != Default::default());
+        let retention_version = Some(self.default_retention_version).filter(|&it| it > 0);
         let (requests, zones) = (self.naming_requests.iter_requests(), self.server_zones.iter());
         let level_3_changes = (requests.map(|(request, id)| Change::PutNamingRequest(request, id)))
             .chain(
@@ -173,12 +191,19 @@ impl CatalogState {
                     .iter()
                     .map(|(&id, &time)| Change::SetRebalanceTime(id, Some(time))),
             )
-            .chain(
-                self.reserved_names
-                    .iter()
-                    .map(|(&id, name)| Change::SetReservedName(id, Some(name.clone()))),
-            )
+            .chain(self.completed_calls.iter().copied().map(Change::PutCompletedCall))
+            .chain(retention_version.map(Change::SetDefaultRetentionVersion))
             .filter(|_| self.required_level >= FormatLevel::V3);
+        let reservations = self.reserved_names.iter().filter_map(|(&id, name)| {
+            Change::encode_reservation(self.required_level, id, Some(name.clone()))
+        });
+        // A move that is replaced by the current record counts as cancelled again.
+        let cancelled_moves = self.cancelled_moves.iter().filter_map(|(id, destination)| {
+            let (record, destination) = (self.databases.get(id)?, destination.clone());
+            let operation = Some(Operation::Move { destination, reason: MoveReason::Request });
+            let moving = Arc::new(DatabaseRecord { operation, ..DatabaseRecord::clone(record) });
+            Some([moving, record.clone()].map(Change::PutDatabase))
+        });
         std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
             .chain(required_level.map(Change::RequireFormatLevel))
             .chain(self.servers.values().cloned().map(Change::PutServer))
@@ -188,6 +213,8 @@ impl CatalogState {
             .chain(self.pending_purges.iter().copied().map(Change::RemoveDatabase))
             .chain(defaults.map(Change::SetDefaults))
             .chain(level_3_changes)
+            .chain(reservations)
+            .chain(cancelled_moves.flatten())
             .chain(self.deleted.iter_records_after(None).cloned().map(Change::PutDeletedDatabase))
             .chain(self.databases.values().cloned().map(Change::PutDatabase))
     }
@@ -318,6 +345,14 @@ impl CatalogState {
     /// Returns the number of databases that are on `server` or moving to it.
     pub fn count_assigned(&self, server: &ServerId) -> usize {
         self.hosted.count(server) + self.incoming.count(server)
+    }
+}
+
+/// Appends `entry`, and removes the oldest one beyond `max_count`.
+fn push_bounded<T: Clone>(entries: &mut Vector<T>, entry: T, max_count: usize) {
+    entries.push_back(entry);
+    if entries.len() > max_count {
+        entries.pop_front();
     }
 }
 

@@ -223,3 +223,23 @@ async fn only_the_same_address_on_the_same_machine_identifies_the_successor_of_a
         assert_eq!(takeover.is_ok(), is_takeover_expected, "{address} on {host_name}");
     }
 }
+
+#[test]
+fn a_snapshot_keeps_reservations_and_cancelled_moves_at_every_level_that_has_them() {
+    use pagestore_types::envelope::FormatLevel;
+
+    for level in [FormatLevel::V2, FormatLevel::V3] {
+        let (mut state, record) = (CatalogState::default(), create_record(1));
+        let (destination, reason) = ("destination".parse().unwrap(), MoveReason::Drain);
+        let operation = Some(Operation::Move { destination, reason });
+        let name = Some("archive".parse().unwrap());
+        state.apply(Change::RequireFormatLevel(level));
+        state.apply(Change::encode_reservation(level, record.id, name).unwrap());
+        state.apply(Change::PutDatabase(Arc::new(DatabaseRecord { operation, ..record.clone() })));
+        state.apply(Change::PutDatabase(Arc::new(DatabaseRecord { operation: None, ..record })));
+        assert_eq!((state.reserved_names.len(), state.cancelled_moves.len()), (1, 1));
+        let mut restored = CatalogState::default();
+        state.iter_snapshot().for_each(|change| restored.apply(change));
+        assert_eq!(restored, state);
+    }
+}

@@ -1,11 +1,13 @@
 //! Stores a manifest copy for each database that has none, such as one that only an earlier release
-//! has attached. Without a copy, a lost manifest can seldom be rebuilt. It also removes late first copies.
+//! has attached. Without a copy, a lost manifest can seldom be rebuilt. It also removes replaced copies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use pagestore_bucket::ListedObject;
-use pagestore_manifest::{ObjectName, Ownership, get_copy_key, parse_copy_version, store_copy};
+use pagestore_manifest::{
+    ObjectName, Ownership, get_copy_key, parse_copy_version, read_manifest_copy, store_copy,
+};
 use pagestore_types::{ApiError, DatabaseId};
 
 use super::purges::parse_database_id;
@@ -53,22 +55,41 @@ async fn store_missing_copy(term: &Term, id: DatabaseId) -> Result<(), ApiError>
     Ok(())
 }
 
-/// Removes the copies of version 0 that have a successor. No owner has uploaded them, so none knows that
-/// an upload may land after its deletion.
-pub(super) async fn remove_replaced_first_copies(
+/// Removes the copies that have a successor. An owner deletes them too, but it can crash before, and an
+/// upload can land after its deletion.
+pub(super) async fn remove_replaced_copies(
     term: &Term,
+    budget: &StoreBudget,
     objects: &[ListedObject],
+) {
+    let mut copy_versions = BTreeMap::<DatabaseId, BTreeSet<u64>>::new();
+    for ListedObject { key, .. } in objects {
+        if let Some((version, id)) = parse_copy_version(key).zip(parse_database_id(key)) {
+            copy_versions.entry(id).or_default().insert(version);
+        }
+    }
+    let state = term.catalog.get_state();
+    copy_versions.retain(|id, versions| versions.len() > 1 && state.databases.contains_key(id));
+    let remove_copies = async |(id, versions)| {
+        budget.acquire_permits(WorkKind::Cleanup, 1).await;
+        if let Err(error) = remove_earlier_copies(term, id, versions).await {
+            tracing::warn!(%id, %error, "cannot remove the replaced copies of a manifest");
+        }
+    };
+    stream::iter(copy_versions).for_each_concurrent(COPY_CONCURRENCY, remove_copies).await;
+}
+
+/// A recovery may need any copy, so all stay unless the manifest and the latest one are intact.
+async fn remove_earlier_copies(
+    term: &Term,
+    id: DatabaseId,
+    mut versions: BTreeSet<u64>,
 ) -> Result<(), ApiError> {
-    let parse_copy =
-        |it: &ListedObject| parse_copy_version(&it.key).zip(parse_database_id(&it.key));
-    let (first, later): (Vec<_>, Vec<_>) =
-        objects.iter().filter_map(parse_copy).partition(|&(version, _)| version == 0);
-    let later_ids = BTreeSet::from_iter(later.into_iter().map(|(_, id)| id));
-    let is_replaced =
-        |id: &_| later_ids.contains(id) && term.catalog.get_state().databases.contains_key(id);
-    let ids = first.into_iter().map(|(_, id)| id).filter(is_replaced);
-    let keys = Vec::from_iter(ids.map(|id| get_copy_key(id, 0)));
-    if !keys.is_empty() {
+    let Some(latest_version) = versions.pop_last() else { return Ok(()) };
+    if term.read_manifest(id).await?.version >= latest_version
+        && read_manifest_copy(&term.bucket, id, latest_version).await?.is_some()
+    {
+        let keys = Vec::from_iter(versions.into_iter().map(|version| get_copy_key(id, version)));
         term.bucket.delete(&keys).await?;
     }
     Ok(())

@@ -2,7 +2,7 @@
 //!
 //! An upload can land after any delay, also when its sender has died, so no number of purges at
 //! fixed times is enough. An audit therefore lists the store again and again, and schedules another
-//! purge for every deleted database that has an object. It also removes late first manifest copies.
+//! purge for every deleted database that has an object. It also removes replaced manifest copies.
 //!
 //! Invariant: objects are removed only below a tombstone that cannot be recovered, and only if no branch
 //! lists them. A missing manifest is damage.
@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::{
-    manifest_copies::{remove_replaced_first_copies, store_missing_copies},
+    manifest_copies::{remove_replaced_copies, store_missing_copies},
     shared_layers::SharedLayers,
 };
 use crate::{
@@ -240,7 +240,7 @@ impl Purger {
             schedule_purge.await?;
         }
         store_missing_copies(&self.term, &self.budget, &objects).await;
-        remove_replaced_first_copies(&self.term, &objects).await?;
+        remove_replaced_copies(&self.term, &self.budget, &objects).await;
         Ok(objects.len())
     }
 }

@@ -32,6 +32,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+pub(crate) use self::prefetches::MAX_PREFETCH_TIMEOUT;
 pub(crate) use self::view::FleetView;
 use self::{
     health::{HealthMonitor, TICK_INTERVAL},

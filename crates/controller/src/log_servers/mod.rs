@@ -67,6 +67,12 @@ impl LogServers {
         })
     }
 
+    pub fn describe_server(&self, id: &ServerId) -> Result<LogServerInfo, ApiError> {
+        let registry = self.registry.lock();
+        registry.ensure_reported(id)?;
+        registry.describe_server(id)
+    }
+
     pub fn describe_replication(&self) -> ReplicationInfo {
         self.registry.lock().describe_replication()
     }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use pagestore_types::{ApiError, DatabaseId, ServerId, envelope::FormatLevel};
 
-use crate::catalog::{Catalog, CatalogState, DatabaseRecord, MoveReason, Operation, Transaction};
+use crate::catalog::{
+    Catalog, CatalogState, Change, DatabaseRecord, MoveReason, Operation, Transaction,
+};
 
 /// Waits until the database is idle, moves it to the server that `plan` returns, if any, and
 /// waits until it is idle again. It may then be elsewhere, if that server failed, or deleted.
@@ -45,6 +47,9 @@ pub(crate) fn begin_move(
     destination: ServerId,
     reason: MoveReason,
 ) {
+    if reason == MoveReason::Request {
+        end_fill_at_share(transaction, id, &destination);
+    }
     transaction.edit_database(id, |record| {
         if matches!(reason, MoveReason::Request | MoveReason::Rebalance) {
             record.home_server = None;
@@ -53,6 +58,19 @@ pub(crate) fn begin_move(
         }
         record.operation = Some(Operation::Move { destination, reason });
     });
+}
+
+/// A fill can stay open after its server has got its share. It would then revert a requested move of
+/// database `id` away from that server, so such a move ends it.
+fn end_fill_at_share(transaction: &mut Transaction, id: DatabaseId, destination: &ServerId) {
+    let source = transaction.databases[&id].server.clone();
+    if source == *destination || !transaction.filling_servers.contains(&source) {
+        return;
+    }
+    let server_count = transaction.servers.values().filter(|it| it.is_schedulable()).count();
+    if transaction.count_assigned(&source) >= transaction.databases.len() / server_count.max(1) {
+        transaction.push(Change::SetServerFilling(source, false));
+    }
 }
 
 /// Makes the catalog follow a manifest that is a tombstone.

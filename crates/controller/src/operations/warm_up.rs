@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use pagestore_protocol::control::ServerRequest;
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, ServerId};
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Attempt;
-use crate::catalog::{MoveReason, ServerRecord};
+use crate::{
+    catalog::{MoveReason, ServerRecord},
+    fleet::MAX_PREFETCH_TIMEOUT,
+};
 
 /// A warm-up round that took longer than this is repeated, because the source has ingested more.
 const SHORT_PREFETCH_ROUND: Duration = Duration::from_millis(100);
@@ -18,8 +21,6 @@ const SHORT_FLUSH: Duration = Duration::from_millis(50);
 const BACKLOG_FLUSH_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The database's commits wait while the destination loads the layers of the final flush.
 const FINAL_PREFETCH_TIMEOUT: Duration = Duration::from_millis(150);
-/// No prefetch continues for longer once it has read the manifest.
-const MAX_WARM_UP_TIMEOUT: Duration = Duration::from_secs(10);
 const PREFETCH_END_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The result of `PrepareMove`, which only servers interpret.
@@ -38,7 +39,7 @@ impl Attempt {
         let round_count = if is_among_busiest { MAX_PREFETCH_ROUND_COUNT } else { 1 };
         let timeout_s = match reason {
             MoveReason::Recovery => return None,
-            MoveReason::Request => MAX_WARM_UP_TIMEOUT.as_secs(),
+            MoveReason::Request => MAX_PREFETCH_TIMEOUT.as_secs(),
             // The largest databases start first, and share the destination with hundreds of others.
             _ if is_among_busiest => 8,
             _ => 3,
@@ -84,7 +85,7 @@ impl Attempt {
         let timeout_ms = Some(prefetch_timeout.as_millis() as u32);
         let request = ServerRequest::Prefetch { hot_set, timeout_ms };
         let (prefetches, id) = (&self.fleet.prefetches, self.record.id);
-        let is_only_prefetch = prefetches.insert_prefetch(id, &destination.id);
+        let is_only_prefetch = prefetches.insert_prefetch(id, &destination.id, prefetch_timeout);
         // A prefetch outlasts this call if that fails or is aborted.
         self.fleet.call_server::<()>(destination, id, request).await?;
         if is_only_prefetch {
@@ -94,19 +95,28 @@ impl Attempt {
     }
 
     /// Ends the prefetches of moves that a deletion has replaced. Later ones find its tombstone. If a
-    /// server does not answer, it returns once that one is down or its prefetch has timed out.
+    /// server does not answer, it returns once its prefetch has timed out.
     pub(super) async fn end_prefetches(&self) {
         let (Self { term, fleet, .. }, id) = (self, self.record.id);
-        let end_prefetch = async |server_id| {
+        let end_prefetch = async |(server_id, deadline): (ServerId, Instant)| {
             let get_server = || term.catalog.get_state().get_live_server(&server_id).cloned();
-            while let Some(server) = get_server()
-                && fleet.call_server::<()>(&server, id, ServerRequest::FinishRelease).await.is_err()
-            {
+            loop {
+                let has_ended = match get_server() {
+                    Some(server) => fleet
+                        .call_server::<()>(&server, id, ServerRequest::FinishRelease)
+                        .await
+                        .is_ok(),
+                    // A process that has been declared down may still be running.
+                    None => Instant::now() >= deadline,
+                };
+                if has_ended {
+                    break;
+                }
                 sleep(PREFETCH_END_RETRY_INTERVAL).await;
             }
         };
         let calls = fleet.prefetches.list_servers(id).into_iter().map(end_prefetch);
-        _ = timeout(MAX_WARM_UP_TIMEOUT, futures::future::join_all(calls)).await;
+        _ = timeout(MAX_PREFETCH_TIMEOUT, futures::future::join_all(calls)).await;
     }
 
     /// Flushes until the flushes are short. The release pauses the database for as long as it takes

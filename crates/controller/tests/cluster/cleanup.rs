@@ -22,7 +22,7 @@ async fn history_expires_after_a_restart_of_the_cluster_without_any_request() {
     let mut counters = cluster.create_counters(2, 0).await;
     verify_all(&mut counters).await;
     let [expiring_id, other_id] = [counters[0].id, counters[1].id];
-    let set_retention = ServerRequest::SetRetention { retention_s: Some(30) };
+    let set_retention = ServerRequest::SetRetention { retention_s: Some(30), condition: None };
     cluster.call_server(0, expiring_id, set_retention).await.unwrap();
     cluster.terminate_server(0).await;
     cluster.restart_controller().await;
@@ -142,7 +142,7 @@ async fn history_expires_in_an_undeleted_database_that_nobody_opens() {
     counter.verify().await;
     sleep(Duration::from_secs(100)).await;
     counter.increment().await.unwrap();
-    let set_retention = ServerRequest::SetRetention { retention_s: Some(30) };
+    let set_retention = ServerRequest::SetRetention { retention_s: Some(30), condition: None };
     cluster.call_server(0, counter.id, set_retention).await.unwrap();
     cluster.client.delete_database(counter.id).await.unwrap();
     let id = cluster.client.undelete_database(parse_name("orders"), None, None).await.unwrap().id;
@@ -251,9 +251,7 @@ async fn a_first_manifest_copy_whose_upload_lands_late_is_swept() {
     assert!(cluster.store.get_object(&key).is_none(), "the late copy of version 0 still exists");
 }
 
-/// A known issue: only the database's next attach deletes it.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the replaced copy still exists")]
 async fn a_manifest_copy_is_swept_if_its_owner_crashes_before_deleting_it() {
     let mut cluster = Cluster::start(2).await;
     let options = CreateOptions { server: Some(get_server_id(0)), ..Default::default() };
@@ -278,7 +276,6 @@ async fn a_manifest_copy_is_swept_if_its_owner_crashes_before_deleting_it() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the prefetch has continued")]
 async fn a_deletion_ends_the_prefetch_of_a_move_that_an_earlier_leader_has_cancelled() {
     check_prefetch_ends(async |cluster, _| {
         cluster.network.partition_hosts(CONTROLLER, "server-1");
@@ -286,4 +283,31 @@ async fn a_deletion_ends_the_prefetch_of_a_move_that_an_earlier_leader_has_cance
         cluster.restart_controller().await;
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_outlasts_the_prefetch_of_a_running_destination_that_is_declared_down() {
+    check_prefetch_ends(async |cluster, _| {
+        // It can neither learn of its seal nor show that it runs, and still reads layers.
+        let filter = RequestFilter::for_keys("logs/").with_client(cluster.get_store_client(1));
+        std::mem::forget(cluster.store.intercept_requests(filter, Interception::Fail));
+        cluster.network.partition_hosts(CONTROLLER, "server-1");
+        sleep(Duration::from_secs(4)).await;
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_manifest_copy_stays_while_the_latest_one_is_damaged() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    sleep(Duration::from_secs(60)).await;
+    let list_copies = || {
+        let keys = cluster.store.list_keys(&get_layer_prefix(id));
+        Vec::from_iter(keys.into_iter().filter(|key| key.ends_with(".manifest")))
+    };
+    let intact_key = list_copies().pop().unwrap();
+    cluster.store.set_object(&get_copy_key(id, 1000), "damaged");
+    sleep(Duration::from_secs(120)).await;
+    assert!(list_copies().contains(&intact_key));
 }

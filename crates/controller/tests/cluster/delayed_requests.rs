@@ -6,7 +6,10 @@ use futures::future::join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_protocol::{
     CallHeader, Request,
-    control::{ControllerRequest, CreateOptions, DatabaseUpdate, DefaultsUpdate, ServerRequest},
+    control::{
+        ControllerRequest, CreateOptions, DatabaseUpdate, DefaultsUpdate, ServerRequest,
+        ServerState,
+    },
 };
 use pagestore_types::{DatabaseId, LimitsUpdate, Lsn, ServerAddress};
 use serde_json::{from_value, json};
@@ -16,7 +19,7 @@ use crate::harness::*;
 
 /// Returns the attempts of a call that a client can send to `host`: before and with its fencing number.
 async fn create_attempts(cluster: &Cluster, host: &str, request: Request) -> [Request; 2] {
-    let mut header = CallHeader { call_id: 7, fencing_number: None };
+    let mut header = CallHeader { call_id: 7, fencing_number: None, is_idempotency_key: false };
     let first = header.create_attempt(request.clone());
     let deadline = Instant::now() + Duration::from_secs(10);
     let response = cluster.connect(host).await.unwrap().send(&first, deadline).await.unwrap();
@@ -99,7 +102,7 @@ async fn a_delayed_attempt_reverts_no_later_change_of_the_manifest() {
         let successor = Some(ServerAddress { id: get_server_id(1), address: "server-1:1".into() });
         let mut attempts = Vec::new();
         for request in [
-            ServerRequest::SetRetention { retention_s: Some(1) },
+            ServerRequest::SetRetention { retention_s: Some(1), condition: None },
             ServerRequest::UpdateLimits { update: create_limits(Some(1)) },
             ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn::ZERO, duration_s: 0 },
             ServerRequest::Release { successor, has_read_period: false },
@@ -172,9 +175,10 @@ async fn a_delayed_http_call_with_an_idempotency_key_has_no_effect() {
     cluster.create_counter("orders", 0).await;
     let (database, defaults) = ("/v1/databases/orders", "/v1/cluster/defaults");
     let move_uri = "/v1/databases/orders/move";
+    let shorter = r#"{"retention_s": 60, "expected_retention_version": 1}"#;
     for (method, uri, first, second, state_uri) in [
-        ("PATCH", database, r#"{"retention_s": 1}"#, r#"{"retention_s": null}"#, database),
-        ("PATCH", defaults, r#"{"retention_s": 1}"#, r#"{"retention_s": null}"#, defaults),
+        ("PATCH", database, r#"{"retention_s": null}"#, shorter, database),
+        ("PATCH", defaults, r#"{"retention_s": null}"#, shorter, defaults),
         ("POST", move_uri, r#"{"server": "server-1"}"#, r#"{"server": "server-0"}"#, database),
     ] {
         let mut states = Vec::new();
@@ -228,7 +232,6 @@ async fn a_hold_that_is_shorter_than_its_write_succeeds_and_ends() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late attempt has reverted the default")]
 async fn a_delayed_http_call_with_an_idempotency_key_has_no_effect_on_the_next_leader() {
     let mut cluster = Cluster::start(1).await;
     let set_default = async |cluster: &Cluster, key: &str, body| {
@@ -241,4 +244,44 @@ async fn a_delayed_http_call_with_an_idempotency_key_has_no_effect_on_the_next_l
     set_default(&cluster, "first", r#"{"retention_s": 1}"#).await;
     let retention_s = cluster.client.get_cluster().await.unwrap().defaults.retention_s;
     assert_eq!(retention_s, None, "the late attempt has reverted the default");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_leader_answers_a_repeated_idempotency_key_without_a_change() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.create_counter("orders", 0).await;
+    let (move_uri, defaults) = ("/v1/databases/orders/move", "/v1/cluster/defaults");
+    let calls = [
+        ("POST", move_uri, r#"{"server": "server-1"}"#),
+        ("PATCH", defaults, r#"{"max_size_bytes": 4096}"#),
+        ("PATCH", "/v1/cluster", r#"{"is_rebalance_paused": true}"#),
+        ("POST", "/v1/servers/server-2/drain", ""),
+        ("PUT", "/v1/databases/other", ""),
+    ];
+    let send_calls = async |cluster: &Cluster| {
+        let mut error_codes = Vec::new();
+        for (method, uri, body) in calls {
+            let request = axum::http::Request::builder().method(method).uri(uri);
+            let request = request.header("Idempotency-Key", uri);
+            let reply = cluster.send_http_request(CONTROLLER, request, body).await;
+            error_codes.extend(reply["error"]["code"].as_str().map(str::to_owned));
+        }
+        error_codes
+    };
+    assert!(send_calls(&cluster).await.is_empty());
+    for (method, uri, body) in [
+        ("POST", move_uri, r#"{"server": "server-0"}"#),
+        ("PATCH", defaults, r#"{"max_size_bytes": null}"#),
+        ("POST", "/v1/servers/server-2/activate", ""),
+        ("DELETE", "/v1/databases/other", ""),
+    ] {
+        assert!(cluster.call_http_api(CONTROLLER, method, uri, body).await["error"].is_null());
+    }
+    cluster.restart_controller().await;
+    sleep(Duration::from_secs(3)).await;
+    let expected = cluster.client.list_all_databases(true).await.unwrap();
+    assert_eq!(send_calls(&cluster).await, ["database_not_found"]);
+    assert_eq!(cluster.client.list_all_databases(true).await.unwrap(), expected);
+    let info = cluster.client.get_cluster().await.unwrap();
+    assert_eq!((info.defaults, info.servers[2].state), (Default::default(), ServerState::Active));
 }

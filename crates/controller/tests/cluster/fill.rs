@@ -157,13 +157,11 @@ async fn a_fill_that_waits_for_a_stopped_server_reverts_no_requested_move() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the fill has resumed")]
 async fn a_suspended_fill_reverts_no_requested_move_on_the_next_leader() {
     check_requested_moves_stay(async |cluster| cluster.restart_controller().await).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the fill has resumed")]
 async fn a_suspended_fill_reverts_no_requested_move_after_the_removal_of_the_lost_server() {
     check_requested_moves_stay(async |cluster| {
         cluster.client.remove_server(get_server_id(0)).await.unwrap()

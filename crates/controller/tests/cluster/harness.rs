@@ -282,7 +282,7 @@ impl Cluster {
         host: &str,
         method: &str,
         uri: &str,
-        body: &'static str,
+        body: &str,
     ) -> serde_json::Value {
         self.send_http_request(host, Request::builder().method(method).uri(uri), body).await
     }
@@ -291,11 +291,13 @@ impl Cluster {
         &self,
         host: &str,
         request: axum::http::request::Builder,
-        body: &'static str,
+        body: &str,
     ) -> serde_json::Value {
         let request = request.header(header::AUTHORIZATION, format!("Bearer {ADMIN_TOKEN}"));
-        let response =
-            self.routers[host].clone().oneshot(request.body(Body::from(body)).unwrap()).await;
+        let response = self.routers[host]
+            .clone()
+            .oneshot(request.body(Body::from(body.to_owned())).unwrap())
+            .await;
         let content = to_bytes(response.unwrap().into_body(), usize::MAX).await.unwrap();
         serde_json::from_slice(&content).unwrap()
     }

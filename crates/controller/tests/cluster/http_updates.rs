@@ -10,7 +10,7 @@ use pagestore_protocol::control::{
 };
 use pagestore_types::{ErrorCode, envelope::FormatLevel};
 use serde_json::Value;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{branches::read_value, harness::*};
 
@@ -84,8 +84,14 @@ async fn overlapping_attempts_of_an_update_all_succeed() {
 async fn an_update_in_progress_is_not_refused_and_keeps_the_settings_of_a_concurrent_one() {
     for (body, retention_s) in [
         (r#"{"name": "archive", "is_protected": false, "retention_s": null}"#, None),
-        (r#"{"name": "archive", "is_protected": false, "retention_s": 60}"#, None),
-        (r#"{"name": "archive", "is_protected": true, "retention_s": 60}"#, Some(60)),
+        (
+            r#"{"name": "archive", "is_protected": false, "retention_s": 60, "expected_retention_version": 1}"#,
+            None,
+        ),
+        (
+            r#"{"name": "archive", "is_protected": true, "retention_s": 60, "expected_retention_version": 1}"#,
+            Some(60),
+        ),
     ] {
         let cluster = Cluster::start(1).await;
         let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
@@ -399,7 +405,25 @@ async fn an_update_keeps_its_new_name_across_a_crash_of_the_leader() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the rename is refused after its retention")]
 async fn an_update_keeps_its_new_name_across_a_crash_of_the_leader_before_the_finalization() {
     check_update_after_failure(FormatLevel::V2, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_updates_with_request_ids_wait_only_for_each_other() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    let send_update = async |request_id: u64| {
+        let body = format!(r#"{{"max_reads_per_s": {request_id}, "request_id": {request_id}}}"#);
+        let reply = cluster.call_http_api(CONTROLLER, "PATCH", "/v1/databases/orders", &body).await;
+        assert_eq!(reply["name"], "orders", "{reply}");
+    };
+    let start_time = Instant::now();
+    for request_id in 1..=20 {
+        send_update(request_id).await;
+    }
+    let sequential_duration = start_time.elapsed();
+    join_all((21..=40).map(send_update)).await;
+    let concurrent_duration = start_time.elapsed() - sequential_duration;
+    assert!(concurrent_duration <= sequential_duration, "{concurrent_duration:?}");
 }

@@ -31,6 +31,7 @@ mod progress;
 mod purges;
 mod rebalance;
 mod resent_commits;
+mod retention_versions;
 mod retries;
 mod route_repair;
 mod standby;

@@ -355,7 +355,6 @@ async fn restarts_of_a_configured_standby_stop_no_reads_in_an_outage_of_the_stor
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reads have ended")]
 async fn a_standby_that_ends_before_the_server_connects_to_it_stops_no_reads() {
     let mut cluster = start_with_standby(1).await;
     let counter = cluster.create_counter("orders", 0).await;

@@ -8,7 +8,7 @@ use pagestore_protocol::control::{
 };
 use pagestore_types::{
     ApiError, DatabaseDiagnostics, DatabaseId, DatabaseName, ErrorCode, LimitsUpdate, PageSize,
-    ServerId, deserialize_present,
+    RetentionCondition, ServerId, deserialize_present,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -185,6 +185,8 @@ pub(super) struct UpdateRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
     retention_s: Option<Option<u64>>,
+    /// The `retention_version` before the first attempt. A shorter `retention_s` needs it, unless it is 0.
+    expected_retention_version: Option<u64>,
     is_protected: Option<bool>,
     is_pinned: Option<bool>,
     /// The page count times the page size. Null selects the cluster default.
@@ -199,6 +201,17 @@ pub(super) struct UpdateRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
     max_ingest_bytes_per_s: Option<Option<u64>>,
+}
+
+/// An HTTP request can be delayed for any time, so each one that sets a retention has a condition.
+pub(super) fn create_retention_condition(
+    retention_s: Option<Option<u64>>,
+    expected_version: Option<u64>,
+) -> Result<Option<RetentionCondition>, ApiError> {
+    if retention_s.is_none() && expected_version.is_some() {
+        return Err(ApiError::invalid_argument("expected_retention_version needs retention_s"));
+    }
+    Ok(retention_s.map(|_| RetentionCondition { expected_version }))
 }
 
 /// Changes the name, the retention, the limits, the deletion protection or the pin of a database.
@@ -219,18 +232,21 @@ pub(super) async fn update_database(
         name,
         request_id,
         retention_s,
+        expected_retention_version,
         is_protected,
         is_pinned,
     } = request;
     let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
     limits.validate_values()?;
+    let retention_condition = create_retention_condition(retention_s, expected_retention_version)?;
     let (selector, request_id) = (parameters.into_database()?, request_id.or(call_id));
     // The controller remembers a `request_id` with the name that it has bound, even an unchanged one.
     let name = name.or(request_id.and(selector.name.clone()));
     let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
     let update = match name {
         Some(_) => {
-            let owner_settings = Some(OwnerSettingsUpdate { retention_s, limits });
+            let owner_settings =
+                Some(OwnerSettingsUpdate { retention_s, retention_condition, limits });
             DatabaseUpdate { name, request_id, owner_settings, ..flags.clone() }
         }
         None => DatabaseUpdate { is_dry_run: true, ..DatabaseUpdate::default() },
@@ -242,14 +258,22 @@ pub(super) async fn update_database(
     }
     // There is no rename, or the active controller is of release 0.2.0.
     let database = client.open_database_from_info(info.clone());
-    if limits != LimitsUpdate::default() {
+    let has_limits = limits != LimitsUpdate::default();
+    if let Some((new_s, condition)) = retention_s.zip(retention_condition)
+        && (has_limits || flags != DatabaseUpdate::default())
+    {
+        // The retention changes last, and its refusal must leave the other settings unchanged.
+        let status = database.get_status().await?;
+        condition.check_change(status.retention_s, status.retention_version, new_s)?;
+    }
+    if has_limits {
         database.update_limits(limits).await?;
     }
     if flags != DatabaseUpdate::default() {
         info = client.update_database(info.id, flags).await?;
     }
     if let Some(retention_s) = retention_s {
-        database.set_retention(retention_s).await?;
+        database.set_retention_if(retention_s, retention_condition).await?;
     }
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }

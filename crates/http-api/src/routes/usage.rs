@@ -6,6 +6,7 @@ use pagestore_types::{LimitsUpdate, deserialize_present};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
+use super::databases::create_retention_condition;
 use crate::{
     body::JsonBody,
     caller::Caller,
@@ -42,7 +43,7 @@ pub(super) async fn get_defaults(
     Caller { client, .. }: Caller,
     _: NoParameters,
 ) -> HttpResult<Json<Defaults>> {
-    Ok(Json(client.get_cluster().await?.defaults.into()))
+    Ok(Json(client.get_cluster().await?.into()))
 }
 
 /// An absent field keeps its value, and null is unlimited.
@@ -53,6 +54,8 @@ pub(super) struct DefaultsRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
     retention_s: Option<Option<u64>>,
+    /// The `retention_version` before the first attempt. A shorter `retention_s` needs it, unless it is 0.
+    expected_retention_version: Option<u64>,
     /// The page count times the page size.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
@@ -77,8 +80,15 @@ pub(super) async fn update_defaults(
     _: NoParameters,
     JsonBody { value: request, .. }: JsonBody<DefaultsRequest>,
 ) -> HttpResult<Json<Defaults>> {
-    let DefaultsRequest { retention_s, max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s } =
-        request;
+    let DefaultsRequest {
+        retention_s,
+        expected_retention_version,
+        max_size_bytes,
+        max_reads_per_s,
+        max_ingest_bytes_per_s,
+    } = request;
     let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
-    Ok(Json(client.update_defaults(DefaultsUpdate { retention_s, limits }).await?.into()))
+    let retention_condition = create_retention_condition(retention_s, expected_retention_version)?;
+    client.update_defaults(DefaultsUpdate { retention_s, retention_condition, limits }).await?;
+    Ok(Json(client.get_cluster().await?.into()))
 }

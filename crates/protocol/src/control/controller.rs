@@ -2,9 +2,9 @@
 
 use pagestore_types::{
     ApiError, DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, DatabaseStatus,
-    DatabaseUsage, LimitsUpdate, LogId, Lsn, PageSize, ProcessId, ResourceShortage, Secret,
-    ServerAddress, ServerId, Timestamp, VersionQuery, Zone, deserialize_present,
-    envelope::FormatLevel,
+    DatabaseUsage, LimitsUpdate, LogId, Lsn, PageSize, ProcessId, ResourceShortage,
+    RetentionCondition, Secret, ServerAddress, ServerId, Timestamp, VersionQuery, Zone,
+    deserialize_present, envelope::FormatLevel,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::Value;
@@ -245,6 +245,8 @@ pub struct DatabaseUpdate {
 pub struct OwnerSettingsUpdate {
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
     pub retention_s: Option<Option<u64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retention_condition: Option<RetentionCondition>,
     pub limits: LimitsUpdate,
 }
 
@@ -299,6 +301,8 @@ pub struct DefaultsUpdate {
     /// It applies to the databases that are created afterwards, so it never expires existing history.
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
     pub retention_s: Option<Option<u64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retention_condition: Option<RetentionCondition>,
     /// They apply within about a second to every database that has no limit of its own.
     pub limits: LimitsUpdate,
 }
@@ -367,6 +371,9 @@ pub struct ClusterInfo {
     pub replication: ReplicationInfo,
     #[serde(default)]
     pub defaults: DatabaseDefaults,
+    /// Rises with every call that sets `defaults.retention_s`.
+    #[serde(default)]
+    pub default_retention_version: u64,
     /// The 10 databases with the most reads and the 10 with the most ingest, ordered by reads.
     #[serde(default)]
     pub busiest_databases: Vec<DatabaseRates>,

@@ -3,7 +3,8 @@
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
     ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ProcessId, ReservationOutcome,
-    ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch, WriterToken,
+    RetentionCondition, ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch,
+    WriterToken,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -55,6 +56,9 @@ pub enum ServerRequest {
     Evict,
     SetRetention {
         retention_s: Option<u64>,
+        /// Servers before release 0.3.0 ignore it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        condition: Option<RetentionCondition>,
     },
     /// Result: the `DatabaseLimits` in force.
     UpdateLimits {
@@ -164,6 +168,9 @@ pub enum ServerRequest {
     /// States that a controller may take over, and ignores the database of the frame.
     AnnounceController {
         process_id: ProcessId,
+        /// The host name and the listen address, which one process has at a time.
+        #[serde(default)]
+        address: Option<String>,
     },
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
     Failpoint(FailpointRequest),

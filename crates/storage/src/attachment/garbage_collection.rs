@@ -3,7 +3,11 @@
 //! `oldest_lsn` is raised in the manifest before any file below it is dropped, and an object is
 //! deleted only after a stored manifest has dropped it and its last reader has finished (I5).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use pagestore_manifest::{
     DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, ObjectName, VersionHold, get_copy_key,
@@ -111,19 +115,30 @@ fn compute_undelete_hold_end(
 impl Attachment {
     /// Sets how long history is kept. `None` keeps all of it.
     pub async fn set_retention(self: &Arc<Self>, retention_s: Option<u64>) -> Result<()> {
-        self.set_retention_if(retention_s, || Ok(())).await
+        self.set_retention_if(retention_s, |_, _| Ok(())).await
     }
 
-    /// Like [`Self::set_retention`]. `check_condition` runs under the lock of the manifest.
+    pub(super) fn get_retention_version(&self, manifest: &Manifest) -> u64 {
+        manifest.retention_version + self.unstored_retention_change_count.load(Ordering::Relaxed)
+    }
+
+    /// Like [`Self::set_retention`]. `check_condition` runs under the lock of the manifest, and gets
+    /// the current retention and its version.
     pub async fn set_retention_if(
         self: &Arc<Self>,
         retention_s: Option<u64>,
-        check_condition: impl FnOnce() -> Result<()> + Send + 'static,
+        check_condition: impl FnOnce(Option<u64>, u64) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let now = self.store.process.environment.get_cluster_time().latest;
+        let attachment = self.clone();
         self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
-            check_condition()?;
             let old_s = manifest.retention_s;
+            check_condition(old_s, attachment.get_retention_version(manifest))?;
+            if attachment.store.get_format_level() >= FormatLevel::V3 {
+                manifest.retention_version += 1;
+            } else {
+                attachment.unstored_retention_change_count.fetch_add(1, Ordering::Relaxed);
+            }
             if let Some((new_s, hold)) = retention_s.zip(find_undelete_hold(manifest))
                 && hold.expiration_time > now
             {

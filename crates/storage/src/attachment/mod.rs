@@ -111,6 +111,8 @@ pub struct Attachment {
     manifest_lock: tokio::sync::Mutex<()>,
     flush_lock: tokio::sync::Mutex<()>,
     history_update_queues: garbage_collection::HistoryUpdateQueues,
+    /// The calls that have set the retention below format level 3, where the manifest does not count them.
+    unstored_retention_change_count: AtomicU64,
     pending_holds: pending_holds::PendingHolds,
     /// Held by a listing that sorts the pages of large memory layers.
     listing_lock: tokio::sync::Mutex<()>,
@@ -183,6 +185,7 @@ impl Attachment {
             manifest_lock: tokio::sync::Mutex::new(()),
             flush_lock: tokio::sync::Mutex::new(()),
             history_update_queues: Default::default(),
+            unstored_retention_change_count: Default::default(),
             pending_holds: Default::default(),
             listing_lock: tokio::sync::Mutex::new(()),
             is_flush_scheduled: AtomicBool::new(false),

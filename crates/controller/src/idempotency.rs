@@ -1,0 +1,60 @@
+//! Keeps the calls with an idempotency key in the catalog, so that a delayed attempt of one that has
+//! succeeded changes nothing on a later leader either.
+//!
+//! A call is recorded after its change and before its reply. If the leader fails in between, the caller
+//! has no result yet, and repeats the call.
+
+use pagestore_protocol::{
+    CallHeader, Response,
+    control::{ControllerRequest, LogServerRequest},
+};
+use pagestore_types::{ApiError, envelope::FormatLevel};
+
+use crate::{catalog::Change, leader::Leader};
+
+/// Returns `None` for a call that is not recorded. An update has a `request_id` instead, and a deletion an id.
+pub(crate) fn find_call_digest(header: CallHeader, request: &ControllerRequest) -> Option<u128> {
+    use ControllerRequest::*;
+    (header.is_idempotency_key && !matches!(request, UpdateDatabase { .. } | DeleteDatabase { .. }))
+        .then(|| header.compute_digest(request))
+}
+
+impl Leader {
+    pub async fn record_completed_call(&self, digest: u128) -> Result<(), ApiError> {
+        let record = self.catalog.transact(|transaction| {
+            if transaction.required_level >= FormatLevel::V3 {
+                transaction.push(Change::PutCompletedCall(digest));
+            }
+            Ok(())
+        });
+        record.await
+    }
+
+    /// Answers the repetition of a completed call with the current state.
+    pub async fn answer_completed_call(
+        &self,
+        request: ControllerRequest,
+    ) -> Result<Response, ApiError> {
+        use ControllerRequest::*;
+        self.term.check_lease().await?;
+        Ok(match request {
+            CreateDatabase { name, .. } => {
+                Response::encode_json(&self.get_database(&name.into(), None).await?)
+            }
+            MoveDatabase { database, .. } => {
+                Response::encode_json(&self.get_catalog_entry(&database).await?)
+            }
+            DrainServer { server } | ActivateServer { server } => {
+                Response::encode_json(&self.servers.get_server(&server)?)
+            }
+            SetRebalancePaused { .. } | UpdateDefaults { .. } => {
+                Response::encode_json(&self.servers.describe_cluster())
+            }
+            LogServer(
+                LogServerRequest::Drain { server } | LogServerRequest::Activate { server },
+            ) => Response::encode_json(&self.log_servers.describe_server(&server)?),
+            // The removal of a server has no result.
+            _ => Response::encode_json(&()),
+        })
+    }
+}

@@ -1,0 +1,99 @@
+//! An HTTP call that shortens a retention, and is delivered after a later call has set it.
+
+use pagestore_platform::Environment;
+use pagestore_protocol::control::DefaultsUpdate;
+use pagestore_types::envelope::FormatLevel;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const DATABASE_URI: &str = "/v1/databases/orders";
+const DEFAULTS_URI: &str = "/v1/cluster/defaults";
+
+async fn send_update(cluster: &Cluster, uri: &str, body: &Value) -> Value {
+    cluster.call_http_api(CONTROLLER, "PATCH", uri, &body.to_string()).await
+}
+
+/// Delivers calls of which no attempt has arrived before, and checks that each is refused as a whole.
+async fn check_delayed_calls_are_refused(cluster: &Cluster, uri: &str) {
+    let mut bodies = vec![
+        json!({"retention_s": 1}),
+        json!({"retention_s": 1, "max_reads_per_s": 5}),
+        json!({"retention_s": 1, "expected_retention_version": 0}),
+    ];
+    if uri == DATABASE_URI {
+        bodies.extend([
+            json!({"retention_s": 1, "is_pinned": true}),
+            json!({"retention_s": 1, "max_reads_per_s": 5, "request_id": 1}),
+            json!({"retention_s": 1, "name": "archive", "expected_retention_version": 0}),
+        ]);
+    }
+    let expected = cluster.call_http_api(CONTROLLER, "GET", uri, "").await;
+    for body in bodies {
+        let reply = send_update(cluster, uri, &body).await;
+        assert_eq!(reply["error"]["code"], "invalid_argument", "{uri} {body}: {reply}");
+        assert_eq!(cluster.call_http_api(CONTROLLER, "GET", uri, "").await, expected, "{body}");
+    }
+}
+
+async fn start_cluster_at_level(level: FormatLevel) -> Cluster {
+    let cluster = Cluster::new();
+    let environment = Environment::simulated(&cluster.network, "creator");
+    pagestore_bucket::create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+    cluster.start_nodes(2).await
+}
+
+/// The later call uses the binary protocol. With `has_fault`, the owner and the leader change afterwards.
+async fn check_later_retention_stays(
+    level: FormatLevel,
+    retention_s: Option<u64>,
+    has_fault: bool,
+) {
+    let mut cluster = start_cluster_at_level(level).await;
+    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+    database.set_retention(retention_s).await.unwrap();
+    let update = DefaultsUpdate { retention_s: Some(retention_s), ..Default::default() };
+    cluster.client.update_defaults(update).await.unwrap();
+    if has_fault {
+        cluster.client.move_database(id, get_server_id(1)).await.unwrap();
+        cluster.restart_controller().await;
+    }
+    for uri in [DATABASE_URI, DEFAULTS_URI] {
+        check_delayed_calls_are_refused(&cluster, uri).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_http_call_shortens_no_later_retention() {
+    for retention_s in [None, Some(3600)] {
+        check_later_retention_stays(FormatLevel::V2, retention_s, false).await;
+        check_later_retention_stays(FormatLevel::V3, retention_s, true).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_current_http_call_and_its_retry_set_the_retention() {
+    for level in [FormatLevel::V2, FormatLevel::V3] {
+        let cluster = start_cluster_at_level(level).await;
+        cluster.create_counter("orders", 0).await;
+        for uri in [DATABASE_URI, DEFAULTS_URI] {
+            let mut version = Value::Null;
+            for (retention_s, needs_version) in [
+                (Some(60), false),
+                (Some(600), false),
+                (Some(6), true),
+                (None, false),
+                (Some(1), true),
+            ] {
+                let expected_version = if needs_version { version.clone() } else { Value::Null };
+                let body = json!({"retention_s": retention_s, "expected_retention_version": expected_version});
+                for _ in 0..2 {
+                    let reply = send_update(&cluster, uri, &body).await;
+                    assert!(reply["error"].is_null(), "{reply}");
+                    assert_eq!(reply["retention_s"].as_u64(), retention_s);
+                    version = reply["retention_version"].clone();
+                }
+            }
+        }
+    }
+}
