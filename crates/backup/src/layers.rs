@@ -46,8 +46,23 @@ impl LayerFile {
         key: &str,
         job: &'a Job,
     ) -> Result<Option<(Bytes, SemaphorePermit<'a>)>, ApiError> {
-        let byte_count = self.descriptor.byte_count;
-        let permit = job.reserve_transfer(byte_count).await;
+        let content = self.read_uncounted_content(bucket, key, job).await?;
+        if content.is_some() {
+            job.update_progress(|progress| {
+                progress.transferred_bytes += self.descriptor.byte_count
+            });
+        }
+        Ok(content)
+    }
+
+    /// Like [`Self::read_content`], without adding to the job's `transferred_bytes`.
+    pub async fn read_uncounted_content<'a>(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        job: &'a Job,
+    ) -> Result<Option<(Bytes, SemaphorePermit<'a>)>, ApiError> {
+        let permit = job.reserve_transfer(self.descriptor.byte_count).await;
         let Some(object) = bucket.get(key).await? else { return Ok(None) };
         verify_layer_file(
             &object.content,
@@ -55,7 +70,6 @@ impl LayerFile {
             &self.identity,
         )
         .map_err(|error| create_corruption_error(key, &error))?;
-        job.update_progress(|progress| progress.transferred_bytes += byte_count);
         Ok(Some((object.content, permit)))
     }
 }

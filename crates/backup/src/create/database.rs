@@ -1,6 +1,6 @@
 //! Copies one manifest version of a database, with its layers.
 //!
-//! It pins nothing, so an abandoned backup costs the cluster nothing. If compaction deletes a layer
+//! It pins no file, so an abandoned backup costs the cluster nothing. If compaction deletes a layer
 //! first, the copy continues with a newer manifest, most of whose layers it already has.
 //!
 //! Invariant: each layer is copied once, however many branches list it concurrently.
@@ -13,7 +13,6 @@ use std::{
 };
 
 use futures::TryStreamExt;
-use pagestore_bucket::Bucket;
 use pagestore_client::{Database, DatabaseInfo};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
@@ -24,6 +23,7 @@ use pagestore_types::{ApiError, CommitInfo, DatabaseId, ErrorCode, Lsn, VersionQ
 use parking_lot::Mutex;
 use tokio::{sync::OnceCell, time::sleep};
 
+use super::target_version::TargetVersion;
 use crate::{
     BackedUpDatabase, BackupId, BackupStore, Cluster, Job,
     catalog::BackupRecord,
@@ -32,6 +32,8 @@ use crate::{
 };
 
 const MAX_ATTEMPT_COUNT: usize = 32;
+/// Later attempts hold a version, which costs two writes of the manifest.
+const UNHELD_ATTEMPT_COUNT: usize = 3;
 const CONFIRMATION_DELAY: Duration = Duration::from_millis(100);
 
 /// The backup that has uploaded a layer, or `None` if the cluster no longer had it.
@@ -39,7 +41,7 @@ type Location = Option<Arc<BackupId>>;
 
 pub(super) struct DatabaseCopier {
     pub cluster: Cluster,
-    backup_bucket: Bucket,
+    store: BackupStore,
     pub job: Job,
     backup_id: Arc<BackupId>,
     /// The location and size of the objects that this backup may refer to without copying them.
@@ -78,7 +80,7 @@ impl DatabaseCopier {
         }
         Ok(Self {
             cluster: cluster.clone(),
-            backup_bucket: store.bucket.clone(),
+            store: store.clone(),
             job: job.clone(),
             backup_id,
             reusable_layers,
@@ -91,6 +93,19 @@ impl DatabaseCopier {
         info: &DatabaseInfo,
     ) -> Result<DatabaseEntry, ApiError> {
         let database = self.cluster.client.open_database_from_info(info.clone());
+        let mut target =
+            TargetVersion::new(database.clone(), self.store.environment.generate_u64());
+        let result = self.copy_version(info, &database, &mut target).await;
+        target.release_hold().await;
+        result
+    }
+
+    async fn copy_version(
+        self: &Arc<Self>,
+        info: &DatabaseInfo,
+        database: &Database,
+        target: &mut TargetVersion,
+    ) -> Result<DatabaseEntry, ApiError> {
         let durable_lsn = database.get_status().await?.durable_lsn;
         let mut manifest = self.read_manifest(info.id).await?;
         if manifest.flushed.lsn < durable_lsn {
@@ -98,7 +113,7 @@ impl DatabaseCopier {
             manifest = self.read_manifest(info.id).await?;
         }
         let mut last_error = String::new();
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
             if manifest.flushed.lsn < durable_lsn {
                 return Err(ApiError::unavailable(format!(
                     "object {} ends below the durable LSN {durable_lsn} after a flush; the bucket \
@@ -106,7 +121,7 @@ impl DatabaseCopier {
                     get_manifest_key(info.id)
                 )));
             }
-            if !has_commit(&database, manifest.flushed).await? {
+            if !has_commit(database, manifest.flushed).await? {
                 // It may have expired since, or be a streamed commit that is not acknowledged yet.
                 last_error = format!(
                     "the database lacks the last commit of object {}; the bucket may be a copy of \
@@ -118,7 +133,10 @@ impl DatabaseCopier {
                 continue;
             }
             last_error = "compaction replaces the layers faster than they can be copied".into();
-            let copies = self.copy_layers(&manifest).await?;
+            if attempt_index >= UNHELD_ATTEMPT_COUNT {
+                manifest = target.limit_manifest(manifest).await?;
+            }
+            let copies = target.hold_during(self.copy_layers(&manifest)).await?;
             let locations = manifest.layers.iter().map(|layer| copies[&layer.name.id].clone());
             if let Some(locations) = locations.collect() {
                 return Ok(DatabaseEntry {
@@ -177,6 +195,7 @@ impl DatabaseCopier {
     async fn copy_layer(&self, file: &LayerFile) -> Result<Location, ApiError> {
         if let Some((location, byte_count)) = self.reusable_layers.get(&file.identity.name.id)
             && *byte_count == file.descriptor.byte_count
+            && (*location == self.backup_id || self.is_intact(file, location).await)
         {
             self.job.update_progress(|progress| progress.reused_bytes += byte_count);
             return Ok(Some(location.clone()));
@@ -187,8 +206,15 @@ impl DatabaseCopier {
         else {
             return Ok(None);
         };
-        self.backup_bucket.put(&file.get_backup_key(&self.backup_id), content).await?;
+        self.store.bucket.put(&file.get_backup_key(&self.backup_id), content).await?;
         Ok(Some(self.backup_id.clone()))
+    }
+
+    /// Returns whether the earlier backup `location` has a readable, undamaged copy of `file`.
+    async fn is_intact(&self, file: &LayerFile, location: &BackupId) -> bool {
+        let key = file.get_backup_key(location);
+        let result = file.read_uncounted_content(&self.store.bucket, &key, &self.job).await;
+        matches!(result, Ok(Some(_)))
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod database;
 mod passes;
+mod target_version;
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -196,7 +196,7 @@ async fn damaged_layer_fails_only_its_database_and_a_later_backup_replaces_it() 
         .await
         .expect_error(ErrorCode::DatabaseNotFound);
     run_command("create", &[]).await;
-    run_command("verify", &["corrupt"]).await;
+    run_command("verify", &[]).await;
     let full = run_command("create --full", &[]).await;
 
     damage_layers("pagestore").await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_backup::{BackupId, RestoreOptions};
-use pagestore_client::{CreateOptions, Database, DatabaseUpdate};
+use pagestore_client::{CreateOptions, Database, DatabaseUpdate, Lsn};
 use pagestore_manifest::{Manifest, RESTORED_GENERATION, read_existing_manifest, replace_manifest};
 use tokio::time::sleep;
 
@@ -360,4 +360,67 @@ async fn a_restored_streamed_commit_does_not_expire_versions_by_a_delay_that_was
     let layers = cluster.get_manifest(id).await.layers;
     // The retention takes the delay of such a layer for unknown, until its rewrite records one.
     assert!(layers.iter().map(|layer| layer.name.is_provisional()).eq([false, true]), "{layers:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incremental_backup_replaces_a_damaged_file_of_its_base() {
+    let (source, backups) = (Cluster::start(1).await, Backups::new());
+    let mut counter = source.create_counter("orders", 0).await;
+    counter.database.flush().await.unwrap();
+    counter.increment().await.unwrap();
+    let first = backups.create_backup(&source).await;
+    let key = backups.objects.list_keys("").into_iter().find(|key| key.contains("/layers/"));
+    let key = key.unwrap();
+    let damaged_bytes = backups.objects.count_bytes(&key);
+    backups.objects.corrupt_object(&key, 10);
+    let (cluster, job) = (connect_as(&source, "command"), Job::default());
+    let report = backups.store.create_backup(&cluster, false, &job).await.unwrap();
+    let target = start_other_cluster(MemoryStore::new()).await;
+    assert_eq!(backups.restore_all(&target, "command").await.failures, []);
+    assert_eq!(
+        (report.transferred_bytes, report.reused_bytes),
+        (damaged_bytes, first.transferred_bytes - damaged_bytes)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_replaces_layers_faster_than_they_are_copied_is_backed_up() {
+    for retention_s in [None, Some(1)] {
+        let (source, backups) = (Cluster::start(1).await, Backups::new());
+        let mut counter = source.create_counter("orders", 0).await;
+        let database = counter.database.clone();
+        database.set_retention(retention_s).await.unwrap();
+        let filter = RequestFilter::new(RequestKind::Get, "/layers/").with_client(SLOW_COMMAND);
+        let stall_layers = || source.store.intercept_requests(filter.clone(), Interception::Stall);
+        // Each download waits for enough flushes to cause a compaction, and for its deletions.
+        let mut stall = stall_layers();
+        let replace_layers = async {
+            loop {
+                stall.wait_until_reached().await;
+                for _ in 0..20 {
+                    counter.increment().await.unwrap();
+                    database.flush().await.unwrap();
+                    sleep(Duration::from_millis(100)).await;
+                }
+                stall = stall_layers();
+            }
+        };
+        let report = tokio::select! {
+            biased;
+            report = backups.create_backup(&source) => report,
+            never = replace_layers => never,
+        };
+        let target = start_other_cluster(MemoryStore::new()).await;
+        let options = RestoreOptions { keeps_history: true, ..RestoreOptions::default() };
+        let restored = backups.restore_databases(&target, "command", options).await.unwrap();
+        assert_eq!(restored.failures, []);
+        let (copy, entry) = (open_database(&target, "orders").await, &report.databases[0]);
+        assert_eq!(copy.get_status().await.unwrap().durable_lsn, entry.lsn);
+        for lsn in entry.oldest_lsn.0.max(1)..=entry.lsn.0 {
+            assert_eq!(copy.read_page(0, Lsn(lsn)).await.unwrap()[..8], lsn.to_le_bytes());
+        }
+        add_value(&copy, [0], 1, 1).await;
+        // No hold remains.
+        database.expire_versions(Lsn::MAX).await.unwrap();
+    }
 }
