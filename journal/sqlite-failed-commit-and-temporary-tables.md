@@ -20,5 +20,12 @@ The tests are `attachments::a_failed_commit_keeps_no_temporary_change_beside_a_l
 **A regression of that.** A tester of the fixes, a model, found that an empty `:memory:` database got every such commit refused: `BEGIN IMMEDIATE` writes its first page, which opens
 the journal. A database that was empty no longer counts (`an_empty_temporary_database_gets_no_commit_refused`).
 
-**Open.** Its journal is the same with and without changes, so tables that the failed transaction has created there remain. A pragma could tell, but by SQLite's source the end of
-a statement inside the first phase would start the commit again.
+**The first tables.** The journal of a database that was empty is the same with and without changes. A pragma could tell, but by SQLite's source the end of a statement inside the first
+phase would start the commit again. The earlier state is known, though: after a failure in the second phase, the VFS restores an empty database into it with the backup interface
+(`a_failed_commit_keeps_no_first_table_of_a_temporary_database`).
+
+**A super-journal.** Found by a model while reading SQLite's rollback. With two locked durable databases, SQLite 3.40.1 names the super-journal in the journal of a temporary file too, and skips its rollback
+if that is missing. The VFS said that no file exists, so a failed commit kept all 1,500 changed rows. It now reports the super-journal of the thread's last commit as existing. The bundled 3.55
+is not affected, so the test is in Python: `test_a_failed_commit_with_a_super_journal_rolls_back_a_temporary_table`.
+
+**Open.** SQLite refuses that restore while a query of the connection is unfinished, so the first tables remain then (`..._beside_an_unfinished_query`, expected to fail).

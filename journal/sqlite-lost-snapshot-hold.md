@@ -18,3 +18,7 @@ Sending it after 250 ms was rejected, because a
 loaded cluster would get needless holds, which block `expire_versions`. The hold in memory does not survive a restart or a move,
 as the expected failures `a_hold_that_waits_in_an_outage_outlasts_a_restart` and `..._a_move` show. The tests are
 `a_hold_protects_its_version_from_its_arrival_in_an_outage` and `requests::a_snapshot_is_held_although_no_status_arrives`.
+
+**The first snapshot.** Those 2 s exceeded a retention below 3 s. The status that opens a database has the retention, so the first wait now ends when that one requires the hold, and after 2 s at the latest.
+It costs no request. A process does not learn of a retention that is set or lowered between its last status and the outage. The test is
+`requests::a_first_snapshot_is_held_within_a_short_retention_although_no_status_arrives`. It now repeats its attempt with new tokens, because a busy machine can delay one; without the fix, each takes 2.25 s.

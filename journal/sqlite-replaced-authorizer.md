@@ -18,3 +18,6 @@ and fails if the authorizer is gone. Giving the main database a method table wou
 By SQLite's source, no callback is left for it. The pragma reaches only the file of the main database, which has none, and the authorizer. From then on the pager
 neither unlocks nor locks, and has the page in its cache. `cache_size=0` would force a read of every page, but the application can reset that too. The trace, progress
 and commit hooks have one owner each, like the authorizer, and a virtual table is told of a transaction's end only if that has written to it.
+
+Two more designs were rejected from reading. With `SQLITE_ENABLE_MEMORY_MANAGEMENT`, all caches share one limit, so `cache_size=0` does not evict the first page. A method table for the main file
+would make SQLite take a temporary database for one that it has already opened, and flush its pages to nowhere.

@@ -13,4 +13,7 @@ transaction from there. A wrapper in the Python package would have left out the 
 
 **Test.** `test_serialize_fails_if_a_page_cannot_be_read` in the Python package.
 
-**Open.** If the connection already has its lock, or takes none because of `immutable=1`, the VFS gets no call before the reads, apart from a pragma that it cannot tell from `PRAGMA page_count`.
+**Inside a transaction.** If the connection already has its lock, or takes none because of `immutable=1`, the only call before the reads is the preparation of that pragma, whose text SQLite
+does not show yet. Copying for every `PRAGMA page_count` would download a database for a query of its size. By SQLite's source, the statement cannot be expired to have it prepared again with its text.
+The VFS therefore walks the stack for the address of `sqlite3_serialize`, which the extension's routine table has. That costs one walk for each `PRAGMA page_count` in a transaction before 3.55, and an immutable
+connection keeps its copy until it is closed. A SQLite without unwind tables still returns zeros there. The tests are `test_serialize_in_a_transaction_fails_if_a_page_cannot_be_read` and the two after it.

@@ -20,4 +20,9 @@ that has spilled takes it early. Observing from the local file's callbacks was r
 which no authorizer sees. A `SELECT` was rejected, because it can be denied too, and can load the schema of the file that is being locked. The test is
 `a_local_wal_database_does_not_commit_with_another_if_the_authorizer_denies_pragmas`.
 
-**Open.** Under such an authorizer the journal mode of later local databases stays unknown, so a `BEGIN IMMEDIATE` with two of them is refused although it changes neither.
+**Unknown journal modes.** Under such an authorizer the mode of later local databases stays unknown, so a `BEGIN IMMEDIATE` with two of them was refused although it changed neither. The commit could not wait
+for the second phase, whose errors SQLite ignores with a super-journal. It is now sent when SQLite deletes the super-journal: all first phases have passed by then, and an error still rolls back.
+The tests are `unchanged_local_databases_do_not_get_a_commit_refused_if_the_authorizer_denies_pragmas` and the one after it.
+
+**Open.** A local main database has its super-journal in its own VFS, and the rollback of a temporary file deletes it too, so the refusal stays in those cases. Until the later file's first phase,
+an unchanged one makes the same calls as one with `journal_mode=OFF` whose first page has changed. `an_unchanged_local_main_database_gets_no_commit_refused_...` is expected to fail.

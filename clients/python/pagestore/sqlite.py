@@ -10,6 +10,8 @@ from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
+from pagestore._connection import Connection, combine_factory
+
 EXTENSION_PATH = Path(__file__).with_name("libpagestore_sqlite.so")
 """The loadable extension, for other bindings and for the `sqlite3` shell."""
 
@@ -48,6 +50,7 @@ def connect(
     uri = f"file:{quote(name, safe='')}?{urlencode(pairs, quote_via=quote)}"
     if "%00" in uri:  # SQLite would drop the rest of the value, and could open another database.
         raise ValueError("the name and the parameters must not contain a NUL character")
+    options["factory"] = combine_factory(options.get("factory", Connection), Connection)
     connection: sqlite3.Connection = sqlite3.connect(uri, uri=True, **options)
     return connection
 

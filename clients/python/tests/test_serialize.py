@@ -1,7 +1,9 @@
 """`serialize` returns the database or fails, also in an SQLite that ignores a failed read."""
 
+import os
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
+from urllib.parse import quote
 
 import pytest
 
@@ -49,16 +51,43 @@ def test_serialize_fails_if_a_page_cannot_be_read(client, name, reader):
         reader.serialize()
 
 
-@pytest.mark.xfail(
-    sqlite3.sqlite_version_info < (3, 55),
-    strict=True,
-    raises=AssertionError,
-    reason="a known issue",
-)
-def test_serialize_in_a_transaction_returns_no_wrong_page(client, name, reader, expected_image):
+def test_serialize_in_a_transaction_fails_if_a_page_cannot_be_read(client, name, reader):
     reader.execute("BEGIN")
     reader.execute("SELECT * FROM other").fetchall()
     client.revoke_tokens(name)
-    with suppress(sqlite3.OperationalError):
-        is_exact = reader.serialize()[100:] == expected_image
-        assert is_exact
+    # An application's own pragma reads no page.
+    reader.execute("PRAGMA page_count").fetchall()
+    with pytest.raises(sqlite3.OperationalError):
+        reader.serialize()
+
+
+def test_serialize_of_an_immutable_connection_fails_if_a_page_cannot_be_read(
+    client, name, expected_image
+):
+    lsn = client.open_database(name).get_status().durable_lsn
+    # A past version has no page of the process's cache.
+    with closing(pagestore.sqlite.connect(name)) as writer:
+        writer.executescript("UPDATE items SET value = randomblob(10000000)")
+    url = quote(os.environ["PAGESTORE_URL"], safe="")
+    parameters = f"lsn={lsn}&immutable=1&url={url}&token={client.issue_token(name)}"
+    with closing(sqlite3.connect(f"file:{name}?vfs=pagestore&{parameters}", uri=True)) as reader:
+        reader.execute("SELECT * FROM other").fetchall()
+        client.revoke_tokens(name)
+        with pytest.raises(sqlite3.OperationalError):
+            reader.serialize()
+
+
+def test_serialize_in_a_write_transaction_leaves_no_outdated_page(name, expected_image):
+    with closing(pagestore.sqlite.connect(name, isolation_level=None)) as writer:
+        writer.executescript("INSERT INTO other VALUES (1), (2), (3)")
+        # This statement keeps the read lock beyond the commit.
+        pending_cursor = writer.execute("SELECT * FROM other")
+        writer.execute("BEGIN")
+        writer.execute("UPDATE items SET value = zeroblob(10000000)")
+        with closing(sqlite3.connect(":memory:")) as copy:
+            copy.deserialize(writer.serialize())
+            writer.execute("COMMIT")
+            for connection in (copy, writer):
+                query = "SELECT value = zeroblob(10000000) FROM items"
+                assert connection.execute(query).fetchall() == [(1,)]
+        pending_cursor.close()

@@ -36,6 +36,8 @@ struct Entry {
 pub enum CommitPhase {
     /// SQLite can still roll back, so any error can be reported, `SQLITE_BUSY` included.
     First,
+    /// Between the phases. SQLite deletes the super-journal there, and still heeds an error.
+    SuperJournalDeletion,
     /// Another file's first phase may still fail, and must not do so after the commit. No database
     /// that precedes this file may have changed, since it would commit even if this one fails.
     Second,
@@ -56,6 +58,8 @@ struct Inner {
     prepared_commit: Weak<()>,
     /// Is alive from a durable commit until SQLite unlocks its file.
     stored_commit: Weak<()>,
+    /// The failure of a commit whose result the driver may have ignored.
+    unreported_failure: Option<Error>,
 }
 
 pub struct ConnectionState {
@@ -72,6 +76,8 @@ pub struct WriteRegistration {
     state: Arc<ConnectionState>,
     journal: Option<JournalHandle>,
     prepared_commit: Option<Arc<()>>,
+    /// Whether the commit has got [`CommitPhase::SuperJournalDeletion`].
+    pub awaits_super_journal_deletion: bool,
 }
 
 impl ConnectionState {
@@ -117,6 +123,16 @@ impl ConnectionState {
         self.inner.lock().may_lack_journal |= mode.starts_with(['o', 'O']);
     }
 
+    /// Keeps the first of several errors, which has caused the others.
+    pub fn record_unreported_failure(&self, error: Error) {
+        self.inner.lock().unreported_failure.get_or_insert(error);
+    }
+
+    /// Returns a recorded failure once.
+    pub fn take_unreported_failure(&self) -> Result<()> {
+        self.inner.lock().unreported_failure.take().map_or(Ok(()), Err)
+    }
+
     pub fn observe_local_files(self: &Arc<Self>, connection: Connection) {
         connection.observe_local_files(Arc::<Self>::downgrade(self));
     }
@@ -142,19 +158,34 @@ impl ConnectionState {
         self.observe_local_files(connection);
         let journal = connection.find_journal();
         self.inner.lock().write_journals.push(journal);
-        WriteRegistration { state: self.clone(), journal, prepared_commit: None }
+        WriteRegistration {
+            state: self.clone(),
+            journal,
+            prepared_commit: None,
+            awaits_super_journal_deletion: false,
+        }
+    }
+
+    /// Returns the connection whose super-journal has `path`.
+    fn find_by_super_journal(path: &str) -> Option<(Connection, Weak<Self>)> {
+        let (main_path, _) = path.rsplit_once("-mj")?;
+        STATES.lock().values().find_map(|entry| {
+            let (connection, path) = entry.main_file.as_ref()?;
+            (path == main_path).then(|| (*connection, entry.state.clone()))
+        })
+    }
+
+    /// Sends the commit that waits for the deletion of the super-journal `path`, if there is one.
+    pub fn delete_super_journal(path: &str) -> Result<()> {
+        let Some((connection, _)) = Self::find_by_super_journal(path) else { return Ok(()) };
+        connection.use_write_locked_files(|file| file.commit_at_super_journal_deletion())
     }
 
     /// Checks a commit for which SQLite opens the super-journal `path` through this VFS. That
     /// happens whenever several databases are locked, however few have changed.
     pub fn prepare_super_journal(path: &str) -> Result<()> {
-        let main_path = path.rsplit_once("-mj").map(|(main_path, _)| main_path);
-        let (connection, state) = (STATES.lock().values())
-            .find_map(|entry| {
-                let (connection, path) = entry.main_file.as_ref()?;
-                (Some(path.as_str()) == main_path).then(|| (*connection, entry.state.clone()))
-            })
-            .ok_or(Error::SeveralDatabases)?;
+        let (connection, state) =
+            Self::find_by_super_journal(path).ok_or(Error::SeveralDatabases)?;
         let others =
             Vec::from_iter(connection.list_write_locked_databases().into_iter().map(|it| it.0));
         let changed_count = others.iter().filter(|other| **other == OtherDatabase::Changed).count()
@@ -189,12 +220,27 @@ impl WriteRegistration {
             }
             OtherDatabase::Changed | OtherDatabase::Wal => true,
         };
+        // A local file whose mode is unknown is refused in its own first phase if it has changed. Only
+        // a main database in pagestore has its super-journal in this VFS, and the rollback of a
+        // temporary database deletes that too.
+        let can_await_deletion = inner.credentials.is_some()
+            && others.iter().all(|entry @ &(other, _)| match other {
+                OtherDatabase::UnknownJournalMode => true,
+                OtherDatabase::Temporary => false,
+                _ => !may_have_changed(entry),
+            });
+        let is_undecided = has_super_journal && others.iter().any(may_have_changed);
         // With a super-journal, SQLite ignores errors in the second phase.
         if others.iter().any(|(other, _)| *other == OtherDatabase::Changed)
             || (self.prepared_commit.is_none() && inner.prepared_commit.strong_count() > 0)
-            || (has_super_journal && others.iter().any(may_have_changed))
+            || (is_undecided && !can_await_deletion)
         {
             return Err(Error::SeveralDatabases);
+        }
+        if is_undecided {
+            self.awaits_super_journal_deletion = true;
+            inner.prepared_commit = Arc::downgrade(self.prepared_commit.get_or_insert_default());
+            return Ok(CommitPhase::SuperJournalDeletion);
         }
         // Nothing precedes the main database, so it can wait for a temporary one at no cost.
         let must_wait = |entry @ &(other, is_later): &(OtherDatabase, bool)| {

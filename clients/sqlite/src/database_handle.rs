@@ -105,10 +105,11 @@ impl DatabaseHandle {
         shared: Arc<SharedDatabase>,
         client: Arc<SharedClient>,
         remote: Database,
+        retention_s: Option<u64>,
     ) -> Arc<Self> {
         Arc::new(Self {
             shared,
-            holds: SnapshotHolds::new(remote.clone()),
+            holds: SnapshotHolds::new(remote.clone(), retention_s),
             verified_connection_count: AtomicU64::new(remote.get_connection_count()),
             remote,
             client,

@@ -28,6 +28,11 @@ pub enum Error {
     InterruptedWithRollback,
     #[error("the transaction is stored, but a later write of COMMIT failed with result code {0}")]
     FailedWriteAfterCommit(c_int),
+    #[error("the commit of a statement that was reset, or of a closed blob, has failed: {message}")]
+    FailedCommitInReset { result_code: c_int, message: String },
+    /// [`Self::FailedCommitInReset`], for a later transaction, to which its result code does not apply.
+    #[error("this statement is refused to report an earlier error: {0}")]
+    EarlierFailure(Box<Error>),
     #[error("the transaction may or may not be stored as LSN {lsn}: {cause}")]
     UnknownCommitOutcome { lsn: Lsn, cause: ApiError },
     #[error("the transaction is not stored: its changes exceed max_commit_bytes {0}")]
@@ -115,6 +120,7 @@ impl Error {
             Self::StaleSnapshot => ffi::SQLITE_BUSY_SNAPSHOT,
             Self::FencedWithRollback(_) => ffi::SQLITE_IOERR_LOCK,
             Self::Interrupted => ffi::SQLITE_INTERRUPT,
+            Self::FailedCommitInReset { result_code, .. } => *result_code,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
             Self::UnknownCommitOutcome { .. } | Self::FailedWriteAfterCommit(_) => {
                 ffi::SQLITE_IOERR_FSYNC

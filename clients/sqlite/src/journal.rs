@@ -7,7 +7,7 @@ const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 /// Returns what to write to a journal in place of `data`.
 ///
 /// SQLite does not roll back a journal that names a missing super-journal, and those of this VFS
-/// never exist by name. None is needed, since a transaction changes only one database. The record
+/// exist for no other. None is needed, since a transaction changes only one database. The record
 /// is valid once it ends with the magic number, which no other write consists of.
 pub fn omit_super_journal_record(data: &[u8]) -> &[u8] {
     if data == JOURNAL_MAGIC { &[0; JOURNAL_MAGIC.len()] } else { data }

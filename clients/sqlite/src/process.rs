@@ -147,7 +147,8 @@ impl DatabaseLocator {
             None => self.share_client(Client::new(self.credentials.create_client_config()?)?),
         };
         let remote = client.reopen_database(&handle.remote);
-        let handle = DatabaseHandle::new(handle.shared.clone(), client, remote);
+        let retention_s = handle.holds.get_known_retention_s();
+        let handle = DatabaseHandle::new(handle.shared.clone(), client, remote, retention_s);
         handle.clone().confirm_snapshot().await?;
         Ok(self.register_handle(handle))
     }
@@ -203,7 +204,7 @@ impl DatabaseLocator {
                 SharedDatabase::new(runtime, pages, &status, last_commit)
             });
         drop(registry);
-        Ok(self.register_handle(DatabaseHandle::new(shared, client, remote)))
+        Ok(self.register_handle(DatabaseHandle::new(shared, client, remote, status.retention_s)))
     }
 
     fn register_handle(self, handle: Arc<DatabaseHandle>) -> Arc<DatabaseHandle> {

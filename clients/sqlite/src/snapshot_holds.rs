@@ -3,7 +3,7 @@
 //! Invariants:
 //! - A task runs while any transaction is registered. It sends nothing until one has lasted for
 //!   `CHECK_INTERVAL`, and takes a hold only if the database has a retention that could end soon. If no
-//!   status arrives in time, as in an outage of the store, it acts on the last one or assumes that it could.
+//!   status arrives in time, as in an outage of the store, it acts on the last retention that it knows.
 //! - One hold, at the lowest LSN of those that have lasted that long and have not expired, covers them
 //!   all, since it keeps later versions.
 
@@ -21,7 +21,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// How long the hold of a killed process lasts.
 const HOLD_DURATION: Duration = Duration::from_secs(120);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(30);
-/// How long the first status may take, after which a hold is sent without it.
+/// How long the first status may take at most, because the retention may have changed since the open.
 const FIRST_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
@@ -47,8 +47,9 @@ impl Reader {
 
 #[derive(Default)]
 struct State {
-    /// The `retention_s` of the last status, if there was one.
-    last_retention_s: Option<Option<u64>>,
+    /// That of the last status, or else the one that was known at the open.
+    retention_s: Option<u64>,
+    has_status: bool,
     readers: BTreeMap<u64, Reader>,
     next_reader_id: u64,
     is_task_running: bool,
@@ -72,8 +73,12 @@ impl Drop for SnapshotHold {
 }
 
 impl SnapshotHolds {
-    pub fn new(remote: Database) -> Arc<Self> {
-        Arc::new(Self { remote, state: Mutex::default() })
+    pub fn new(remote: Database, retention_s: Option<u64>) -> Arc<Self> {
+        Arc::new(Self { remote, state: Mutex::new(State { retention_s, ..State::default() }) })
+    }
+
+    pub fn get_known_retention_s(&self) -> Option<u64> {
+        self.state.lock().retention_s
     }
 
     pub fn hold_snapshot(
@@ -154,9 +159,10 @@ impl SnapshotHolds {
     }
 
     async fn is_hold_needed(&self, reader: Reader) -> Result<bool, ApiError> {
-        let status_timeout = match self.state.lock().last_retention_s {
-            Some(retention_s) => reader.compute_hold_delay(retention_s).max(CHECK_INTERVAL),
-            None => FIRST_STATUS_TIMEOUT,
+        let status_timeout = {
+            let state = self.state.lock();
+            let max_timeout = if state.has_status { Duration::MAX } else { FIRST_STATUS_TIMEOUT };
+            reader.compute_hold_delay(state.retention_s).clamp(CHECK_INTERVAL, max_timeout)
         };
         // A shorter `timeout_ms` ends one request, but not the wait.
         let get_status = async {
@@ -169,7 +175,8 @@ impl SnapshotHolds {
         };
         let Ok(status) = timeout(status_timeout, get_status).await else { return Ok(true) };
         let retention_s = status?.retention_s;
-        self.state.lock().last_retention_s = Some(retention_s);
+        let mut state = self.state.lock();
+        (state.retention_s, state.has_status) = (retention_s, true);
         Ok(reader.compute_hold_delay(retention_s).is_zero())
     }
 }

@@ -35,6 +35,8 @@ pub struct Transaction {
     /// A commit is attempted only once.
     is_commit_started: bool,
     pub registration: WriteRegistration,
+    /// The temporary databases that were empty, and that SQLite commits before this one is sent.
+    pub new_temporary_schemas: Vec<std::ffi::CString>,
 }
 
 impl Transaction {
@@ -48,6 +50,7 @@ impl Transaction {
             written_size: 0,
             is_commit_started: false,
             registration,
+            new_temporary_schemas: Vec::new(),
             database,
         }
     }

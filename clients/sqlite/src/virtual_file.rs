@@ -1,6 +1,8 @@
 //! The safe interface behind SQLite's `sqlite3_io_methods`.
 
-use crate::error::Result;
+use std::ffi::c_int;
+
+use crate::error::{Error, Result};
 
 pub enum PragmaResult {
     /// SQLite must execute the pragma.
@@ -38,10 +40,18 @@ pub trait VirtualFile {
         Ok(())
     }
 
+    /// Follows the first commit phase of all databases, if this VFS has their super-journal.
+    fn commit_at_super_journal_deletion(&mut self) -> Result<()> {
+        Ok(())
+    }
+
     /// The second commit phase.
     fn commit(&mut self) -> Result<()> {
         Ok(())
     }
+
+    /// Follows a failed write, truncation or commit phase, whose result code has `default_code`.
+    fn record_write_failure(&mut self, _error: &Error, _default_code: c_int) {}
 
     /// Discards any writes that have not been committed.
     fn end_write(&mut self) {}

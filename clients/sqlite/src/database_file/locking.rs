@@ -58,6 +58,12 @@ impl DatabaseFile {
         Ok(())
     }
 
+    /// Many drivers ignore the result of a reset, so the next transaction fails in its place.
+    pub(super) fn report_earlier_failure(&self) -> Result<()> {
+        let result = self.connection_state.take_unreported_failure();
+        result.map_err(|error| Error::EarlierFailure(Box::new(error)))
+    }
+
     /// Moves to the snapshot of a new transaction.
     pub(super) fn select_snapshot(&mut self) -> Result<()> {
         self.inherit_credentials()?;
@@ -130,7 +136,7 @@ impl DatabaseFile {
     /// Reads the whole snapshot while SQLite still heeds an error.
     pub(super) fn copy_snapshot_for_serialize(&mut self) -> Result<()> {
         let size = self.get_size();
-        if size == 0 || size > MAX_SERIALIZED_BYTES || !self.connection.may_ignore_read_errors() {
+        if size == 0 || size > MAX_SERIALIZED_BYTES || self.snapshot_copy.is_some() {
             return Ok(());
         }
         let (reader, mut copy) = (self.get_reader()?, TemporaryFile::default());
@@ -158,6 +164,7 @@ impl DatabaseFile {
     }
 
     pub(super) fn start_transaction(&mut self) -> Result<()> {
+        self.report_earlier_failure()?;
         let lock = match std::mem::take(&mut self.write_state) {
             WriteState::Requested(Some(lock)) => lock,
             write_state => {
@@ -210,6 +217,7 @@ impl DatabaseFile {
         let transaction = self.get_transaction()?;
         let phase = transaction.registration.choose_commit_phase(connection, has_super_journal)?;
         if phase == CommitPhase::Second {
+            transaction.new_temporary_schemas = connection.list_earlier_new_temporary_databases();
             return Ok(());
         }
         // SQLite itself shrinks the file only in the second phase.
@@ -218,6 +226,9 @@ impl DatabaseFile {
             .contains(&new_size)
         {
             self.truncate(new_size).map_err(Error::require_rollback)?;
+        }
+        if phase == CommitPhase::SuperJournalDeletion {
+            return Ok(());
         }
         self.send_commit()
     }
@@ -229,6 +240,7 @@ impl DatabaseFile {
         let has_first_page = transaction.read_page(0, 0, &mut first_page)?;
         let snapshot = transaction.commit()?;
         self.commit_lsn = Some(snapshot.lsn);
+        self.snapshot_copy = None;
         let _registration = self.connection_state.register_stored_commit(self.connection);
         self.write_state = WriteState::Committed { _registration };
         self.get_reader()?.reset(snapshot);

@@ -14,6 +14,7 @@ mod opening;
 mod pragmas;
 
 use std::{
+    ffi::c_int,
     ops::Range,
     sync::{Arc, atomic::AtomicBool},
 };
@@ -221,6 +222,7 @@ impl VirtualFile for DatabaseFile {
             return Ok(());
         }
         self.expire_prepared_pragmas();
+        self.report_earlier_failure()?;
         self.check_locking_mode()?;
         if !self.options.is_read_only {
             self.connection_state.inspect_local_files(self.connection);
@@ -235,6 +237,9 @@ impl VirtualFile for DatabaseFile {
             self.write_state = WriteState::Unlocked;
         }
         result.map(|()| self.register_read_transaction())?;
+        if !self.connection.may_ignore_read_errors() {
+            return Ok(());
+        }
         self.copy_snapshot_for_serialize().inspect_err(|_| {
             self.end_write();
             self.end_read();
@@ -264,11 +269,34 @@ impl VirtualFile for DatabaseFile {
         self.run_first_commit_phase(has_super_journal)
     }
 
-    fn commit(&mut self) -> Result<()> {
+    fn commit_at_super_journal_deletion(&mut self) -> Result<()> {
         match &self.write_state {
-            WriteState::Writing(transaction) if transaction.has_changes() => self.send_commit(),
+            WriteState::Writing(it) if it.registration.awaits_super_journal_deletion => {
+                self.send_commit().map_err(Error::require_rollback)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn commit(&mut self) -> Result<()> {
+        match &mut self.write_state {
+            WriteState::Writing(transaction) if transaction.has_changes() => {
+                let schemas = std::mem::take(&mut transaction.new_temporary_schemas);
+                self.send_commit().inspect_err(|_| {
+                    schemas.iter().for_each(|schema| self.connection.clear_database(schema));
+                })
+            }
             // Nothing may fail here, since another database may have stored the transaction.
             _ => Ok(()),
+        }
+    }
+
+    fn record_write_failure(&mut self, error: &Error, default_code: c_int) {
+        if self.connection.is_committing_in_reset() {
+            self.connection_state.record_unreported_failure(Error::FailedCommitInReset {
+                result_code: error.get_result_code(default_code),
+                message: error.to_string(),
+            });
         }
     }
 

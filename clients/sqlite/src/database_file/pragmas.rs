@@ -7,7 +7,7 @@ use crate::{
     error::{Error, Result},
     interface::get_last_error,
     options::Credentials,
-    virtual_file::PragmaResult,
+    virtual_file::{PragmaResult, VirtualFile},
     write_prediction::starts_with_keyword,
 };
 
@@ -30,6 +30,10 @@ impl DatabaseFile {
                 self.has_prepared_pragma = true;
                 return Ok(PragmaResult::Value(get_last_error()));
             }
+            ("pagestore_check_commit", None) => {
+                self.connection_state.take_unreported_failure()?;
+                return Ok(PragmaResult::Value("ok".to_owned()));
+            }
             ("pagestore_token", Some(token)) => {
                 let credentials =
                     Credentials { token: token.to_owned(), ..self.locator.credentials.clone() };
@@ -48,6 +52,15 @@ impl DatabaseFile {
             }
             ("locking_mode", Some(mode)) if mode.eq_ignore_ascii_case("exclusive") => {
                 return Err(Error::ExclusiveLocking);
+            }
+            // Without a transaction, the `SHARED` lock follows and makes the copy.
+            ("page_count", None)
+                if self.read_transaction.is_some()
+                    && self.connection.is_preparing_unchecked_serialize() =>
+            {
+                self.check_page_access()?;
+                self.inherit_credentials()?;
+                self.copy_snapshot_for_serialize()?;
             }
             ("journal_mode", Some(mode)) => self.connection_state.record_journal_mode(mode),
             ("page_size", Some(size)) => {

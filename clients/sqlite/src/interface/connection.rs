@@ -5,7 +5,7 @@
 //! caller's transaction.
 
 use std::{
-    ffi::{CStr, c_int},
+    ffi::{CStr, CString, c_int},
     iter,
     ops::Range,
     ptr,
@@ -17,6 +17,7 @@ use std::{
 
 use super::{
     authorizer::take_pragma_observation,
+    call_stack::has_caller,
     ffi,
     host::{Host, copy_string, create_c_string},
     io_methods::OpenFile,
@@ -35,6 +36,8 @@ use crate::{
 const JOURNAL_HEADER_BYTES: usize = 28;
 /// The field with the database's page count before the transaction.
 const JOURNAL_PAGE_COUNT_RANGE: Range<usize> = 16..20;
+/// Returns 1 if it runs inside the `sqlite3_step` of another statement, and otherwise 0.
+const NESTING_QUERY: &str = "SELECT pagestore_is_nested()";
 
 /// A connection, as seen from one of its files. It is valid during that file's callbacks.
 #[derive(Clone, Copy)]
@@ -189,6 +192,15 @@ impl Connection {
         unsafe { OpenFile::downcast(file) }.map(|file| file.use_content(body))
     }
 
+    /// Runs `body` on each file of this VFS that is in a write transaction.
+    pub fn use_write_locked_files(
+        self,
+        body: impl Fn(&mut dyn VirtualFile) -> Result<()>,
+    ) -> Result<()> {
+        (self.list_databases().filter(|(schema, _)| self.is_write_locked(schema)))
+            .try_for_each(|(schema, _)| self.use_file(schema, &body).unwrap_or(Ok(())))
+    }
+
     /// Returns the schema name and file of each open database.
     fn list_databases(&self) -> impl Iterator<Item = (&CStr, *mut ffi::File)> {
         let get_schema = move |index| {
@@ -278,14 +290,36 @@ impl Connection {
             .any(|(_, other)| other == file)
     }
 
-    /// Returns whether a temporary database, or one in memory, has changed and commits before this file.
+    /// Returns the temporary databases, and those in memory, that commit before this file.
+    fn list_earlier_temporary_databases(&self) -> impl Iterator<Item = (&CStr, JournalHandle)> {
+        (self.list_databases().take_while(|&(_, file)| !ptr::eq(file, self.file)))
+            .filter(|(schema, _)| self.is_temporary(schema))
+            .map(|(schema, _)| (schema, JournalHandle(self.get_journal_file(schema))))
+    }
+
+    /// Returns whether one of those has changed, and was not empty.
     pub fn has_earlier_temporary_changes(self) -> bool {
-        self.list_databases().take_while(|&(_, file)| !ptr::eq(file, self.file)).any(
-            |(schema, _)| {
-                self.is_temporary(schema)
-                    && JournalHandle(self.get_journal_file(schema)).has_changed_existing_database()
-            },
-        )
+        self.list_earlier_temporary_databases().any(|(_, it)| it.has_changed_existing_database())
+    }
+
+    /// Returns those that were empty and may have changed. Their journals do not tell.
+    pub fn list_earlier_new_temporary_databases(self) -> Vec<CString> {
+        self.list_earlier_temporary_databases()
+            .filter(|(_, journal)| journal.has_header() && !journal.has_changed_existing_database())
+            .map(|(schema, _)| schema.to_owned())
+            .collect()
+    }
+
+    /// Restores an empty database into `schema`. SQLite refuses that while a statement is reading.
+    pub fn clear_database(self, schema: &CStr) {
+        let page_size = self.query_pragma(schema, "page_size");
+        self.use_empty_database(|empty| {
+            // A database in memory takes only pages of its own size.
+            if let Some(page_size) = page_size {
+                empty.start_statement(&format!("PRAGMA page_size = {page_size}"));
+            }
+            self.run_backup(schema, empty, c"main", -1);
+        });
     }
 
     /// Returns the state of each, and whether SQLite commits it after this file.
@@ -384,18 +418,32 @@ impl Connection {
 
     /// A backup of no pages begins a read transaction without a statement.
     fn read_header_without_authorizer(self, schema: &CStr) {
-        let (api, mut destination) = (self.host.api, ptr::null_mut());
-        // SAFETY: the names are NUL-terminated, and both handles end here. `close` accepts null.
+        self.use_empty_database(|empty| empty.run_backup(c"main", self, schema, 0));
+    }
+
+    /// Runs `body` with a new connection to a database in memory, unless the open fails.
+    fn use_empty_database(self, body: impl FnOnce(Self)) {
+        let (api, mut pointer) = (self.host.api, ptr::null_mut());
+        // SAFETY: the name is NUL-terminated, and the connection ends here. `close` accepts null.
         unsafe {
-            if api.open()(c":memory:".as_ptr(), &mut destination) == ffi::SQLITE_OK {
-                let backup =
-                    api.backup_init()(destination, c"main".as_ptr(), self.pointer, schema.as_ptr());
-                if !backup.is_null() {
-                    api.backup_step()(backup, 0);
-                    api.backup_finish()(backup);
-                }
+            if api.open()(c":memory:".as_ptr(), &mut pointer) == ffi::SQLITE_OK {
+                body(Self::new(self.host, pointer));
             }
-            api.close()(destination);
+            api.close()(pointer);
+        }
+    }
+
+    /// Copies `page_count` pages of `source` into `schema`, or all if that is negative.
+    fn run_backup(self, schema: &CStr, source: Self, source_schema: &CStr, page_count: c_int) {
+        let (api, source_schema) = (self.host.api, source_schema.as_ptr());
+        // SAFETY: the names are NUL-terminated, and the backup ends here.
+        unsafe {
+            let backup =
+                api.backup_init()(self.pointer, schema.as_ptr(), source.pointer, source_schema);
+            if !backup.is_null() {
+                api.backup_step()(backup, page_count);
+                api.backup_finish()(backup);
+            }
         }
     }
 
@@ -510,6 +558,36 @@ impl Connection {
         };
         self.host.version_number < ffi::CHECKED_SERIALIZE_VERSION_NUMBER
             && self.list_running_statements().any(|(sql, _)| is_own_page_count(sql) == Some(true))
+    }
+
+    /// Like [`Self::may_ignore_read_errors`], while that pragma is being prepared. Its text is not
+    /// available yet, and only the call stack tells it from an application's `PRAGMA page_count`.
+    pub fn is_preparing_unchecked_serialize(self) -> bool {
+        self.host.version_number < ffi::CHECKED_SERIALIZE_VERSION_NUMBER
+            // SAFETY: every supported version has this entry, which is null if it omits the routine.
+            && unsafe { self.host.api.get_serialize_address() }.is_some_and(has_caller)
+    }
+
+    /// Returns whether a statement or a blob handle is committing outside `sqlite3_step`, that is in
+    /// `sqlite3_reset`, `sqlite3_finalize` or `sqlite3_blob_close`.
+    pub fn is_committing_in_reset(self) -> bool {
+        // SAFETY: the connection is open.
+        (unsafe { self.host.api.get_autocommit()(self.pointer) } != 0)
+            && self.list_running_statements().any(|(_, is_read_only)| !is_read_only)
+            && self.query_text(NESTING_QUERY).as_deref() == Some("0")
+    }
+
+    /// Computes the result of [`NESTING_QUERY`]. SQLite expands a nested statement as a comment.
+    pub(super) fn is_nesting_query_nested(self) -> Option<bool> {
+        let statement =
+            self.list_statements().find(|it| self.get_sql(*it) == NESTING_QUERY.as_bytes())?;
+        // SAFETY: the statement belongs to this connection, and its text is null or must be freed.
+        unsafe {
+            let text = self.host.api.expanded_sql()(statement);
+            let is_nested = copy_string(text).map(|text| text.starts_with("--"));
+            self.host.api.free()(text.cast());
+            is_nested
+        }
     }
 
     /// Returns `None` if this version of SQLite has no such routine.

@@ -95,6 +95,18 @@ pub struct BusyHandler {
 #[repr(transparent)]
 pub struct ApiRoutines(*const *const c_void);
 
+impl ApiRoutines {
+    /// Returns the address of `sqlite3_serialize`, which a build can omit.
+    ///
+    /// # Safety
+    ///
+    /// The version of SQLite must be at least [`MIN_VERSION_NUMBER`].
+    pub unsafe fn get_serialize_address(self) -> Option<usize> {
+        // SAFETY: guaranteed by the caller.
+        Some(unsafe { *self.0.add(263) }.addr()).filter(|address| *address != 0)
+    }
+}
+
 /// Declares each routine by its index in the table. The generated test compares every index with
 /// the address of the function of that name in a linked SQLite.
 macro_rules! declare_routines {
@@ -149,6 +161,8 @@ declare_routines! {
         OpaqueFunction
     ) -> c_int;
     57 => fn finalize(*mut Statement) -> c_int;
+    58 => fn free(*mut c_void);
+    60 => fn get_autocommit(*mut Sqlite) -> c_int;
     67 => fn libversion_number() -> c_int;
     69 => fn mprintf(*const c_char, ...) -> *mut c_char;
     70 => fn open(*const c_char, *mut *mut Sqlite) -> c_int;
@@ -179,6 +193,7 @@ declare_routines! {
     187 => fn uri_boolean(*const c_char, *const c_char, c_int) -> c_int;
     189 => fn uri_parameter(*const c_char, *const c_char) -> *const c_char;
     192 => fn auto_extension(EntryPoint) -> c_int;
+    215 => fn expanded_sql(*mut Statement) -> *mut c_char;
     245 => fn uri_key(*const c_char, c_int) -> *const c_char;
     252 => fn txn_state(*mut Sqlite, *const c_char) -> c_int;
     264 => fn db_name(*mut Sqlite, c_int) -> *const c_char;

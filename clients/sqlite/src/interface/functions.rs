@@ -1,4 +1,4 @@
-//! The SQL functions `pagestore_lsn([schema])` and `pagestore_last_error()`.
+//! The SQL functions `pagestore_lsn([schema])` and `pagestore_last_error()`, and one for the VFS itself.
 
 use std::{
     ffi::{CStr, c_int},
@@ -18,11 +18,11 @@ const MAX_HOST_COUNT: usize = 4;
 /// instance of the functions, with an index in this array.
 static HOSTS: [OnceLock<&'static Host>; MAX_HOST_COUNT] =
     [const { OnceLock::new() }; MAX_HOST_COUNT];
-const FUNCTIONS: [[ffi::SqlFunction; 2]; MAX_HOST_COUNT] = [
-    [return_lsn::<0>, return_last_error::<0>],
-    [return_lsn::<1>, return_last_error::<1>],
-    [return_lsn::<2>, return_last_error::<2>],
-    [return_lsn::<3>, return_last_error::<3>],
+const FUNCTIONS: [[ffi::SqlFunction; 3]; MAX_HOST_COUNT] = [
+    [return_lsn::<0>, return_last_error::<0>, return_is_nested::<0>],
+    [return_lsn::<1>, return_last_error::<1>, return_is_nested::<1>],
+    [return_lsn::<2>, return_last_error::<2>, return_is_nested::<2>],
+    [return_lsn::<3>, return_last_error::<3>, return_is_nested::<3>],
 ];
 
 /// # Safety
@@ -33,11 +33,12 @@ pub unsafe fn register_functions(host: &'static Host, connection: *mut ffi::Sqli
     else {
         return;
     };
-    let [lsn_function, last_error_function] = FUNCTIONS[index];
+    let [lsn_function, last_error_function, is_nested_function] = FUNCTIONS[index];
     for (name, argument_count, function) in [
         (c"pagestore_lsn", 0, lsn_function),
         (c"pagestore_lsn", 1, lsn_function),
         (c"pagestore_last_error", 0, last_error_function),
+        (c"pagestore_is_nested", 0, is_nested_function),
     ] {
         // SAFETY: guaranteed by the caller.
         unsafe {
@@ -93,6 +94,21 @@ unsafe extern "C" fn return_last_error<const HOST_INDEX: usize>(
     if let Some(host) = HOSTS[HOST_INDEX].get() {
         // SAFETY: SQLite passes a valid context.
         unsafe { return_text(host, context, &get_last_error()) };
+    }
+}
+
+unsafe extern "C" fn return_is_nested<const HOST_INDEX: usize>(
+    context: *mut ffi::Context,
+    _argument_count: c_int,
+    _arguments: *mut *mut ffi::Value,
+) {
+    let Some(&host) = HOSTS[HOST_INDEX].get() else { return };
+    // SAFETY: SQLite passes a valid context.
+    unsafe {
+        let connection = Connection::new(host, host.api.context_db_handle()(context));
+        if let Some(is_nested) = connection.is_nesting_query_nested() {
+            host.api.result_int64()(context, is_nested.into());
+        }
     }
 }
 

@@ -127,6 +127,19 @@ fn run_method(
     file.host.run_callback(default_code, || file.use_content(body))
 }
 
+/// Like [`run_method`], for a call that can be part of a commit.
+#[inline]
+fn run_write_method(
+    file: *mut ffi::File,
+    default_code: c_int,
+    body: impl FnOnce(&mut dyn VirtualFile) -> Result<()>,
+) -> c_int {
+    run_method(file, default_code, |file| {
+        body(file).inspect_err(|error| file.record_write_failure(error, default_code))?;
+        Ok(ffi::SQLITE_OK)
+    })
+}
+
 unsafe extern "C" fn close_file(file: *mut ffi::File) -> c_int {
     // SAFETY: SQLite does not use the file after this call.
     let OpenFile { host, content, .. } = unsafe { file.cast::<OpenFile>().read() };
@@ -180,16 +193,16 @@ unsafe extern "C" fn write_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    run_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
+    run_write_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
         // SAFETY: `data` has `length` readable bytes.
         let data = unsafe { slice::from_raw_parts(data.cast(), length as usize) };
-        file.write_at(data, offset as u64).map(|()| ffi::SQLITE_OK).map_err(Error::require_rollback)
+        file.write_at(data, offset as u64).map_err(Error::require_rollback)
     })
 }
 
 unsafe extern "C" fn truncate_file(file: *mut ffi::File, size: i64) -> c_int {
-    run_method(file, ffi::SQLITE_IOERR_TRUNCATE, |file| {
-        file.truncate(size as u64).map(|()| ffi::SQLITE_OK).map_err(Error::require_rollback)
+    run_write_method(file, ffi::SQLITE_IOERR_TRUNCATE, |file| {
+        file.truncate(size as u64).map_err(Error::require_rollback)
     })
 }
 
@@ -249,13 +262,13 @@ unsafe extern "C" fn control_file(
             }
             // The argument is the name of a super-journal, or null.
             ffi::SQLITE_FCNTL_SYNC => {
-                return run_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
-                    file.prepare_commit(!argument.is_null()).map(|()| ffi::SQLITE_OK)
+                return run_write_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
+                    file.prepare_commit(!argument.is_null())
                 });
             }
             ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
-                return run_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
-                    file.commit().map(|()| ffi::SQLITE_OK).map_err(Error::require_rollback)
+                return run_write_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
+                    file.commit().map_err(Error::require_rollback)
                 });
             }
             // While the content is borrowed, the pragma is one that the VFS itself runs.

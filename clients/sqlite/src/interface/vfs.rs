@@ -29,6 +29,12 @@ pub const VFS_NAME: &CStr = c"pagestore";
 thread_local! {
     /// The lock request for which this thread is running the busy handler.
     pub static LOCK_COMPLETION: RefCell<Option<Completion>> = const { RefCell::new(None) };
+    /// The super-journal of this thread's last commit that had one.
+    static SUPER_JOURNAL_PATH: RefCell<Option<String>> = const { RefCell::new(None) };
+}
+
+fn is_current_super_journal(path: &str) -> bool {
+    SUPER_JOURNAL_PATH.try_with(|it| it.borrow().as_deref() == Some(path)).unwrap_or(false)
 }
 
 pub fn create_vfs(host: &'static Host) -> ffi::Vfs {
@@ -74,7 +80,11 @@ unsafe extern "C" fn open_file(
         // SAFETY: `path` is null or NUL-terminated.
         let content = match unsafe { copy_string(path) } {
             Some(name) if flags & ffi::SQLITE_OPEN_SUPER_JOURNAL != 0 => {
-                ConnectionState::prepare_super_journal(&name)?;
+                // A rollback opens it again.
+                if !is_current_super_journal(&name) {
+                    ConnectionState::prepare_super_journal(&name)?;
+                    let _ = SUPER_JOURNAL_PATH.try_with(|it| it.replace(Some(name)));
+                }
                 Content::Open(Box::new(TemporaryFile::default()))
             }
             _ if flags & ffi::SQLITE_OPEN_WAL != 0 => {
@@ -140,19 +150,35 @@ unsafe fn parse_request(
 }
 
 /// SQLite deletes only journals, which are gone once they are closed.
-extern "C" fn delete_file(_: *mut ffi::Vfs, _path: *const c_char, _must_sync: c_int) -> c_int {
-    ffi::SQLITE_OK
+unsafe extern "C" fn delete_file(
+    vfs: *mut ffi::Vfs,
+    path: *const c_char,
+    _must_sync: c_int,
+) -> c_int {
+    // SAFETY: `application_data` is the leaked `Host`, and `path` is NUL-terminated.
+    let (host, path) = unsafe { (&*(*vfs).application_data.cast::<Host>(), CStr::from_ptr(path)) };
+    host.run_callback(ffi::SQLITE_IOERR_WRITE, || {
+        if let Some(path) =
+            path.to_str().ok().filter(|path| path.contains("-mj") && !path.ends_with("-journal"))
+        {
+            ConnectionState::delete_super_journal(path)?;
+        }
+        Ok(ffi::SQLITE_OK)
+    })
 }
 
-/// SQLite asks about journals and WAL files, which never exist by name.
+/// SQLite asks about journals and WAL files, which never exist by name. It rolls a temporary database
+/// back only if the super-journal exists.
 unsafe extern "C" fn check_access(
     _: *mut ffi::Vfs,
-    _path: *const c_char,
+    path: *const c_char,
     _flags: c_int,
     is_accessible: *mut c_int,
 ) -> c_int {
-    // SAFETY: SQLite passes a writable pointer.
-    unsafe { *is_accessible = 0 };
+    // SAFETY: `path` is NUL-terminated, and SQLite passes a writable pointer.
+    unsafe {
+        *is_accessible = CStr::from_ptr(path).to_str().is_ok_and(is_current_super_journal).into()
+    };
     ffi::SQLITE_OK
 }
 

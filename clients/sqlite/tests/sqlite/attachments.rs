@@ -332,17 +332,49 @@ fn an_empty_temporary_database_gets_no_commit_refused() {
     }
 }
 
-/// A known issue: the journal of a database that was empty is the same with and without changes.
+#[test]
+fn a_failed_commit_keeps_no_first_table_of_a_temporary_database() {
+    let cluster = TestCluster::start(1);
+    for (main_uri, schema, page_size) in [
+        (":memory:", "main", 4096),
+        (":memory:", "main", 1024),
+        ("", "main", 4096),
+        ("", "temp", 4096),
+    ] {
+        let connection = open_with_empty_main_database(&cluster, main_uri);
+        connection.execute_batch(&format!("PRAGMA main.page_size = {page_size}")).unwrap();
+        let sql = format!(
+            "BEGIN IMMEDIATE; CREATE TABLE {schema}.staging AS SELECT zeroblob(5000000);
+             PRAGMA {schema}.user_version = 1; INSERT INTO other.items VALUES (1)"
+        );
+        connection.execute_batch(&sql).unwrap();
+        cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
+        assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
+        let table_count: i64 =
+            query_value(&connection, &format!("SELECT count(*) FROM {schema}.sqlite_schema"));
+        assert_eq!(table_count, 0, "the new table has committed");
+        assert_eq!(query_value::<i64>(&connection, &format!("PRAGMA {schema}.user_version")), 0);
+        assert_integrity(&connection);
+        connection.busy_timeout(Duration::from_secs(120)).unwrap();
+        connection.execute_batch(&format!("{}; COMMIT", sql.replace(" IMMEDIATE", ""))).unwrap();
+    }
+}
+
+/// A known issue: SQLite refuses to empty a database while a statement of its connection is reading.
 #[test]
 #[should_panic(expected = "the new table has committed")]
-fn a_failed_commit_keeps_no_first_table_of_a_temporary_database() {
+fn a_failed_commit_keeps_no_first_table_of_a_temporary_database_beside_an_unfinished_query() {
     let cluster = TestCluster::start(1);
     let connection = open_with_empty_main_database(&cluster, ":memory:");
     let sql =
         "BEGIN IMMEDIATE; CREATE TABLE main.staging(value); INSERT INTO other.items VALUES (1)";
     connection.execute_batch(sql).unwrap();
+    let mut query = connection.prepare("SELECT * FROM other.items").unwrap();
+    let mut rows = query.query([]).unwrap();
+    rows.next().unwrap();
     cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
     connection.execute_batch("COMMIT").unwrap_err();
+    drop(rows);
     let table_count: i64 = query_value(&connection, "SELECT count(*) FROM main.sqlite_schema");
     assert_eq!(table_count, 0, "the new table has committed");
 }

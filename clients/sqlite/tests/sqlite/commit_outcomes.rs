@@ -227,19 +227,66 @@ pub fn set_pragma_denial(connection: &Connection) {
     unsafe { sqlite3_set_authorizer(connection.handle(), Some(deny_pragmas), ptr::null_mut()) };
 }
 
-/// A known issue: only a pragma tells that a local database has a journal.
-#[test]
-#[should_panic(expected = "the commit is refused")]
-fn unchanged_local_databases_do_not_get_a_commit_refused_if_the_authorizer_denies_pragmas() {
-    let cluster = TestCluster::start(1);
-    let connection = open_with_unchanged_attachment(&cluster);
-    set_pragma_denial(&connection);
+/// Attaches the local databases `first` and `second`, and denies pragmas before the VFS has seen them.
+fn open_with_unknown_journal_modes(cluster: &TestCluster, journal_mode: &str) -> Connection {
+    let connection = open_with_unchanged_attachment(cluster);
     for name in ["first", "second"] {
         let path = cluster.directory.path().join(name);
         Connection::open(&path).unwrap().execute_batch("CREATE TABLE outbox(value)").unwrap();
         let sql = format!("ATTACH 'file:{}?vfs=unix' AS {name}", path.display());
         connection.execute_batch(&sql).unwrap();
     }
+    connection.execute_batch(&format!("PRAGMA second.journal_mode = {journal_mode}")).unwrap();
+    set_pragma_denial(&connection);
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    connection
+}
+
+#[test]
+fn unchanged_local_databases_do_not_get_a_commit_refused_if_the_authorizer_denies_pragmas() {
+    let cluster = TestCluster::start(1);
+    let connection = open_with_unknown_journal_modes(&cluster, "DELETE");
+    let insert = "BEGIN IMMEDIATE; INSERT INTO items VALUES (zeroblob(5000000))";
+    connection.execute_batch(insert).unwrap();
+    connection.execute_batch("COMMIT").expect("the commit is refused");
+    connection.execute_batch(insert).unwrap();
+    cluster.runtime.block_on(cluster.open_database("items").open_writer()).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
+    assert_eq!(query_value::<i64>(&connection, COUNT_ITEMS), 1);
+    connection.execute_batch(&format!("{insert}; COMMIT")).unwrap();
+    let reader = cluster.open_isolated_connection("items", "");
+    assert_eq!(query_value::<i64>(&reader, COUNT_ITEMS), 2);
+    assert_integrity(&reader);
+}
+
+#[test]
+fn a_local_database_without_a_journal_does_not_commit_with_another_if_the_authorizer_denies_pragmas()
+ {
+    let cluster = TestCluster::start(1);
+    let connection = open_with_unknown_journal_modes(&cluster, "OFF");
+    let sql = "BEGIN IMMEDIATE; INSERT INTO items VALUES (1); INSERT INTO second.outbox VALUES (1)";
+    connection.execute_batch(sql).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
+    for table in ["items", "second.outbox"] {
+        assert_eq!(query_value::<i64>(&connection, &format!("SELECT count(*) FROM {table}")), 0);
+    }
+}
+
+/// A known issue: the super-journal of a local main database does not pass through the VFS.
+#[test]
+#[should_panic(expected = "the commit is refused")]
+fn an_unchanged_local_main_database_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
+    let cluster = TestCluster::start(1);
+    drop(open_with_unchanged_attachment(&cluster));
+    let [main_path, later_path] = ["main", "later"].map(|name| cluster.directory.path().join(name));
+    for path in [&main_path, &later_path] {
+        Connection::open(path).unwrap().execute_batch("CREATE TABLE outbox(value)").unwrap();
+    }
+    let connection = Connection::open(main_path).unwrap();
+    let uri = cluster.create_uri("items", "");
+    let sql = format!("ATTACH '{uri}' AS other; ATTACH '{}' AS later", later_path.display());
+    connection.execute_batch(&sql).unwrap();
+    set_pragma_denial(&connection);
     connection.execute_batch("BEGIN IMMEDIATE; INSERT INTO items VALUES (1)").unwrap();
     connection.execute_batch("COMMIT").expect("the commit is refused");
 }

@@ -12,6 +12,7 @@ mod parameters;
 mod random_sql;
 mod refusals;
 mod requests;
+mod resets;
 mod restores;
 mod stock;
 mod support;

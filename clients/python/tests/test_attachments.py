@@ -1,0 +1,31 @@
+"""Transactions over several databases, in a SQLite older than the one of the Rust tests."""
+
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+import pagestore.sqlite
+from pagestore import Client
+
+
+def test_a_failed_commit_with_a_super_journal_rolls_back_a_temporary_table(
+    client: Client, name: str
+) -> None:
+    with closing(pagestore.sqlite.connect(name, isolation_level=None)) as connection:
+        # The temporary table exceeds the cache, so its database has a file.
+        connection.executescript(f"""
+            PRAGMA temp_store = FILE; CREATE TABLE items(value);
+            ATTACH 'file:{name}-events?vfs=pagestore' AS other; CREATE TABLE other.events(value);
+            CREATE TEMP TABLE staging AS
+                WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM numbers LIMIT 1500)
+                SELECT 0 AS value, zeroblob(3000) FROM numbers;
+            BEGIN IMMEDIATE; INSERT INTO events VALUES (1); UPDATE staging SET value = 1;
+        """)
+        client.open_database(f"{name}-events").open_writer()
+        with pytest.raises(sqlite3.OperationalError):
+            connection.commit()
+        connection.rollback()
+        assert connection.execute("SELECT sum(value) FROM staging").fetchall() == [(0,)]
+        connection.execute("UPDATE staging SET value = 2")
+        assert connection.execute("PRAGMA temp.integrity_check").fetchall() == [("ok",)]

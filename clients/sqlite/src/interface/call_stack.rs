@@ -1,0 +1,35 @@
+//! Finds out which function of SQLite has led to the current callback.
+
+use std::{
+    ffi::{c_int, c_void},
+    ptr,
+};
+
+/// Covers the frames of this library and of SQLite's parser, in a debug build too.
+const MAX_FRAME_COUNT: usize = 64;
+const CONTINUE_UNWINDING: c_int = 0;
+const STOP_UNWINDING: c_int = 4;
+
+type FrameVisitor = unsafe extern "C" fn(*mut c_void, *mut c_void) -> c_int;
+
+// The standard library links the system's unwinder.
+unsafe extern "C" {
+    fn _Unwind_Backtrace(visit_frame: FrameVisitor, argument: *mut c_void) -> c_int;
+    fn _Unwind_GetRegionStart(context: *mut c_void) -> usize;
+}
+
+/// Returns whether the function at `function_address` is running on this thread. The search ends at
+/// the first frame without unwind information.
+pub fn has_caller(function_address: usize) -> bool {
+    unsafe extern "C" fn record_frame(context: *mut c_void, argument: *mut c_void) -> c_int {
+        // SAFETY: the unwinder passes a valid context, and `argument` is the vector below.
+        let (addresses, address) =
+            unsafe { (&mut *argument.cast::<Vec<usize>>(), _Unwind_GetRegionStart(context)) };
+        addresses.push(address);
+        if addresses.len() < MAX_FRAME_COUNT { CONTINUE_UNWINDING } else { STOP_UNWINDING }
+    }
+    let mut addresses = Vec::<usize>::with_capacity(MAX_FRAME_COUNT);
+    // SAFETY: the vector outlives the call.
+    unsafe { _Unwind_Backtrace(record_frame, ptr::from_mut(&mut addresses).cast()) };
+    addresses.contains(&function_address)
+}

@@ -1,0 +1,62 @@
+//! Statements that commit in `sqlite3_reset`, whose result many drivers ignore.
+
+use rusqlite::{Connection, ffi::*};
+
+use crate::support::*;
+
+const UPDATE: &str = "UPDATE items SET value = value + 1 RETURNING value";
+const SUM: &str = "SELECT sum(value) FROM items";
+
+/// Runs `UPDATE` to its first row, and then resets it or runs it to its end.
+fn run_update(cluster: &TestCluster, connection: &Connection, is_fenced: bool, is_reset: bool) {
+    let mut statement = connection.prepare(UPDATE).unwrap();
+    let mut rows = statement.query([]).unwrap();
+    rows.next().unwrap();
+    if is_fenced {
+        cluster.runtime.block_on(cluster.open_database("items").open_writer()).unwrap();
+    }
+    if !is_reset {
+        assert_eq!(rows.next().is_err(), is_fenced);
+    }
+}
+
+fn open_items(cluster: &TestCluster) -> Connection {
+    let connection = cluster.open_connection("items", "");
+    connection.busy_timeout(std::time::Duration::from_secs(120)).unwrap();
+    connection.execute_batch("CREATE TABLE items AS SELECT 0 AS value").unwrap();
+    connection
+}
+
+#[test]
+fn a_commit_that_fails_in_a_reset_fails_the_next_transaction() {
+    let cluster = TestCluster::start(1);
+    let connection = open_items(&cluster);
+    for next_sql in [SUM, "DELETE FROM items"] {
+        run_update(&cluster, &connection, true, true);
+        assert_failure(&connection, next_sql, SQLITE_IOERR_READ);
+        assert_last_error(&connection, "another writer has taken over");
+        assert_eq!(query_value::<i64>(&connection, SUM), 0);
+    }
+}
+
+#[test]
+fn a_pragma_reports_a_commit_that_has_failed_in_a_reset_once() {
+    let cluster = TestCluster::start(1);
+    let connection = open_items(&cluster);
+    run_update(&cluster, &connection, true, true);
+    assert_failure(&connection, "PRAGMA pagestore_check_commit", SQLITE_BUSY);
+    assert_eq!(query_value::<String>(&connection, "PRAGMA pagestore_check_commit"), "ok");
+    assert_eq!(query_value::<i64>(&connection, SUM), 0);
+}
+
+#[test]
+fn a_stored_commit_and_a_failure_in_a_step_do_not_fail_the_next_transaction() {
+    let cluster = TestCluster::start(1);
+    let connection = open_items(&cluster);
+    for (is_fenced, is_reset, expected_sum) in
+        [(false, true, 1), (true, false, 1), (false, false, 2)]
+    {
+        run_update(&cluster, &connection, is_fenced, is_reset);
+        assert_eq!(query_value::<i64>(&connection, SUM), expected_sum);
+    }
+}

@@ -1,0 +1,23 @@
+# A commit that failed in a reset was lost without an error
+
+Found by the tester of the clients, a model.
+
+**Symptom.** Outside a transaction, Python closed a blob, or dropped the cursor of a `RETURNING` statement, while the server was down. Nothing was raised, and nothing was stored.
+
+**Cause.** Those commit in `sqlite3_blob_close` and `sqlite3_reset`, whose results the `sqlite3` module ignores, as better-sqlite3 and rusqlite do for a reset.
+
+**Fix.** The VFS keeps the error of a commit that fails outside `sqlite3_step`, and fails the connection's next transaction with it, once. That has a plain I/O result code, since a retry loop would absorb `SQLITE_BUSY`.
+No interface tells a step from a reset. But `sqlite3_expanded_sql` renders a statement as a comment if it runs inside the step of another, so the VFS runs one that expands itself.
+`pagestore.sqlite.connect` returns a subclass that raises at the right call: it runs a `RETURNING` statement to its end, and asks `PRAGMA pagestore_check_commit` after a blob or `executemany`.
+
+| Rejected | Reason |
+|---|---|
+| Repeat every failure of a `RETURNING` statement. | Django inserts that way and sees the error, so its retry would fail too. |
+| Look for `sqlite3_step` on the stack. | A compiler may inline or split it. |
+| Wrap the statement in `BEGIN` and `COMMIT`. | A dropped cursor has no call that can raise. |
+
+**Cost.** A driver that heeds the result of a reset gets the error twice. Python's cursors have one more Python call for each `execute` and fetch (not timed), and keep the rows of a `RETURNING` statement in memory.
+
+**Tests.** `resets::*` of the SQLite tests, and `test_autocommit.py`.
+
+**What no fix can remove.** If such a driver runs no further transaction on the connection, no call is left whose result it heeds. Standard error has the message.
