@@ -29,3 +29,14 @@ version has expired, is below the bound, and another writer has made a single co
 changes an FTS5 setting. The refusal stays, because accepting it risks the wrong table.
 
 **Tests.** `earlier_clients::feed_of_release_0_1_0_*` in the controller's `cluster` tests.
+
+**Why the refusal stays.** Take two histories that end with the same cookie, one with a rewind and another `CREATE TABLE`, and one without a schema change. An idle connection reads the cookie from
+the first page, so it acts alike in both, unless it gets an error or a page that the database never had. These designs were also rejected, from reading:
+
+| Design | Reason |
+|---|---|
+| Take the process to the rewind's version first, whose cookie differs. | Only the connection that runs next would see it, and that read would be stale. |
+| Accept if the change counter has risen by the number of commits. | A rewind that undoes an earlier one can raise it by exactly that. |
+| Keep the bound in an expired hold below level 3. | It is absent at the first attach after an upgrade, which is when such processes exist. |
+
+Reading the cookie of each FTS5 table would end the refusal after a changed FTS5 setting, though not after an expiry. That is possible, and is not built.

@@ -21,3 +21,4 @@ No interface tells a step from a reset. But `sqlite3_expanded_sql` renders a sta
 **Tests.** `resets::*` of the SQLite tests, and `test_autocommit.py`.
 
 **What no fix can remove.** If such a driver runs no further transaction on the connection, no call is left whose result it heeds. Standard error has the message.
+The VFS gets no call between the last write and the close, and refusing blobs outside a transaction would break correct programs. `test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored` is expected to fail.

@@ -22,7 +22,8 @@ the journal. A database that was empty no longer counts (`an_empty_temporary_dat
 
 **The first tables.** The journal of a database that was empty is the same with and without changes. A pragma could tell, but by SQLite's source the end of a statement inside the first
 phase would start the commit again. The earlier state is known, though: after a failure in the second phase, the VFS restores an empty database into it with the backup interface
-(`a_failed_commit_keeps_no_first_table_of_a_temporary_database`).
+(`a_failed_commit_keeps_no_first_table_of_a_temporary_database`). The first version of that also erased what another connection of a shared cache had committed meanwhile. It now compares
+the data version under the backup's lock (`a_failed_commit_keeps_what_another_connection_has_written_to_a_shared_database_in_memory`).
 
 **A super-journal.** Found by a model while reading SQLite's rollback. With two locked durable databases, SQLite 3.40.1 names the super-journal in the journal of a temporary file too, and skips its rollback
 if that is missing. The VFS said that no file exists, so a failed commit kept all 1,500 changed rows. It now reports the super-journal of the thread's last commit as existing. The bundled 3.55

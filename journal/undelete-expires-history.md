@@ -18,4 +18,5 @@ A database without a retention at first got no hold, so setting one ended the mi
 `no_sequence_of_retentions_shortens_the_minute_after_an_undelete` now also starts without one.
 
 **Open.** A tester of the fix, a model, found that release 0.2.0 takes the undelete's reserved hold for an ordinary one after a rollback, and refuses `expire_versions`
-until it ends. No fix was tried: without the hold, that release would erase the history. The scenario `undelete_hold_after_rollback` is expected to fail.
+until it ends. That release uses one test, `expiration_time > now`, both for keeping history and for this refusal, so no stored hold gives the first without the second.
+A short hold that only this release renews, or one that 0.2.0 takes for expired, would let it erase the undeleted history. A raised retention would stay raised forever. The refusal is the only outcome that loses nothing. The scenario `undelete_hold_after_rollback` is expected to fail.

@@ -1,7 +1,7 @@
 """Statements that commit when they are closed, whose result the `sqlite3` module ignores."""
 
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -46,6 +46,16 @@ def test_a_plain_connection_reports_a_failed_commit_with_its_next_statement(clie
         with pytest.raises(sqlite3.OperationalError):
             connection.execute("SELECT value FROM items")
         assert connection.execute("SELECT value FROM items").fetchall() == [(b"old",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored(client, name, connection):
+    values = [(b"new",)]
+    with suppress(sqlite3.OperationalError):
+        with closing(sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True)) as writer:
+            write_blob_and_lose_write_lock(client, name, writer)
+        values = connection.execute("SELECT value FROM items").fetchall()
+    assert values == [(b"new",)]
 
 
 def test_a_blob_is_stored_also_if_the_authorizer_denies_pragmas(connection):

@@ -15,6 +15,7 @@ use crate::{
     connection_state::WriteRegistration,
     database_handle::DatabaseHandle,
     error::{Error, Result},
+    interface::NewDatabase,
     page_cache::{Page, Snapshot},
     page_difference::compute_operations,
     temporary_file::TemporaryFile,
@@ -36,7 +37,7 @@ pub struct Transaction {
     is_commit_started: bool,
     pub registration: WriteRegistration,
     /// The temporary databases that were empty, and that SQLite commits before this one is sent.
-    pub new_temporary_schemas: Vec<std::ffi::CString>,
+    pub new_temporary_databases: Vec<NewDatabase>,
 }
 
 impl Transaction {
@@ -50,7 +51,7 @@ impl Transaction {
             written_size: 0,
             is_commit_started: false,
             registration,
-            new_temporary_schemas: Vec::new(),
+            new_temporary_databases: Vec::new(),
             database,
         }
     }

@@ -217,7 +217,7 @@ impl DatabaseFile {
         let transaction = self.get_transaction()?;
         let phase = transaction.registration.choose_commit_phase(connection, has_super_journal)?;
         if phase == CommitPhase::Second {
-            transaction.new_temporary_schemas = connection.list_earlier_new_temporary_databases();
+            transaction.new_temporary_databases = connection.list_earlier_new_temporary_databases();
             return Ok(());
         }
         // SQLite itself shrinks the file only in the second phase.

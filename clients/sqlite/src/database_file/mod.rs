@@ -281,9 +281,9 @@ impl VirtualFile for DatabaseFile {
     fn commit(&mut self) -> Result<()> {
         match &mut self.write_state {
             WriteState::Writing(transaction) if transaction.has_changes() => {
-                let schemas = std::mem::take(&mut transaction.new_temporary_schemas);
+                let databases = std::mem::take(&mut transaction.new_temporary_databases);
                 self.send_commit().inspect_err(|_| {
-                    schemas.iter().for_each(|schema| self.connection.clear_database(schema));
+                    databases.iter().for_each(|database| self.connection.clear_database(database));
                 })
             }
             // Nothing may fail here, since another database may have stored the transaction.
@@ -292,7 +292,10 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn record_write_failure(&mut self, error: &Error, default_code: c_int) {
-        if self.connection.is_committing_in_reset() {
+        // After a stored commit, only its rollback can fail.
+        if matches!(self.write_state, WriteState::Writing(_))
+            && self.connection.is_committing_in_reset()
+        {
             self.connection_state.record_unreported_failure(Error::FailedCommitInReset {
                 result_code: error.get_result_code(default_code),
                 message: error.to_string(),

@@ -110,6 +110,12 @@ pub enum OtherDatabase {
     Wal,
 }
 
+/// A temporary database, or one in memory, that was empty before the current transaction.
+pub struct NewDatabase {
+    schema: CString,
+    committed_data_version: u32,
+}
+
 /// A statement that is finalized when it is dropped.
 struct OwnedStatement {
     api: ffi::ApiRoutines,
@@ -303,22 +309,41 @@ impl Connection {
     }
 
     /// Returns those that were empty and may have changed. Their journals do not tell.
-    pub fn list_earlier_new_temporary_databases(self) -> Vec<CString> {
+    pub fn list_earlier_new_temporary_databases(self) -> Vec<NewDatabase> {
         self.list_earlier_temporary_databases()
+            .filter(|(schema, _)| self.is_write_locked(schema))
             .filter(|(_, journal)| journal.has_header() && !journal.has_changed_existing_database())
-            .map(|(schema, _)| schema.to_owned())
+            .map(|(schema, _)| NewDatabase {
+                schema: schema.to_owned(),
+                committed_data_version: self.get_data_version(schema).wrapping_add(1),
+            })
             .collect()
     }
 
-    /// Restores an empty database into `schema`. SQLite refuses that while a statement is reading.
-    pub fn clear_database(self, schema: &CStr) {
+    /// Returns a number that each commit of any connection increments.
+    fn get_data_version(self, schema: &CStr) -> u32 {
+        let (mut version, operation) = (0_u32, ffi::SQLITE_FCNTL_DATA_VERSION);
+        let output = (&raw mut version).cast();
+        // SAFETY: SQLite answers this operation itself, by storing one `unsigned int`.
+        unsafe { self.host.api.file_control()(self.pointer, schema.as_ptr(), operation, output) };
+        version
+    }
+
+    /// Restores an empty database into `database`, unless another connection of a shared cache has
+    /// committed to it. SQLite refuses that while a statement is reading.
+    pub fn clear_database(self, database: &NewDatabase) {
+        let NewDatabase { schema, committed_data_version } = database;
         let page_size = self.query_pragma(schema, "page_size");
         self.use_empty_database(|empty| {
             // A database in memory takes only pages of its own size.
             if let Some(page_size) = page_size {
                 empty.start_statement(&format!("PRAGMA page_size = {page_size}"));
             }
-            self.run_backup(schema, empty, c"main", -1);
+            // The backup of a database without a page would finish when it takes the locks.
+            if empty.start_statement("PRAGMA user_version = 0").result_code == ffi::SQLITE_DONE {
+                let is_unchanged = || self.get_data_version(schema) == *committed_data_version;
+                self.run_backup(schema, empty, c"main", is_unchanged);
+            }
         });
     }
 
@@ -418,7 +443,7 @@ impl Connection {
 
     /// A backup of no pages begins a read transaction without a statement.
     fn read_header_without_authorizer(self, schema: &CStr) {
-        self.use_empty_database(|empty| empty.run_backup(c"main", self, schema, 0));
+        self.use_empty_database(|empty| empty.run_backup(c"main", self, schema, || false));
     }
 
     /// Runs `body` with a new connection to a database in memory, unless the open fails.
@@ -433,15 +458,23 @@ impl Connection {
         }
     }
 
-    /// Copies `page_count` pages of `source` into `schema`, or all if that is negative.
-    fn run_backup(self, schema: &CStr, source: Self, source_schema: &CStr, page_count: c_int) {
+    /// Locks `source` and `schema`, and then copies the former into the latter if `should_copy` agrees.
+    fn run_backup(
+        self,
+        schema: &CStr,
+        source: Self,
+        source_schema: &CStr,
+        should_copy: impl FnOnce() -> bool,
+    ) {
         let (api, source_schema) = (self.host.api, source_schema.as_ptr());
         // SAFETY: the names are NUL-terminated, and the backup ends here.
         unsafe {
             let backup =
                 api.backup_init()(self.pointer, schema.as_ptr(), source.pointer, source_schema);
             if !backup.is_null() {
-                api.backup_step()(backup, page_count);
+                if api.backup_step()(backup, 0) == ffi::SQLITE_OK && should_copy() {
+                    api.backup_step()(backup, -1);
+                }
                 api.backup_finish()(backup);
             }
         }

@@ -20,6 +20,7 @@ pub const SQLITE_NOTFOUND: c_int = 12;
 pub const SQLITE_FULL: c_int = 13;
 pub const SQLITE_CANTOPEN: c_int = 14;
 pub const SQLITE_ROW: c_int = 100;
+pub const SQLITE_DONE: c_int = 101;
 pub const SQLITE_OK_LOAD_PERMANENTLY: c_int = SQLITE_OK | 1 << 8;
 pub const SQLITE_BUSY_SNAPSHOT: c_int = SQLITE_BUSY | 2 << 8;
 pub const SQLITE_IOERR_READ: c_int = SQLITE_IOERR | 1 << 8;
@@ -50,6 +51,7 @@ pub const SQLITE_FCNTL_COMMIT_PHASETWO: c_int = 22;
 pub const SQLITE_FCNTL_VFS_POINTER: c_int = 27;
 pub const SQLITE_FCNTL_JOURNAL_POINTER: c_int = 28;
 pub const SQLITE_FCNTL_PDB: c_int = 30;
+pub const SQLITE_FCNTL_DATA_VERSION: c_int = 35;
 
 pub const SQLITE_DENY: c_int = 1;
 pub const SQLITE_PRAGMA: c_int = 19;

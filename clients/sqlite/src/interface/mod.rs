@@ -12,6 +12,6 @@ mod io_methods;
 mod local_files;
 mod vfs;
 
-pub use connection::{Connection, JournalHandle, OtherDatabase};
+pub use connection::{Connection, JournalHandle, NewDatabase, OtherDatabase};
 pub use host::get_last_error;
 pub use local_files::LocalFileObserver;

@@ -1,8 +1,9 @@
 //! Connections with several databases, and names that could mean a local file.
 
-use std::time::Duration;
+use std::{thread, time::Duration};
 
 use pagestore_client::Access;
+use pagestore_local_cluster::Signal;
 use rusqlite::{Connection, ffi::*};
 
 use crate::{commit_outcomes::set_pragma_denial, support::*};
@@ -358,6 +359,24 @@ fn a_failed_commit_keeps_no_first_table_of_a_temporary_database() {
         connection.busy_timeout(Duration::from_secs(120)).unwrap();
         connection.execute_batch(&format!("{}; COMMIT", sql.replace(" IMMEDIATE", ""))).unwrap();
     }
+}
+
+#[test]
+fn a_failed_commit_keeps_what_another_connection_has_written_to_a_shared_database_in_memory() {
+    let cluster = TestCluster::start(1);
+    let main_uri = "file:shared-main?mode=memory&cache=shared";
+    let connection = open_with_empty_main_database(&cluster, main_uri);
+    connection.execute_batch("BEGIN IMMEDIATE; INSERT INTO other.items VALUES (1)").unwrap();
+    cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
+    cluster.processes.get_server(0).send_signal(Signal::STOP).unwrap();
+    let other = Connection::open(main_uri).unwrap();
+    let commit = thread::spawn(move || connection.execute_batch("COMMIT"));
+    wait_until("the main database is unlocked", || {
+        other.execute_batch("CREATE TABLE notes(text)").is_ok()
+    });
+    cluster.processes.get_server(0).send_signal(Signal::CONT).unwrap();
+    commit.join().unwrap().unwrap_err();
+    assert_eq!(query_value::<i64>(&other, "SELECT count(*) FROM sqlite_schema"), 1);
 }
 
 /// A known issue: SQLite refuses to empty a database while a statement of its connection is reading.

@@ -220,6 +220,18 @@ fn a_connection_that_is_opened_before_a_rename_keeps_its_database() {
 }
 
 #[test]
+fn a_connection_that_may_lag_does_not_open_a_database_by_its_former_name() {
+    let cluster = TestCluster::start(1);
+    let open_replica = || cluster.open_connection("orders", "&max_lag_ms=3600000");
+    let (replica, sql) = (open_replica(), "SELECT count(*) FROM sqlite_schema");
+    replica.execute_batch("CREATE TABLE items(value)").unwrap();
+    assert_eq!(query_value::<i64>(&replica, sql), 1);
+    let id = cluster.open_database("orders").get_id();
+    cluster.runtime.block_on(cluster.client.rename_database(id, "sales".parse().unwrap())).unwrap();
+    assert_eq!(query_value::<i64>(&open_replica(), sql), 0);
+}
+
+#[test]
 fn an_immutable_connection_opens_an_empty_database() {
     let cluster = TestCluster::start(1);
     let creation = cluster.client.create_database("empty".parse().unwrap(), Default::default());
