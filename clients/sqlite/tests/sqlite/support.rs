@@ -145,9 +145,10 @@ impl ClusterAccess {
         let package_directory = self.directory.path().join("python/pagestore");
         if !package_directory.exists() {
             fs::create_dir_all(&package_directory).unwrap();
-            let module =
-                Path::new(env!("CARGO_MANIFEST_DIR")).join("../python/pagestore/sqlite.py");
-            for path in [module, get_library_path()] {
+            let modules = ["sqlite.py", "_connection.py"].map(|name| {
+                Path::new(env!("CARGO_MANIFEST_DIR")).join("../python/pagestore").join(name)
+            });
+            for path in modules.into_iter().chain([get_library_path()]) {
                 symlink(&path, package_directory.join(path.file_name().unwrap())).unwrap();
             }
         }
