@@ -12,5 +12,8 @@ The storage engine tester found the first two causes, and the controller tester 
   37 s for the flush, the image and the deletion on a slow store, it failed on a loaded machine in either order of partitions. That is the script's fault:
   with the clock 4 times as fast instead of 24 times, it passed (one run, after 360 of the 860 s allowed, which again was 90 s of real time).
 - **Rejected:** not merging runs whose delays differ would need no format change. But after an outage, the delayed commits and the later ones share one memory layer.
-- **Remains:** marks need format level 3. They also repair older files.
+- **Below format level 3** the attachment keeps the marks in memory (`an_earlier_downtime_delays_no_erasure_before_the_finalization`). Marks also repair older files.
+- **Remains:** there, each move or restart loses them. If those recur within every retention, erasure is late by up to the length of the downtime
+  (expected failure `repeated_moves_after_a_downtime_delay_no_erasure_before_the_finalization`). An expired hold could carry a mark in the older format, but through a
+  server of release 0.2.0 a read token could then forge one and expire retained history.
 - **Cost:** a field in version 3 of the manifest, and one read of the manifest per created or moved database.

@@ -14,5 +14,8 @@
 A tester of the fixes, a model, found two other ends of a token.
 
 - **An undelete** gives the database a new id, but copied the holds of its tokens. It now keeps only those of the admin token (`an_undelete_ends_the_holds_of_database_tokens`).
-- **A rotation of the admin token** is still open. A hold and a lock do not know which key has signed their token. A fix needs an id of that key in the grant, the manifest and
-  `adopt_reservation`, and was not built. Expected failure: `rotation_ends_the_holds_of_the_database_tokens_that_it_ends`.
+- **A rotation of the admin token** left holds and locks, because they did not know which key had signed their token. The verification now puts an id of that key into the grant.
+  A lock has its grant, and the manifest has the id for each hold. Every manifest update and every access to a lock drops what the server's keys no longer cover, so a database
+  that was unattached during the rotation needs no special case (`rotation_ends_the_holds_and_the_write_lock_of_the_database_tokens_that_it_ends`,
+  `the_removal_of_a_signing_key_ends_only_the_holds_of_its_tokens`). It costs a field of manifest version 5, and an optional one in the grant of `adopt_reservation`.
+- **A rebuilt manifest** took the holds of its copy without their tokens, so nothing could end them. It now takes both. This was found by reading, and has no test.

@@ -37,7 +37,11 @@ impl TokenAdministration<'_> {
         });
         let (database_id, token_generation) = lookup.await?;
         let expires_at = Timestamp(self.term.environment.get_wall_time().0 + ttl_s * 1_000_000);
-        let grant = DatabaseGrant { database_id, access, expires_at, token_generation, oldest_lsn };
+        let grant = DatabaseGrant {
+            token_generation,
+            oldest_lsn,
+            ..DatabaseGrant::new(database_id, access, expires_at)
+        };
         Ok(IssuedToken { token: self.authenticator.issue_token(grant), grant })
     }
 

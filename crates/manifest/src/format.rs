@@ -104,7 +104,7 @@ define_earlier_version! {
         may_have_orphans: bool,
         layer_lists: Vec<ObjectName>,
         layers: Vec<LayerDescriptorV1>,
-    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids, retention_version }
+    } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids, retention_version, hold_signing_key_ids }
 }
 
 define_earlier_version! {
@@ -129,7 +129,7 @@ define_earlier_version! {
         name_version: u64,
         settings: DatabaseSettings,
         usage: UsageCounters,
-    } adds { commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids, retention_version }
+    } adds { commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids, retention_version, hold_signing_key_ids }
 }
 
 define_earlier_version! {
@@ -158,7 +158,7 @@ define_earlier_version! {
         hold_token_generations: BTreeMap<u64, u64>,
         durability_marks: Vec<DurabilityMark>,
         schema_rewind_lsn: Lsn,
-    } adds { earlier_ids, retention_version }
+    } adds { earlier_ids, retention_version, hold_signing_key_ids }
 }
 
 define_earlier_version! {
@@ -188,7 +188,7 @@ define_earlier_version! {
         durability_marks: Vec<DurabilityMark>,
         schema_rewind_lsn: Lsn,
         earlier_ids: BTreeSet<DatabaseId>,
-    } adds { retention_version }
+    } adds { retention_version, hold_signing_key_ids }
 }
 
 macro_rules! implement_stored_format {

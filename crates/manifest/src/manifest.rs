@@ -102,6 +102,8 @@ pub struct Manifest {
     pub earlier_ids: BTreeSet<DatabaseId>,
     /// The number of calls that have set `retention_s`. Zero below format level 3.
     pub retention_version: u64,
+    /// The id of the key that has signed the token of each hold in `hold_token_generations`.
+    pub hold_signing_key_ids: BTreeMap<u64, u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +149,7 @@ impl Manifest {
             schema_rewind_lsn: Lsn::ZERO,
             earlier_ids: BTreeSet::new(),
             retention_version: 0,
+            hold_signing_key_ids: BTreeMap::new(),
         }
     }
 
@@ -182,6 +185,14 @@ impl Manifest {
     /// Returns the id of the hold that keeps the history for one retention after an undelete.
     pub fn get_undelete_hold_id(&self) -> u64 {
         self.database_id.0 as u64 ^ UNDELETE_HOLD_MASK
+    }
+
+    /// Removes the holds that `is_kept` rejects, and the token fields of all holds that do not exist.
+    pub fn retain_holds(&mut self, is_kept: impl FnMut(&VersionHold) -> bool) {
+        self.version_holds.retain(is_kept);
+        let has_hold = |id: &u64| self.version_holds.iter().any(|hold| hold.id == *id);
+        self.hold_token_generations.retain(|id, _| has_hold(id));
+        self.hold_signing_key_ids.retain(|id, _| has_hold(id));
     }
 
     /// Turns this manifest into a tombstone that cannot be recovered.

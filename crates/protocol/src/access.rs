@@ -38,6 +38,9 @@ pub struct DatabaseGrant {
     /// The token gives no access to versions below this LSN.
     #[serde(default)]
     pub oldest_lsn: Lsn,
+    /// Identifies the admin token that has signed the token. Its verification sets this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signing_key_id: Option<u32>,
 }
 
 /// What a request requires of its sender.
@@ -151,7 +154,14 @@ impl fmt::Display for Principal {
 impl DatabaseGrant {
     /// Returns a grant of the whole history of a database whose tokens have never been revoked.
     pub fn new(database_id: DatabaseId, access: Access, expires_at: Timestamp) -> Self {
-        Self { database_id, access, expires_at, token_generation: 0, oldest_lsn: Lsn::ZERO }
+        Self {
+            database_id,
+            access,
+            expires_at,
+            token_generation: 0,
+            oldest_lsn: Lsn::ZERO,
+            signing_key_id: None,
+        }
     }
 
     fn authorize(&self, permission: Permission, now: Timestamp) -> Result<(), ApiError> {

@@ -21,10 +21,13 @@ const BASIC_TOKEN_PREFIX: &str = "psdb1";
 /// Adds `token_generation` and `oldest_lsn`. Release 0.1.0 cannot enforce them, and refuses it.
 const EXTENDED_TOKEN_PREFIX: &str = "psdb2";
 const SIGNING_KEY_CONTEXT: &str = "pagestore database token signing key, version 1";
+const KEY_ID_CONTEXT: &str = "pagestore signing key id, version 1";
 const MIN_ADMIN_TOKEN_BYTES: usize = 16;
 const MAX_ADMIN_TOKEN_BYTES: usize = 512;
 
 struct Key {
+    /// Is stored in manifests, so it is derived apart from `signing_key`.
+    id: u32,
     admin_token: Secret,
     /// `Hash` compares in constant time.
     admin_token_hash: Hash,
@@ -44,7 +47,9 @@ impl Key {
                 bytes.len()
             )));
         }
+        let [a, b, c, d, ..] = blake3::derive_key(KEY_ID_CONTEXT, bytes);
         Ok(Self {
+            id: u32::from_le_bytes([a, b, c, d]),
             admin_token: admin_token.into(),
             admin_token_hash: blake3::hash(bytes),
             signing_key: blake3::derive_key(SIGNING_KEY_CONTEXT, bytes),
@@ -160,6 +165,11 @@ impl Authenticator {
         &self.admin_token
     }
 
+    /// Returns a signal of the removal of the key `signing_key_id`, or `None` if that is not accepted.
+    pub fn find_key_removal(&self, signing_key_id: u32) -> Option<CancellationToken> {
+        self.keys.read().iter().find(|key| key.id == signing_key_id).map(|key| key.removal.clone())
+    }
+
     pub fn issue_token(&self, grant: DatabaseGrant) -> Secret {
         let claims = format_claims(grant);
         format!("{claims}.{}", self.keys.read()[0].sign_claims(&claims)).into()
@@ -197,19 +207,19 @@ fn verify_database_token<'a>(keys: &'a [Key], token: &str) -> Option<(&'a Key, P
     let (claims, signature) = token.rsplit_once('.')?;
     let signature = Hash::from_hex(signature).ok()?;
     let key = keys.iter().find(|key| key.sign_claims(claims) == signature)?;
-    Some((key, Principal::Database(parse_claims(claims)?)))
+    Some((key, Principal::Database(parse_claims(claims, key.id)?)))
 }
 
 fn format_claims(grant: DatabaseGrant) -> String {
-    let DatabaseGrant { database_id, access, expires_at, token_generation, oldest_lsn } = grant;
+    let DatabaseGrant { database_id, access, expires_at, token_generation, oldest_lsn, .. } = grant;
     let basic_claims = format!("{database_id}.{access}.{expires_at}");
-    match grant == DatabaseGrant::new(database_id, access, expires_at) {
+    match token_generation == 0 && oldest_lsn == Lsn::ZERO {
         true => format!("{BASIC_TOKEN_PREFIX}.{basic_claims}"),
         false => format!("{EXTENDED_TOKEN_PREFIX}.{basic_claims}.{token_generation}.{oldest_lsn}"),
     }
 }
 
-fn parse_claims(claims: &str) -> Option<DatabaseGrant> {
+fn parse_claims(claims: &str, signing_key_id: u32) -> Option<DatabaseGrant> {
     let fields: Vec<&str> = claims.split('.').collect();
     let (&[prefix, database_id, access, expires_at], extension) = fields.split_first_chunk()?;
     let [token_generation, oldest_lsn] = match (prefix, extension) {
@@ -225,6 +235,7 @@ fn parse_claims(claims: &str) -> Option<DatabaseGrant> {
         expires_at: Timestamp(expires_at.parse().ok()?),
         token_generation,
         oldest_lsn: Lsn(oldest_lsn),
+        signing_key_id: Some(signing_key_id),
     })
 }
 

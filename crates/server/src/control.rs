@@ -270,6 +270,7 @@ async fn execute_request(
             let token = principal.get_grant().map(|grant| TokenValidity {
                 generation: grant.token_generation,
                 expiration_time: grant.expires_at,
+                signing_key_id: grant.signing_key_id,
             });
             let attachment = &get_attachment().await?;
             let change = |fence: Fence| async move {

@@ -12,7 +12,7 @@ use pagestore_node::{
 };
 use pagestore_platform::{Backoff, Environment, Executor};
 use pagestore_protocol::{
-    ChangeSequencer, ConnectionLimits, ControllerLink, FrameWriter, SharedSecret,
+    Authenticator, ChangeSequencer, ConnectionLimits, ControllerLink, FrameWriter,
 };
 use pagestore_storage::{StorageEngine, StorageServices};
 use pagestore_types::{LogId, ServerAddress};
@@ -100,7 +100,7 @@ impl Server {
             settings.clone(),
             address.clone(),
             environment.clone(),
-            token.clone(),
+            authenticator.clone(),
             storage,
         );
         let (log, marker, engine) = AbortOnDropHandle::new(foreground.get_runtime().spawn(start))
@@ -310,7 +310,7 @@ async fn start_storage(
     settings: ServerSettings,
     server: ServerAddress,
     environment: Environment,
-    token: SharedSecret,
+    authenticator: Authenticator,
     resources: StorageResources,
 ) -> Result<(CommitLog, Arc<ProcessMarker>, Arc<StorageEngine>), ServerError> {
     let StorageResources {
@@ -348,7 +348,9 @@ async fn start_storage(
     let marker =
         ProcessMarker::create(bucket.clone(), &environment, cluster_id, log.get_id().into()).await;
     let services = StorageServices {
-        recovery: LogRecovery::new(bucket.clone(), environment.clone()).with_token(token),
+        recovery: LogRecovery::new(bucket.clone(), environment.clone())
+            .with_token(authenticator.get_admin_token().clone()),
+        is_signing_key_accepted: Arc::new(move |id| authenticator.find_key_removal(id).is_some()),
         log: log.clone(),
         environment,
         server,

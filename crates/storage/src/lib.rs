@@ -17,8 +17,8 @@ mod process;
 mod statistics;
 
 pub use attachment::{
-    Attachment, ChangeQuery, CommitTicket, PendingEpoch, TokenPermit, TokenValidity,
-    WriterCondition,
+    Attachment, ChangeQuery, CommitTicket, PendingEpoch, SigningKeyCheck, TokenPermit,
+    TokenValidity, WriterCondition,
 };
 pub use config::StorageConfig;
 pub use engine::{AttachMode, StorageEngine, StorageServices};

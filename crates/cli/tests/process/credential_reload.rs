@@ -77,10 +77,8 @@ async fn admin_token_is_rotated_without_a_restart() {
     cluster.assert_counter("a", 4).await;
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "the hold has outlasted its token")]
-async fn rotation_ends_the_holds_of_the_database_tokens_that_it_ends() {
+async fn rotation_ends_the_holds_and_the_write_lock_of_the_database_tokens_that_it_ends() {
     let directory = tempfile::tempdir().unwrap();
     let token_file = directory.path().join("admin-token");
     let cluster =
@@ -96,6 +94,11 @@ async fn rotation_ends_the_holds_of_the_database_tokens_that_it_ends() {
     };
     let tenant = open_database(cluster.run_command("db token a").await.trim()).await;
     tenant.hold_version(1, Lsn(1), Duration::from_secs(3000)).await.unwrap();
+    let reserve_commit = async |database: &pagestore_client::Database, holder_id| {
+        let reservation = database.reserve_commit(holder_id, Lsn(2), Duration::from_secs(60));
+        reservation.await.unwrap().is_granted
+    };
+    assert!(reserve_commit(&tenant, 1).await);
 
     let old_token = &cluster.api.token;
     let steps = [
@@ -111,7 +114,9 @@ async fn rotation_ends_the_holds_of_the_database_tokens_that_it_ends() {
             }
         }
     }
-    let outcome = open_database(NEW_TOKEN).await.expire_versions(Lsn(2)).await;
+    let database = open_database(NEW_TOKEN).await;
+    assert!(reserve_commit(&database, 2).await, "the write lock has outlasted its token");
+    let outcome = database.expire_versions(Lsn(2)).await;
     let is_held = outcome.as_ref().is_err_and(|error| error.message.contains("held LSN 1"));
     assert!(!is_held, "the hold has outlasted its token");
     outcome.unwrap();

@@ -26,8 +26,12 @@ fn rotation_accepts_both_keys_and_then_only_the_new_one() {
     let new_token = Authenticator::parse(&both_keys).unwrap().issue_token(grant);
 
     assert_eq!(authenticate(&both_keys, OLD_TOKEN), Ok(Principal::Admin));
-    assert_eq!(authenticate(&both_keys, old_token.expose()), Ok(Principal::Database(grant)));
-    assert_eq!(authenticate(NEW_TOKEN, new_token.expose()), Ok(Principal::Database(grant)));
+    for (keys, token, is_new) in [(&*both_keys, &old_token, false), (NEW_TOKEN, &new_token, true)] {
+        let verified = authenticate(keys, token.expose()).unwrap().get_grant().unwrap();
+        assert_eq!(DatabaseGrant { signing_key_id: None, ..verified }, grant);
+        let (new_key, key_id) = (Authenticator::parse(NEW_TOKEN).unwrap(), verified.signing_key_id);
+        assert_eq!(new_key.find_key_removal(key_id.unwrap()).is_some(), is_new);
+    }
     for token in [OLD_TOKEN, old_token.expose(), ""] {
         assert_eq!(authenticate(NEW_TOKEN, token), Err(ErrorCode::Unauthenticated));
     }

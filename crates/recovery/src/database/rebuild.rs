@@ -94,7 +94,10 @@ impl DatabaseRecovery<'_> {
             manifest.oldest_lsn =
                 manifest.oldest_lsn.max(latest.oldest_lsn.min(manifest.flushed.lsn));
             manifest.version_holds.clone_from(&latest.version_holds);
-            manifest.version_holds.retain(|hold| hold.lsn >= manifest.oldest_lsn);
+            manifest.hold_token_generations.clone_from(&latest.hold_token_generations);
+            manifest.hold_signing_key_ids.clone_from(&latest.hold_signing_key_ids);
+            let oldest_lsn = manifest.oldest_lsn;
+            manifest.retain_holds(|hold| hold.lsn >= oldest_lsn);
             // An outdated retention could expire history.
             manifest.retention_s = latest.retention_s.filter(|_| has_current_retention);
         }

@@ -90,7 +90,16 @@ impl Reservations {
             let queue_count = queues.len();
             queues.reserve(queue_count);
         }
-        update(queues.entry(database_id).or_default())
+        let queue = queues.entry(database_id).or_default();
+        if let Some(holder) = &mut queue.holder
+            && let Some(key_id) = holder.get_signing_key_id()
+            && self.authenticator.find_key_removal(key_id).is_none()
+        {
+            holder.token = None;
+            let holder_id = holder.id;
+            queue.release_reservation(holder_id);
+        }
+        update(queue)
     }
 
     fn update_open_queue<T>(
@@ -118,6 +127,16 @@ impl Reservations {
         let principal = Principal::Database(grant?);
         let lifetime = limit_to_token_lifetime(MAX_LIFETIME, principal, &self.environment);
         Some((grant?, Instant::now() + lifetime))
+    }
+
+    /// Returns once the admin token that has signed the token of `holder` is removed.
+    async fn wait_for_key_removal(&self, holder: Option<Holder>) {
+        let Some(key_id) = holder.and_then(|holder| holder.get_signing_key_id()) else {
+            return std::future::pending().await;
+        };
+        if let Some(removal) = self.authenticator.find_key_removal(key_id) {
+            removal.cancelled().await;
+        }
     }
 
     /// Ends the reservation if a token below `token_generation` holds it.
@@ -245,6 +264,7 @@ impl Reservations {
                 biased;
                 result = attachment.wait_for_admission(reserved_lsn, token), if holder.is_some() => result?,
                 () = signal.notified() => None,
+                () = self.wait_for_key_removal(holder) => None,
                 () = sleep_until(expiration_time) => None,
             };
         }

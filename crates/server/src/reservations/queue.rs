@@ -25,6 +25,10 @@ pub(super) struct Holder {
 }
 
 impl Holder {
+    pub fn get_signing_key_id(&self) -> Option<u32> {
+        self.token.and_then(|(grant, _)| grant.signing_key_id)
+    }
+
     pub fn get_end_time(&self) -> Instant {
         self.token.map_or(self.expiration_time, |(_, time)| time.min(self.expiration_time))
     }

@@ -14,12 +14,10 @@ use pagestore_manifest::{
     get_layer_prefix,
 };
 use pagestore_platform::TimeBounds;
-use pagestore_types::{ApiError, ErrorCode, Lsn, Timestamp, VersionQuery, envelope::FormatLevel};
+use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery, envelope::FormatLevel};
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::{
-    Attachment, TokenValidity, read::create_expired_error, revocation::check_token_generation,
-};
+use super::{Attachment, TokenValidity, read::create_expired_error};
 use crate::{
     Result,
     files::{BlockProvider, CacheProvider, FLUSH_TASK, FileMap},
@@ -61,6 +59,22 @@ impl Default for HistoryUpdateQueues {
             revocations: create_queue(),
         }
     }
+}
+
+pub(super) fn get_max_hold_count(token: Option<TokenValidity>) -> usize {
+    if token.is_some() { MAX_VERSION_HOLD_COUNT } else { 2 * MAX_VERSION_HOLD_COUNT }
+}
+
+/// Appends `new_mark` unless an earlier one covers its LSN, and removes the expired ones.
+fn update_marks(
+    marks: &mut Vec<DurabilityMark>,
+    new_mark: Option<DurabilityMark>,
+    oldest_lsn: Lsn,
+) {
+    let is_new = |mark: &DurabilityMark| marks.last().is_none_or(|last| last.lsn < mark.lsn);
+    marks.extend(new_mark.filter(is_new));
+    marks.retain(|mark| mark.lsn > oldest_lsn);
+    marks.truncate(MAX_DURABILITY_MARK_COUNT);
 }
 
 /// Returns the time before which history has expired, and the lowest LSN that is held anyway.
@@ -181,54 +195,61 @@ impl Attachment {
         let TimeBounds { earliest: now, latest } =
             self.store.process.environment.get_cluster_time();
         let expiration_time = latest.saturating_add(duration);
-        let (expiration_time, max_hold_count) = match token {
-            Some(token) => (expiration_time.min(token.expiration_time), MAX_VERSION_HOLD_COUNT),
-            None => (expiration_time, 2 * MAX_VERSION_HOLD_COUNT),
-        };
-        let token_generation = token.map(|token| token.generation);
-        let stores_generation = self.store.get_format_level() >= FormatLevel::V3;
+        let expiration_time =
+            token.map_or(expiration_time, |it| it.expiration_time.min(expiration_time));
         let HistoryUpdateQueues { database_tokens, admin, .. } = &self.history_update_queues;
-        let queue = if token_generation.is_some() { database_tokens } else { admin };
+        let queue = if token.is_some() { database_tokens } else { admin };
         let hold = VersionHold { id: hold_id, lsn, expiration_time };
-        if !duration.is_zero() {
-            self.pending_holds.insert_hold(hold, token_generation, max_hold_count, now);
-        }
-        let update = self.update_history_settings(queue, move |manifest| {
-            check_token_generation(manifest, token_generation)?;
+        let request = self.register_hold_request(hold, token, duration.is_zero(), now);
+        let change = move |attachment: &Self, manifest: &mut Manifest| {
+            attachment.check_token(manifest, token)?;
             check_condition()?;
             if hold_id == manifest.get_undelete_hold_id() {
                 let message = format!("hold_id {hold_id} is reserved; choose one at random");
                 return Err(ApiError::invalid_argument(message));
             }
-            manifest.version_holds.retain(|hold| hold.id != hold_id && hold.expiration_time > now);
-            let holds = &manifest.version_holds;
-            manifest.hold_token_generations.retain(|id, _| holds.iter().any(|hold| hold.id == *id));
             if duration.is_zero() {
+                manifest.retain_holds(|hold| hold.id != hold_id && hold.expiration_time > now);
                 return Ok(());
             }
-            if lsn < manifest.oldest_lsn {
-                return Err(create_expired_error(lsn, manifest.oldest_lsn));
-            }
-            let reserved_count = usize::from(find_undelete_hold(manifest).is_some());
-            if manifest.version_holds.len() - reserved_count >= max_hold_count {
-                let message =
-                    format!("the database has the limit of {max_hold_count} version holds");
-                return Err(ApiError::throttled(message));
-            }
-            manifest.version_holds.push(hold);
-            if let Some(generation) = token_generation.filter(|_| stores_generation) {
-                manifest.hold_token_generations.insert(hold_id, generation);
-            }
-            Ok(())
-        });
-        let outcome = update.await;
-        // The limit on holds is the only source of `throttled`.
-        let is_final =
-            |error: &ApiError| !error.is_retryable() || error.code == ErrorCode::Throttled;
-        if outcome.as_ref().err().is_none_or(is_final) {
-            self.pending_holds.remove_hold(hold_id);
+            attachment.insert_hold(manifest, hold, token, now)
+        };
+        let attachment = self.clone();
+        // The update outlives a cancelled request, so it withdraws a refused hold itself.
+        self.update_history_settings(queue, move |manifest| {
+            change(&attachment, manifest)
+                .inspect_err(|_| attachment.pending_holds.finish_request(request, false))
+        })
+        .await?;
+        self.pending_holds.finish_request(request, true);
+        Ok(())
+    }
+
+    /// Replaces the hold with the same id. After an error, `manifest` has lost no unexpired hold.
+    pub(super) fn insert_hold(
+        &self,
+        manifest: &mut Manifest,
+        hold: VersionHold,
+        token: Option<TokenValidity>,
+        now: Timestamp,
+    ) -> Result<()> {
+        if hold.lsn < manifest.oldest_lsn {
+            return Err(create_expired_error(hold.lsn, manifest.oldest_lsn));
         }
-        outcome
+        let is_kept = |other: &VersionHold| other.id != hold.id && other.expiration_time > now;
+        let (reserved_id, max_count) = (manifest.get_undelete_hold_id(), get_max_hold_count(token));
+        let others = manifest.version_holds.iter().filter(|it| is_kept(it) && it.id != reserved_id);
+        if others.count() >= max_count {
+            let message = format!("the database has the limit of {max_count} version holds");
+            return Err(ApiError::throttled(message));
+        }
+        manifest.retain_holds(is_kept);
+        manifest.version_holds.push(hold);
+        if let Some(token) = token.filter(|_| self.store.get_format_level() >= FormatLevel::V3) {
+            manifest.hold_token_generations.insert(hold.id, token.generation);
+            manifest.hold_signing_key_ids.extend(token.signing_key_id.map(|id| (hold.id, id)));
+        }
+        Ok(())
     }
 
     /// Raises `oldest_lsn` to the last commit at or before `lsn`, whatever the retention.
@@ -293,6 +314,10 @@ impl Attachment {
             .await
     }
 
+    pub(super) fn has_hold_of_removed_key(&self) -> bool {
+        !self.list_holds_of_removed_keys(&self.manifest.load().stored.manifest).is_empty()
+    }
+
     /// Returns whether a whole file has expired since the last collection.
     pub(super) fn has_expired_file(&self) -> bool {
         let now = self.store.process.environment.get_cluster_time().earliest;
@@ -301,7 +326,7 @@ impl Attachment {
             .load()
             .as_ref()
             .and_then(|map| find_expired_file_end(manifest, map, now))
-            .is_some_and(|end_lsn| end_lsn <= self.pending_holds.get_held_lsn(manifest, now))
+            .is_some_and(|end_lsn| end_lsn <= self.get_pending_held_lsn(manifest, now))
     }
 
     /// Returns whether the retention has passed the commit at which the database was branched.
@@ -324,19 +349,21 @@ impl Attachment {
     /// Raises `oldest_lsn` as far as the retention allows.
     pub(super) async fn expire_history(self: &Arc<Self>) -> Result<()> {
         let store = &self.store;
+        if self.has_hold_of_removed_key() {
+            self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |_| Ok(())).await?;
+        }
         let (committed, map) = (self.manifest.load_full(), self.load_map()?);
         let TimeBounds { earliest: now, latest } = store.process.environment.get_cluster_time();
         let limits = get_retention_limits(&committed.stored.manifest, now);
         let Some((cutoff_time, held_lsn)) = limits else { return Ok(()) };
-        let held_lsn =
-            held_lsn.min(self.pending_holds.get_held_lsn(&committed.stored.manifest, now));
+        let held_lsn = held_lsn.min(self.get_pending_held_lsn(&committed.stored.manifest, now));
         let new_mark = (map.find_last_delayed_lsn(MAX_UNMARKED_DELAY_US))
-            .filter(|_| store.get_format_level() >= FormatLevel::V3)
             .map(|lsn| DurabilityMark { lsn, time: latest });
         let mut provider = CacheProvider { store, priority: Priority::Compaction };
         let mut lsn =
             provider.resolve(|source| map.find_retention_lsn(source, cutoff_time)).await?;
-        let marks = committed.stored.manifest.durability_marks.iter();
+        let unstored_marks = self.unstored_marks.lock().clone();
+        let marks = committed.stored.manifest.durability_marks.iter().chain(&unstored_marks);
         lsn =
             marks.filter(|mark| mark.time <= cutoff_time).map(|mark| mark.lsn).fold(lsn, Lsn::max);
         if held_lsn < lsn {
@@ -347,16 +374,19 @@ impl Attachment {
             // The settings may have changed during the search.
             let limits = get_retention_limits(manifest, now);
             if limits.is_some_and(|(time, held_lsn)| time >= cutoff_time && held_lsn >= lsn)
-                && self.pending_holds.get_held_lsn(manifest, now) >= lsn
+                && self.get_pending_held_lsn(manifest, now) >= lsn
             {
                 manifest.oldest_lsn = manifest.oldest_lsn.max(lsn);
             }
-            let marks = &mut manifest.durability_marks;
-            let is_new =
-                |mark: &DurabilityMark| marks.last().is_none_or(|last| last.lsn < mark.lsn);
-            marks.extend(new_mark.filter(is_new));
-            marks.retain(|mark| mark.lsn > manifest.oldest_lsn);
-            marks.truncate(MAX_DURABILITY_MARK_COUNT);
+            let mut unstored_marks = self.unstored_marks.lock();
+            if store.get_format_level() >= FormatLevel::V3 {
+                for mark in unstored_marks.drain(..) {
+                    update_marks(&mut manifest.durability_marks, Some(mark), manifest.oldest_lsn);
+                }
+                update_marks(&mut manifest.durability_marks, new_mark, manifest.oldest_lsn);
+            } else {
+                update_marks(&mut unstored_marks, new_mark, manifest.oldest_lsn);
+            }
             Ok(())
         })
         .await

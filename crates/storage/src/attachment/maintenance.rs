@@ -120,6 +120,7 @@ impl Attachment {
         self.flush().await?;
         let attachment = self.clone();
         let compaction = async move {
+            attachment.wait_for_resent_holds().await;
             let flushed_lsn = attachment.load_map()?.flushed.lsn;
             attachment.load_map()?.iter_files().for_each(|layer| layer.set_damaged(false));
             attachment.maintenance.is_erasure_requested.store(true, Ordering::Relaxed);
@@ -195,6 +196,7 @@ impl Attachment {
         }
         if state.get_job(Job::Compaction).is_requested.load(Ordering::Relaxed)
             || self.has_expired_file()
+            || self.has_hold_of_removed_key()
             || (self.store.get_format_level() >= FormatLevel::V2
                 && !state.has_format_level_2.swap(true, Ordering::Relaxed)
                 && self.has_version_1_layer())
@@ -262,7 +264,9 @@ impl Attachment {
         loop {
             let _step = state.get_job(Job::Compaction).lock.lock().await;
             let is_erasure_due = state.is_erasure_requested.load(Ordering::Relaxed);
-            if expiry_outcome.is_ok() && (is_erasure_due || self.has_expired_file()) {
+            if expiry_outcome.is_ok()
+                && (is_erasure_due || self.has_expired_file() || self.has_hold_of_removed_key())
+            {
                 expiry_outcome = self.expire_history().await;
             }
             if forced_lsn.is_some() || (is_erasure_due && self.has_branch_point_expired()) {

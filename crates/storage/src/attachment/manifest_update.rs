@@ -56,6 +56,10 @@ impl Attachment {
         let current = self.manifest.load_full();
         let (mut manifest, mut catalog) =
             (current.stored.manifest.clone(), current.catalog.clone());
+        let ended_ids = self.list_holds_of_removed_keys(&manifest);
+        if !ended_ids.is_empty() {
+            manifest.retain_holds(|hold| !ended_ids.contains(&hold.id));
+        }
         change(&mut manifest)?;
         let edit = LayerEdit {
             added: added.iter().map(|layer| Arc::new(layer.descriptor.clone())).collect(),

@@ -60,7 +60,7 @@ use pagestore_types::{
     ApiError, CommitInfo, DatabaseId, Lsn, PageSize, UsageCounters, WriterEpochStart,
 };
 use parking_lot::Mutex;
-pub use revocation::{TokenPermit, TokenValidity};
+pub use revocation::{SigningKeyCheck, TokenPermit, TokenValidity};
 pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
 use tokio::sync::watch;
@@ -114,6 +114,8 @@ pub struct Attachment {
     /// The calls that have set the retention below format level 3, where the manifest does not count them.
     unstored_retention_change_count: AtomicU64,
     pending_holds: pending_holds::PendingHolds,
+    /// Those that the manifest cannot store, below format level 3.
+    unstored_marks: Mutex<Vec<pagestore_manifest::DurabilityMark>>,
     /// Held by a listing that sorts the pages of large memory layers.
     listing_lock: tokio::sync::Mutex<()>,
     is_flush_scheduled: AtomicBool,
@@ -187,6 +189,7 @@ impl Attachment {
             history_update_queues: Default::default(),
             unstored_retention_change_count: Default::default(),
             pending_holds: Default::default(),
+            unstored_marks: Default::default(),
             listing_lock: tokio::sync::Mutex::new(()),
             is_flush_scheduled: AtomicBool::new(false),
             shutdown: OnceLock::new(),

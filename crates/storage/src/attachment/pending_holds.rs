@@ -1,45 +1,152 @@
-//! The version holds that have arrived but may not be stored, as in an outage of the store.
+//! The version holds that have been sent but may not be stored, as in an outage of the store.
 //!
 //! They restrain the retention like stored ones. One stays after its request was cancelled or has failed
 //! retryably, since otherwise its version could expire between the outage and the client's next attempt.
+//! A release stores them. An attachment that ends without one loses them, so the next one expires
+//! nothing until their clients have had the time to send them again.
+
+use std::{sync::OnceLock, time::Duration};
 
 use pagestore_manifest::{Manifest, VersionHold};
 use pagestore_types::{Lsn, Timestamp};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
-use super::revocation::check_token_generation;
+use super::{Attachment, TokenValidity, garbage_collection::get_max_hold_count};
 
-/// Each with the generation of its database token.
+const HOLD_RESEND_PERIOD: Duration = Duration::from_secs(10);
+
+/// The union of the unfinished requests of one token for one hold id. The order of their arrival does
+/// not tell which one is outdated, so none replaces another.
+struct PendingHold {
+    hold: VersionHold,
+    token: Option<TokenValidity>,
+    first_request_number: u64,
+    last_request_number: u64,
+    request_count: u64,
+}
+
 #[derive(Default)]
-pub(super) struct PendingHolds(Mutex<Vec<(VersionHold, Option<u64>)>>);
+struct State {
+    holds: Vec<PendingHold>,
+    last_request_number: u64,
+}
+
+#[derive(Default)]
+pub(super) struct PendingHolds {
+    state: Mutex<State>,
+    resend_deadline: OnceLock<Instant>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct HoldRequest {
+    hold_id: u64,
+    number: u64,
+    /// The `first_request_number` of the entry that counts this request.
+    entry_number: Option<u64>,
+}
+
+fn merge_holds(hold: VersionHold, other: VersionHold) -> VersionHold {
+    let expiration_time = hold.expiration_time.max(other.expiration_time);
+    VersionHold { lsn: hold.lsn.min(other.lsn), expiration_time, ..hold }
+}
 
 impl PendingHolds {
-    /// Replaces the hold with the same id. It is ignored if `max_count` others exist.
-    pub fn insert_hold(
+    /// A stored request supersedes those that arrived before it. A refused one withdraws only itself.
+    pub fn finish_request(&self, request: HoldRequest, is_stored: bool) {
+        self.state.lock().holds.retain_mut(|entry| {
+            entry.request_count -=
+                u64::from(request.entry_number == Some(entry.first_request_number));
+            let is_superseded = is_stored
+                && entry.hold.id == request.hold_id
+                && entry.last_request_number <= request.number;
+            entry.request_count > 0 && !is_superseded
+        });
+    }
+}
+
+impl Attachment {
+    fn is_hold_acceptable(&self, manifest: &Manifest, entry: &PendingHold, now: Timestamp) -> bool {
+        entry.hold.expiration_time > now
+            && entry.hold.lsn >= manifest.oldest_lsn
+            && entry.hold.id != manifest.get_undelete_hold_id()
+            && self.check_token(manifest, entry.token).is_ok()
+    }
+
+    /// Makes `hold` pending, unless the request `is_release` or exceeds the limit on holds.
+    pub(super) fn register_hold_request(
         &self,
         hold: VersionHold,
-        token_generation: Option<u64>,
-        max_count: usize,
+        token: Option<TokenValidity>,
+        is_release: bool,
         now: Timestamp,
-    ) {
-        let mut holds = self.0.lock();
-        holds.retain(|(other, _)| other.id != hold.id && other.expiration_time > now);
-        if holds.len() < max_count {
-            holds.push((hold, token_generation));
+    ) -> HoldRequest {
+        let manifest = &self.manifest.load().stored.manifest;
+        let State { holds, last_request_number } = &mut *self.pending_holds.state.lock();
+        *last_request_number += 1;
+        let number = *last_request_number;
+        let mut request = HoldRequest { hold_id: hold.id, number, entry_number: None };
+        holds.retain(|entry| self.is_hold_acceptable(manifest, entry, now));
+        let new_entry = PendingHold {
+            hold,
+            token,
+            first_request_number: number,
+            last_request_number: number,
+            request_count: 1,
+        };
+        if is_release || !self.is_hold_acceptable(manifest, &new_entry, now) {
+            return request;
+        }
+        if let Some(entry) = holds.iter_mut().find(|it| it.hold.id == hold.id && it.token == token)
+        {
+            (entry.hold, entry.last_request_number) = (merge_holds(entry.hold, hold), number);
+            entry.request_count += 1;
+            request.entry_number = Some(entry.first_request_number);
+        } else if holds.len() < get_max_hold_count(token) {
+            holds.push(new_entry);
+            request.entry_number = Some(number);
+        }
+        request
+    }
+
+    /// Returns the lowest LSN that a hold which is not stored may need, or `Lsn::MAX`.
+    pub(super) fn get_pending_held_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
+        if self.pending_holds.resend_deadline.get().is_some_and(|&end| Instant::now() < end) {
+            return manifest.oldest_lsn;
+        }
+        let state = self.pending_holds.state.lock();
+        let entries = state.holds.iter().filter(|it| self.is_hold_acceptable(manifest, it, now));
+        entries.map(|entry| entry.hold.lsn).min().unwrap_or(Lsn::MAX)
+    }
+
+    /// Adds the pending holds to the `manifest` of a release. None weakens a stored hold.
+    pub(super) fn store_pending_holds(&self, manifest: &mut Manifest) {
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        for entry in &self.pending_holds.state.lock().holds {
+            if !self.is_hold_acceptable(manifest, entry, now) {
+                continue;
+            }
+            let is_same =
+                |it: &&mut VersionHold| it.id == entry.hold.id && it.expiration_time > now;
+            match manifest.version_holds.iter_mut().find(is_same) {
+                Some(stored) => *stored = merge_holds(*stored, entry.hold),
+                // Its request would also have been refused at the limit on holds.
+                None => _ = self.insert_hold(manifest, entry.hold, entry.token, now),
+            }
         }
     }
 
-    pub fn remove_hold(&self, hold_id: u64) {
-        self.0.lock().retain(|(hold, _)| hold.id != hold_id);
+    /// Suspends the expiry of history, because the previous attachment may have lost pending holds.
+    pub(crate) fn start_hold_resend_period(&self) {
+        self.pending_holds.resend_deadline.get_or_init(|| Instant::now() + HOLD_RESEND_PERIOD);
     }
 
-    /// Returns the lowest LSN of the holds that `manifest` would accept, or `Lsn::MAX`.
-    pub fn get_held_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
-        let is_valid = |(hold, token_generation): &&(VersionHold, Option<u64>)| {
-            hold.expiration_time > now
-                && hold.lsn >= manifest.oldest_lsn
-                && check_token_generation(manifest, *token_generation).is_ok()
-        };
-        self.0.lock().iter().filter(is_valid).map(|(hold, _)| hold.lsn).min().unwrap_or(Lsn::MAX)
+    /// Waits for the end of that suspension, if the database has a retention.
+    pub(super) async fn wait_for_resent_holds(&self) {
+        let has_retention = self.manifest.load().stored.manifest.retention_s.is_some();
+        if let Some(&deadline) = self.pending_holds.resend_deadline.get().filter(|_| has_retention)
+        {
+            sleep_until(deadline).await;
+        }
     }
 }

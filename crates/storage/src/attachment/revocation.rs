@@ -5,6 +5,7 @@
 //!   has been answered. So a revocation either fails that check or waits for the request.
 //! - A stream and a version hold outlive their requests. They have their token's generation, and
 //!   compare it in the manifest update that makes them take effect.
+//! - Every manifest update first removes the holds of tokens whose signing key is no longer accepted.
 
 use std::{pin::pin, sync::Arc};
 
@@ -17,11 +18,15 @@ use super::Attachment;
 use crate::Result;
 
 /// What limits the effects of a database token.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TokenValidity {
     pub generation: u64,
     pub expiration_time: Timestamp,
+    pub signing_key_id: Option<u32>,
 }
+
+/// Returns whether the server accepts the database tokens that the key with this id has signed.
+pub type SigningKeyCheck = Arc<dyn Fn(u32) -> bool + Send + Sync>;
 
 /// Fails if `manifest` has revoked `token_generation`. `None` is the admin token.
 pub(super) fn check_token_generation(
@@ -61,6 +66,27 @@ impl Drop for TokenPermit {
 }
 
 impl Attachment {
+    /// Fails if `token` is revoked, or its signing key is removed. `None` is the admin token.
+    pub(super) fn check_token(
+        &self,
+        manifest: &Manifest,
+        token: Option<TokenValidity>,
+    ) -> Result<()> {
+        let key_id = token.and_then(|token| token.signing_key_id);
+        if key_id.is_some_and(|id| !(self.services.is_signing_key_accepted)(id)) {
+            return Err(ApiError::unauthenticated("the token is not valid for this cluster"));
+        }
+        check_token_generation(manifest, token.map(|token| token.generation))
+    }
+
+    /// Returns the ids of the holds whose tokens a rotation of the admin token has ended.
+    pub(super) fn list_holds_of_removed_keys(&self, manifest: &Manifest) -> Vec<u64> {
+        (manifest.hold_signing_key_ids.iter())
+            .filter(|&(_, &key_id)| !(self.services.is_signing_key_accepted)(key_id))
+            .map(|(&hold_id, _)| hold_id)
+            .collect()
+    }
+
     /// Fails if `token_generation` is revoked.
     pub fn acquire_token_permit(self: &Arc<Self>, token_generation: u64) -> Result<TokenPermit> {
         {
@@ -78,11 +104,13 @@ impl Attachment {
     /// Refuses the tokens below `token_generation` from now on, and ends their version holds.
     pub async fn raise_token_generation(self: &Arc<Self>, token_generation: u64) -> Result<()> {
         self.change_manifest_settings(&self.history_update_queues.revocations, move |manifest| {
-            let Manifest { settings, version_holds, hold_token_generations, .. } = manifest;
+            let Manifest { settings, hold_token_generations, .. } = manifest;
             settings.token_generation = settings.token_generation.max(token_generation);
-            let is_valid = |generation: &u64| *generation >= settings.token_generation;
-            version_holds.retain(|hold| hold_token_generations.get(&hold.id).is_none_or(is_valid));
-            hold_token_generations.retain(|_, generation| is_valid(generation));
+            let revoked_ids: Vec<_> = (hold_token_generations.iter())
+                .filter(|&(_, &generation)| generation < settings.token_generation)
+                .map(|(&hold_id, _)| hold_id)
+                .collect();
+            manifest.retain_holds(|hold| !revoked_ids.contains(&hold.id));
         })
         .await
     }

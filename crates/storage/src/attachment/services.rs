@@ -11,7 +11,9 @@ use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
-use super::{open_layers::OpenLayers, panic_backoff::PanicBackoffs, resend::BYTES_PER_CHECK};
+use super::{
+    SigningKeyCheck, open_layers::OpenLayers, panic_backoff::PanicBackoffs, resend::BYTES_PER_CHECK,
+};
 use crate::{StorageConfig, process::Priority};
 
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
@@ -27,6 +29,7 @@ pub(crate) struct AttachmentServices {
     pub active_count: AtomicU64,
     pub failures: Failures,
     pub default_limits: ArcSwap<DatabaseLimits>,
+    pub(super) is_signing_key_accepted: SigningKeyCheck,
     pub(super) compactions: Resource,
     pub(super) releases: Resource,
     /// For small final flushes alone, while the commits of a store outage fill `final_flush_bytes`.
@@ -46,9 +49,15 @@ pub(crate) struct Failures {
 }
 
 impl AttachmentServices {
-    pub fn new(config: &StorageConfig, scheduler: &Scheduler, log: CommitLog) -> Self {
+    pub fn new(
+        config: &StorageConfig,
+        scheduler: &Scheduler,
+        log: CommitLog,
+        is_signing_key_accepted: SigningKeyCheck,
+    ) -> Self {
         Self {
             log,
+            is_signing_key_accepted,
             open_layers: Default::default(),
             active_count: AtomicU64::new(0),
             failures: Failures::default(),

@@ -365,6 +365,7 @@ impl Attachment {
             }
             manifest.writer_epochs.clone_from(&frozen.writer_epochs);
             self.store_digests(&mut manifest);
+            self.store_pending_holds(&mut manifest);
             // A failed upload of the final flush has scheduled a sweep, which the successor inherits.
             may_have_orphans |= store.objects.lock().sweeps.has_early_sweep();
             manifest.may_have_orphans |= may_have_orphans;

@@ -44,7 +44,7 @@ use self::{
     takeover::{Takeover, create_not_found_error, create_not_owner_error},
 };
 use crate::{
-    Attachment, EngineStatistics, MemoryReservation, Result, StorageConfig,
+    Attachment, EngineStatistics, MemoryReservation, Result, SigningKeyCheck, StorageConfig,
     attachment::{AttachmentServices, ShutdownMode},
     cache::BlockCache,
     files::{DiskCache, FileServices, RemoteStorage},
@@ -77,6 +77,7 @@ pub struct StorageServices {
     pub recovery: LogRecovery,
     pub foreground: Executor,
     pub background: Executor,
+    pub is_signing_key_accepted: SigningKeyCheck,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -162,6 +163,7 @@ impl StorageEngine {
             recovery,
             foreground,
             background,
+            is_signing_key_accepted,
         } = services;
         let (scheduler, attach_limit) = (Scheduler::default(), compute_attach_limit(&bucket));
         let files = Arc::new(FileServices {
@@ -176,7 +178,12 @@ impl StorageEngine {
         files.disk_cache.scan_directories().await.map_err(|error| {
             ApiError::unavailable(format!("cannot read the local cache directory: {error}"))
         })?;
-        let attachments = Arc::new(AttachmentServices::new(&files.config, &scheduler, log));
+        let attachments = Arc::new(AttachmentServices::new(
+            &files.config,
+            &scheduler,
+            log,
+            is_signing_key_accepted,
+        ));
         let engine = Arc::new(Self {
             takeover: Takeover::new(files.clone(), attachments.clone(), recovery, server),
             files,

@@ -300,11 +300,12 @@ impl Takeover {
         (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
         digests.store_digests(&mut manifest, store.get_format_level());
         start_rewind_records(&mut manifest, store.get_format_level());
-        expire_whole_files(
-            &mut manifest,
-            &mut map,
-            store.process.environment.get_cluster_time().earliest,
-        );
+        // Only a release stores the holds that were waiting for the store.
+        let may_have_lost_holds = matches!(previous.ownership, Ownership::Owned { .. });
+        if !may_have_lost_holds {
+            let now = store.process.environment.get_cluster_time().earliest;
+            expire_whole_files(&mut manifest, &mut map, now);
+        }
         for layer in new_layers {
             layer.set_listed(true);
             manifest.layers.push(Arc::new(layer.descriptor.clone()));
@@ -347,6 +348,9 @@ impl Takeover {
             map,
             digests,
         );
+        if may_have_lost_holds {
+            attachment.start_hold_resend_period();
+        }
         attachment.start_generation_copy();
         Ok(attachment)
     }

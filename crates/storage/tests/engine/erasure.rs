@@ -6,10 +6,10 @@ use pagestore_bucket::MemoryFaults;
 use pagestore_platform::{FailpointAction, MemoryDisk};
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::{Lsn, VersionQuery};
+use pagestore_types::{Lsn, VersionQuery, envelope::FormatLevel};
 use tokio::{
     task::JoinSet,
-    time::{Instant, sleep},
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::support::*;
@@ -98,11 +98,14 @@ async fn compacting_a_branch_copies_no_overwritten_data_of_its_parent() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_earlier_downtime_neither_delays_erasure_nor_shortens_the_retention() {
+/// Overwrites a secret after a downtime, and then moves the database `move_count` times, about once
+/// per retention.
+async fn check_erasure_after_downtime(format_level: FormatLevel, move_count: u64) {
     const RETENTION_S: u64 = 600;
-    let (mut cluster, a, _, mut database) =
-        start_cluster(StorageConfig::new(1 << 30, 1 << 30)).await;
+    let mut cluster = Cluster::new(StorageConfig::new(1 << 30, 1 << 30));
+    cluster.format_level = format_level;
+    let a = cluster.start_server("a", MemoryDisk::new()).await;
+    let mut database = cluster.create_database(&a).await;
     database.attachment.set_retention(Some(RETENTION_S)).await.unwrap();
     write_data(&mut database, [1], b"row").await;
     let a = cluster.crash_and_restart(&a, false).await;
@@ -114,10 +117,37 @@ async fn an_earlier_downtime_neither_delays_erasure_nor_shortens_the_retention()
     }
     sleep(Duration::from_secs(RETENTION_S - 10)).await;
     database.attachment.find_version(VersionQuery::Lsn(Lsn(0))).await.unwrap();
-    database.move_between(&a, &a).await;
-    sleep(Duration::from_secs(120 + RETENTION_S + 3 * RETENTION_S / 2)).await;
-    assert!(!has_secret(&cluster, &database));
+    let deadline = Instant::now() + Duration::from_secs(120 + RETENTION_S + 3 * RETENTION_S / 2);
+    for _ in 0..move_count {
+        database.move_between(&a, &a).await;
+        sleep(Duration::from_secs(RETENTION_S - 100)).await;
+    }
+    sleep_until(deadline).await;
+    assert!(!has_secret(&cluster, &database), "the erasure has missed its deadline");
     database.verify(&[0, 1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_downtime_neither_delays_erasure_nor_shortens_the_retention() {
+    for move_count in [1, 3] {
+        check_erasure_after_downtime(FormatLevel::V3, move_count).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_downtime_delays_no_erasure_before_the_finalization() {
+    for format_level in [FormatLevel::V1, FormatLevel::V2] {
+        for move_count in [0, 1] {
+            check_erasure_after_downtime(format_level, move_count).await;
+        }
+    }
+}
+
+/// A known issue: below level 3 the manifest has no durability marks, so each attachment makes new ones.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the erasure has missed its deadline")]
+async fn repeated_moves_after_a_downtime_delay_no_erasure_before_the_finalization() {
+    check_erasure_after_downtime(FormatLevel::V2, 3).await;
 }
 
 #[tokio::test(start_paused = true)]

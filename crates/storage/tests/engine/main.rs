@@ -14,6 +14,7 @@ mod damage;
 mod discards;
 mod erasure;
 mod flush_races;
+mod holds;
 mod local_files;
 mod long_pages;
 mod memory;

@@ -96,6 +96,7 @@ async fn the_holds_of_a_token_end_with_it_and_leave_room_for_the_admin() {
     let (attachment, day) = (&database.attachment, Duration::from_secs(24 * 3600));
     let token = Some(pagestore_storage::TokenValidity {
         generation: 0,
+        signing_key_id: None,
         expiration_time: server.environment.get_wall_time().saturating_add(Duration::from_secs(3)),
     });
     for hold_id in 0..64 {
@@ -191,43 +192,4 @@ async fn a_hold_protects_its_version_from_its_arrival_in_an_outage() {
         sleep(Duration::from_secs(if ending == "release" { 0 } else { 60 })).await;
         assert_eq!(compute_oldest_lsn().await, if ending == "retry" { 1 } else { 2 }, "{ending}");
     }
-}
-
-/// Requests a hold in a store outage, after which the database changes its server.
-async fn check_pending_hold_on_next_server(is_restart: bool) {
-    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
-    database.attachment.set_retention(Some(4)).await.unwrap();
-    database.create_deltas(2).await;
-    cluster.store.set_disconnected(&a.client_name, true);
-    let hold = database.attachment.hold_version(1, Lsn(1), Duration::from_secs(600), None);
-    assert!(!matches!(timeout(Duration::from_secs(1), hold).await, Ok(Ok(()))));
-    sleep(Duration::from_secs(7)).await;
-    if is_restart {
-        database.attach(&cluster.crash_and_restart(&a, true).await).await;
-    } else {
-        // The update of the manifest outlives the request, and would store the hold after a shorter outage.
-        wait_for_background_work().await;
-        cluster.store.set_disconnected(&a.client_name, false);
-        sleep(Duration::from_secs(10)).await;
-        database.attachment.compact().await.unwrap();
-        assert_eq!(database.attachment.get_status().await.unwrap().oldest_lsn, Lsn(1));
-        database.move_between(&a, &b).await;
-    }
-    database.attachment.compact().await.unwrap();
-    let oldest_lsn = database.attachment.get_status().await.unwrap().oldest_lsn;
-    assert!(oldest_lsn <= Lsn(1), "the held version has expired");
-}
-
-/// A known issue: the hold exists only in the memory of the server that has received it.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the held version has expired")]
-async fn a_hold_that_waits_in_an_outage_outlasts_a_restart() {
-    check_pending_hold_on_next_server(true).await;
-}
-
-/// A known issue: the release does not store the pending holds.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the held version has expired")]
-async fn a_hold_that_waits_in_an_outage_outlasts_a_move() {
-    check_pending_hold_on_next_server(false).await;
 }

@@ -102,6 +102,8 @@ pub struct Cluster {
     pub format_level: FormatLevel,
     /// The port in the address of the next server.
     pub port: u16,
+    /// The signing key that the servers no longer accept.
+    pub removed_key_id: Arc<std::sync::OnceLock<u32>>,
     network: SimulatedNetwork,
     process_count: usize,
 }
@@ -126,6 +128,7 @@ impl Cluster {
             config,
             format_level: FormatLevel::LATEST,
             port: 1,
+            removed_key_id: Arc::default(),
             network: SimulatedNetwork::new(0),
             process_count: 0,
         }
@@ -156,6 +159,10 @@ impl Cluster {
             disk: Arc::new(disk.clone()),
             foreground: Handle::current().into(),
             background: Handle::current().into(),
+            is_signing_key_accepted: {
+                let removed_key_id = self.removed_key_id.clone();
+                Arc::new(move |key_id| removed_key_id.get() != Some(&key_id))
+            },
         };
         let engine = StorageEngine::start(self.config.clone(), services).await.unwrap();
         Server { engine, address, environment, disk, log, bucket, client_name }

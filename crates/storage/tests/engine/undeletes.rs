@@ -85,7 +85,7 @@ async fn an_undelete_ends_the_holds_of_database_tokens() {
     database.attachment.set_retention(Some(1)).await.unwrap();
     let duration = Duration::from_secs(3600);
     let expiration_time = a.environment.get_wall_time().saturating_add(duration);
-    let token = Some(TokenValidity { generation: 0, expiration_time });
+    let token = Some(TokenValidity { generation: 0, expiration_time, signing_key_id: None });
     for hold_id in 0..63 {
         database.attachment.hold_version(hold_id, Lsn(1), duration, token).await.unwrap();
     }

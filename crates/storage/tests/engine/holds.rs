@@ -1,0 +1,152 @@
+//! Version holds that wait for the store, and holds whose tokens end.
+
+use std::time::Duration;
+
+use pagestore_storage::TokenValidity;
+use pagestore_types::{ApiError, ErrorCode, Lsn, Timestamp};
+use tokio::time::{sleep, timeout};
+
+use crate::support::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const HOLD_DURATION: Duration = Duration::from_secs(600);
+
+fn create_token(generation: u64, signing_key_id: u32) -> Option<TokenValidity> {
+    let (expiration_time, signing_key_id) = (Timestamp(u64::MAX), Some(signing_key_id));
+    Some(TokenValidity { generation, expiration_time, signing_key_id })
+}
+
+/// The database has the versions 0 to 3, and a retention of 4 s.
+async fn start_with_history() -> (Cluster, Server, Server, Database) {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.attachment.set_retention(Some(4)).await.unwrap();
+    database.create_deltas(3).await;
+    (cluster, a, b, database)
+}
+
+/// Cancels the request before it has reached the manifest.
+async fn send_pending_hold(database: &Database, id: u64, lsn: u64, token: Option<TokenValidity>) {
+    let hold = database.attachment.hold_version(id, Lsn(lsn), HOLD_DURATION, token);
+    assert!(timeout(Duration::ZERO, hold).await.is_err());
+}
+
+async fn compute_oldest_lsn(database: &Database) -> u64 {
+    database.attachment.compact().await.unwrap();
+    database.attachment.get_status().await.unwrap().oldest_lsn.0
+}
+
+/// Requests a hold at LSN 1 in a store outage that is longer than the retention.
+async fn request_hold_in_outage(cluster: &Cluster, server: &Server, database: &Database) {
+    cluster.store.set_disconnected(&server.client_name, true);
+    let hold = database.attachment.hold_version(1, Lsn(1), HOLD_DURATION, None);
+    assert!(!matches!(timeout(SECOND, hold).await, Ok(Ok(()))));
+    sleep(7 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_that_waits_in_an_outage_outlasts_a_move() {
+    let (cluster, a, b, mut database) = start_with_history().await;
+    request_hold_in_outage(&cluster, &a, &database).await;
+    // The update of the manifest outlives the request, and would store the hold after a shorter outage.
+    wait_for_background_work().await;
+    cluster.store.set_disconnected(&a.client_name, false);
+    sleep(10 * SECOND).await;
+    assert_eq!(compute_oldest_lsn(&database).await, 1);
+    database.move_between(&a, &b).await;
+    wait_for_background_work().await;
+    assert_eq!(compute_oldest_lsn(&database).await, 1);
+    sleep(HOLD_DURATION).await;
+    assert_eq!(compute_oldest_lsn(&database).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_that_waits_in_an_outage_can_be_resent_after_a_restart_or_a_failover() {
+    for (is_restart, is_resent) in [(true, true), (false, true), (true, false)] {
+        let (mut cluster, a, b, mut database) = start_with_history().await;
+        request_hold_in_outage(&cluster, &a, &database).await;
+        match is_restart {
+            true => database.attach(&cluster.crash_and_restart(&a, true).await).await,
+            false => cluster.fail_over(&mut database, &a, &b).await,
+        }
+        let compaction = database.start_compaction();
+        sleep(8 * SECOND).await;
+        if is_resent {
+            database.attachment.hold_version(1, Lsn(1), HOLD_DURATION, None).await.unwrap();
+        }
+        compaction.await.unwrap().unwrap();
+        let oldest_lsn = database.attachment.get_status().await.unwrap().oldest_lsn;
+        assert_eq!(oldest_lsn.0, if is_resent { 1 } else { 3 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_hold_weakens_no_stored_one_in_a_move() {
+    let (_cluster, a, b, mut database) = start_with_history().await;
+    database.attachment.hold_version(1, Lsn(1), 2 * HOLD_DURATION, None).await.unwrap();
+    send_pending_hold(&database, 1, 2, None).await;
+    database.move_between(&a, &b).await;
+    sleep(HOLD_DURATION + 10 * SECOND).await;
+    assert_eq!(compute_oldest_lsn(&database).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_request_neither_ends_nor_adds_a_pending_hold() {
+    for (hold_id, duration) in [(1, HOLD_DURATION), (1, Duration::ZERO), (2, HOLD_DURATION)] {
+        for refusal in [ApiError::unavailable("superseded"), ApiError::invalid_argument("bad")] {
+            let (_cluster, a, b, mut database) = start_with_history().await;
+            send_pending_hold(&database, 1, 2, None).await;
+            let (lsn, refuse) = (Lsn(3 - hold_id), || Err(refusal));
+            let hold = database.attachment.hold_version_if(hold_id, lsn, duration, None, refuse);
+            hold.await.unwrap_err();
+            sleep(10 * SECOND).await;
+            assert_eq!(compute_oldest_lsn(&database).await, 2);
+            database.move_between(&a, &b).await;
+            assert_eq!(compute_oldest_lsn(&database).await, 2);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pending_holds_of_ended_tokens_do_not_count_toward_the_limit() {
+    for is_revoked in [true, false] {
+        let (cluster, _a, _, database) = start_with_history().await;
+        for id in 0..64 {
+            send_pending_hold(&database, id, 1, create_token(0, 1)).await;
+        }
+        match is_revoked {
+            true => database.attachment.raise_token_generation(1).await.unwrap(),
+            false => cluster.removed_key_id.set(1).unwrap(),
+        }
+        send_pending_hold(&database, 64, 2, create_token(1, 2)).await;
+        sleep(10 * SECOND).await;
+        assert_eq!(compute_oldest_lsn(&database).await, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_removal_of_a_signing_key_ends_only_the_holds_of_its_tokens() {
+    for is_moved in [false, true] {
+        let (cluster, a, b, mut database) = start_with_history().await;
+        let attachment = database.attachment.clone();
+        let hold = |id, lsn, key_id| {
+            attachment.hold_version(id, Lsn(lsn), HOLD_DURATION, create_token(0, key_id))
+        };
+        for id in 0..64 {
+            hold(id, 1, 1).await.unwrap();
+        }
+        // A renewal passes the hold to the token of the other key.
+        hold(0, 2, 2).await.unwrap();
+        if is_moved {
+            database.move_between(&a, &b).await;
+        }
+        wait_for_background_work().await;
+        assert_eq!(cluster.read_manifest(&database).await.oldest_lsn, Lsn(1));
+        cluster.removed_key_id.set(1).unwrap();
+        if !is_moved {
+            hold(64, 3, 2).await.unwrap();
+            assert_eq!(hold(1, 2, 1).await.unwrap_err().code, ErrorCode::Unauthenticated);
+        }
+        wait_for_background_work().await;
+        assert_eq!(cluster.read_manifest(&database).await.oldest_lsn, Lsn(2));
+    }
+}
