@@ -23,6 +23,8 @@ use crate::format::{FileNumber, JOURNAL_FILE_BYTES, Record};
 const ERASURE_DELAY: Duration = Duration::from_secs(30);
 /// The same for a file with untrimmed segments, which have to be copied.
 const COPY_DELAY: Duration = Duration::from_secs(40);
+/// What remains of `COPY_DELAY` after a restart, which forgets the times of the trims.
+const RECOVERED_COPY_DELAY: Duration = Duration::from_secs(5);
 
 pub(crate) type PositionRanges = BTreeMap<LogId, Vec<Range<u64>>>;
 
@@ -118,7 +120,8 @@ impl FileTable {
         records: &[Record],
         is_reusable: bool,
     ) {
-        let (ranges, obsolete_time) = (BTreeMap::new(), Some(Instant::now()));
+        let (ranges, obsolete_time) =
+            (BTreeMap::new(), Some(Instant::now() - (COPY_DELAY - RECOVERED_COPY_DELAY)));
         let mut file =
             UsedFile { number, ranges, cached_records: None, is_reusable, obsolete_time };
         file.index_records(records);

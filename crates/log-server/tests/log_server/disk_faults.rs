@@ -333,6 +333,31 @@ async fn trimmed_segments_are_erased_within_a_minute() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn repeated_restarts_do_not_postpone_an_erasure() {
+    for has_untrimmed_log in [false, true] {
+        let mut fixture = Fixture::start().await;
+        let untrimmed_log_id = fixture.log_id;
+        if has_untrimmed_log {
+            fixture.append_batches(0..2).await;
+        }
+        fixture.switch_to_new_log().await;
+        fixture.append_batches(0..6).await;
+        fixture.trim_log(6).await;
+        for _ in 0..2 {
+            sleep(Duration::from_secs(20)).await;
+            fixture.restart_server().await;
+        }
+        sleep(Duration::from_secs(20)).await;
+        assert!(!has_segment_content(&fixture.disk, 5).await, "{has_untrimmed_log}");
+        if has_untrimmed_log {
+            fixture.log_id = untrimmed_log_id;
+            fixture.fence_log().await;
+            fixture.verify_segments(0..2).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn old_copy_is_reported_after_starts_on_empty_disks() {
     for is_old_copy in [true, false] {
         let mut fixture = Fixture::start().await;
