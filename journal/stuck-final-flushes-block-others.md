@@ -7,7 +7,10 @@
   What exceeds a sixteenth of the memory is borrowed from the cache. The memory is returned after the uploads, and not after the manifest write.
 - **Tried:** a reserve of a quarter, for any flush up to 1 MiB, broke `slow_final_flushes_stay_within_max_final_flush_bytes`, because a resource grants one request above its capacity.
 - **Rejected:** cancelling a holder after a timeout. A slow store looks the same, and every upload would then be made twice.
-- **Limit:** the commits of a store outage and the log's tail can take two thirds of the memory, so there is no room to copy all at once. If the uploads of nearly all of them are stuck, a large flush waits.
+- **After a store outage** its commits and the log's tail can take two thirds of the memory. Once the tail is trimmed, final flushes may use what that has freed, up to the size of those commits
+  (`all_commits_of_an_outage_can_be_in_final_flushes_once_the_tail_is_trimmed`, a test of the accounting alone).
+- **Remains:** before that trim, or if the layers of the outage alone take more than a third of the shared memory, there may be no room to copy all at once. If the uploads of nearly all of them
+  are stuck, a large flush waits. It could only take the memory of another upload, and until that one ends, nothing tells a stuck upload from a slow one.
   The expected failure `stuck_uploads_beyond_max_final_flush_bytes_do_not_delay_a_large_final_flush` reaches that state with a lower limit.
 - **Other resources:** a shutdown uses none of `file_buffer_bytes`, `compactions` and `replay_bytes`, and cancels its own tasks that wait for them. Stuck holders of these delay other
   databases' flushes, compactions and recoveries until their store requests time out.

@@ -123,10 +123,23 @@ impl MemoryPool {
     }
 
     /// Large commits and an outage may each take most of the pool, so each gets only what the other leaves.
-    /// New files also yield to an outage.
-    pub fn divide_commit_memory(&self, config: &StorageConfig) {
+    /// New files also yield to an outage. `tail_bytes` is the part of `log_tail` that is not in layers.
+    ///
+    /// After an outage, final flushes may copy its commits into what the trimmed tail has freed, so that
+    /// none waits for a stuck one.
+    pub fn divide_commit_memory(&self, config: &StorageConfig, tail_bytes: u64) {
         let large_commit_bytes = config.get_large_commit_bytes();
         let total_bytes = config.get_max_outage_bytes().max(large_commit_bytes);
+        let outage_bytes = self.log_tail.get_usage();
+        let used_bytes = outage_bytes + self.large_commits.get_usage() + self.new_files.get_usage();
+        let copy_bytes = match self.has_store_outage() {
+            true => 0,
+            false => {
+                outage_bytes.saturating_sub(tail_bytes).min(total_bytes.saturating_sub(used_bytes))
+            }
+        };
+        self.final_flushes.set_capacity(config.max_final_flush_bytes + copy_bytes);
+        let total_bytes = total_bytes.saturating_sub(self.get_outage_copy_bytes(config));
         let get_rest = |other: &Resource| total_bytes.saturating_sub(other.get_usage());
         self.log_tail.set_capacity(get_rest(&self.large_commits));
         self.large_commits.set_capacity(get_rest(&self.log_tail).min(large_commit_bytes));
@@ -137,7 +150,13 @@ impl MemoryPool {
     /// Returns the part of `config.buffer_cache_bytes` that the commits of a store outage leave.
     pub fn get_buffer_cache_bytes(&self, config: &StorageConfig) -> u64 {
         let total_bytes = config.get_max_outage_bytes().max(config.buffer_cache_bytes);
-        total_bytes.saturating_sub(self.log_tail.get_usage()).min(config.buffer_cache_bytes)
+        let used_bytes = self.log_tail.get_usage() + self.get_outage_copy_bytes(config);
+        total_bytes.saturating_sub(used_bytes).min(config.buffer_cache_bytes)
+    }
+
+    /// Returns what final flushes hold of the memory for a store outage.
+    fn get_outage_copy_bytes(&self, config: &StorageConfig) -> u64 {
+        self.final_flushes.get_usage().saturating_sub(config.max_final_flush_bytes)
     }
 
     pub fn get_borrowed_bytes(&self) -> u64 {
@@ -214,18 +233,43 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn all_commits_of_an_outage_can_be_in_final_flushes_once_the_tail_is_trimmed() {
+        let config = StorageConfig::new(16 << 30, 0);
+        let pool = MemoryPool::new(&config, &Scheduler::default());
+        let consumer = Consumer::for_server(WorkClass::Commit);
+        let layer_bytes = config.get_max_outage_bytes() / 2;
+        let layers = pool.log_tail.force_acquire(consumer, layer_bytes);
+        let tail = pool.log_tail.force_acquire(consumer, layer_bytes);
+        pool.divide_commit_memory(&config, layer_bytes);
+        assert!(pool.final_flushes.get_capacity() <= config.max_final_flush_bytes + 1);
+
+        drop(tail);
+        pool.divide_commit_memory(&config, 0);
+        assert_eq!(pool.final_flushes.get_capacity(), config.max_final_flush_bytes + layer_bytes);
+        let copies = pool.final_flushes.force_acquire(consumer, pool.final_flushes.get_capacity());
+        pool.divide_commit_memory(&config, 0);
+        assert!(pool.log_tail.get_capacity() <= layer_bytes + 1);
+        assert!(pool.large_commits.get_capacity() + pool.get_buffer_cache_bytes(&config) <= 2);
+
+        drop((layers, copies));
+        pool.divide_commit_memory(&config, 0);
+        assert_eq!(pool.final_flushes.get_capacity(), config.max_final_flush_bytes);
+        assert_eq!(pool.large_commits.get_capacity(), config.get_large_commit_bytes());
+    }
+
+    #[tokio::test]
     async fn new_files_and_outage_commits_fit_in_the_pool_together() {
         let config = StorageConfig::new(16 << 30, 0);
         let pool = MemoryPool::new(&config, &Scheduler::default());
         let initial_capacity = pool.new_files.get_capacity();
         let consumer = Consumer::for_server(WorkClass::Commit);
         let outage = pool.log_tail.force_acquire(consumer, config.get_max_outage_bytes());
-        pool.divide_commit_memory(&config);
+        pool.divide_commit_memory(&config, 0);
         let commit_bytes = outage.get_cost() + config.max_unflushed_bytes;
         assert!(commit_bytes + pool.new_files.get_capacity() <= config.shared_memory_bytes);
 
         drop(outage);
-        pool.divide_commit_memory(&config);
+        pool.divide_commit_memory(&config, 0);
         assert_eq!(pool.new_files.get_capacity(), initial_capacity);
     }
 }

@@ -91,7 +91,7 @@ async fn monitor_log(engine: &StorageEngine) {
             log.responding_member_count > 0 && progress_time.elapsed() >= OUTAGE_DELAY,
         );
         tail.set_cost(log.tail_bytes);
-        memory.divide_commit_memory(config);
+        memory.divide_commit_memory(config, log.tail_bytes);
         sleep(TICK_INTERVAL).await;
     }
 }

@@ -79,7 +79,7 @@ async fn stuck_uploads_of_all_unflushed_commits_do_not_delay_a_large_final_flush
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the move has waited for other databases")]
 async fn stuck_uploads_beyond_max_final_flush_bytes_do_not_delay_a_large_final_flush() {
-    // With the default limit, only the commits of a store outage can exceed it.
+    // With the default limit, only the commits of a store outage that leave no room for their copy can exceed it.
     let config = StorageConfig { max_final_flush_bytes: 100_000, ..create_manual_config() };
     let (cluster, a, b, _) = start_cluster(config).await;
     let (mut stalls, mut releases) = (Vec::new(), Vec::new());
