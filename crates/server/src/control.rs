@@ -231,6 +231,7 @@ async fn execute_request(
             result?;
             attachment.finish_revocation(token_generation).await?;
             server.reservations.end_revoked_reservation(database_id, token_generation);
+            attachment.wait_for_earlier_read_periods().await;
             encode_result(Ok(()))
         }
         ServerRequest::AnnounceRewind { .. } => encode_result(get_attachment().await.map(drop)),

@@ -92,7 +92,7 @@ async fn rotation_ends_the_holds_and_the_write_lock_of_the_database_tokens_that_
         let client = Client::new(ClientConfig::new(&cluster.url, token)).unwrap();
         client.open_database("a".parse::<DatabaseName>().unwrap()).await.unwrap()
     };
-    let tenant = open_database(cluster.run_command("db token a").await.trim()).await;
+    let tenant = open_database(cluster.run_command("db token a --write").await.trim()).await;
     tenant.hold_version(1, Lsn(1), Duration::from_secs(3000)).await.unwrap();
     let reserve_commit = async |database: &pagestore_client::Database, holder_id| {
         let reservation = database.reserve_commit(holder_id, Lsn(2), Duration::from_secs(60));

@@ -236,6 +236,30 @@ async fn write_lock_ends_with_its_token_also_after_a_wait_and_a_move() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn revocation_outlasts_the_read_period_of_a_move_and_otherwise_does_not_wait() {
+    let (source, id) = start_server().await;
+    timeout(SECOND / 2, source.connect().await.call(create_revocation(id, 1)))
+        .await
+        .unwrap()
+        .unwrap();
+    let (environment, store) = (source.environment.clone(), source.store.clone());
+    let destination = TestServer::start_in(environment, "server-0:2", store, |settings| {
+        settings.id = "server-1".parse().unwrap();
+    })
+    .await;
+    let mut client = connect_with_claims(&source, id, 1, Lsn::ZERO).await;
+    let successor = destination.server.get_address();
+    let release = json!({"type": "release", "successor": successor, "has_read_period": true});
+    source.connect().await.call(create_message(id, release)).await.unwrap();
+    client.call(create_read(id, 1, [0])).await.unwrap();
+
+    let mut administrator = destination.connect().await;
+    administrator.call(create_revocation(id, 2)).await.unwrap();
+    assert!(client.call(create_read(id, 1, [0])).await.is_err(), "the source serves the token");
+    timeout(SECOND / 2, administrator.call(create_revocation(id, 3))).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn revocation_keeps_the_write_lock_of_a_later_token() {
     let (node, id) = start_server().await;
     let mut client = connect_with_claims(&node, id, 1, Lsn::ZERO).await;

@@ -9,10 +9,10 @@
 
 use std::{pin::pin, sync::Arc};
 
-use pagestore_manifest::Manifest;
-use pagestore_types::{ApiError, Timestamp};
+use pagestore_manifest::{MAX_READ_PERIOD, Manifest};
+use pagestore_types::{ApiError, Generation, Timestamp};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{sync::Notify, time::sleep_until};
 
 use super::Attachment;
 use crate::Result;
@@ -135,5 +135,13 @@ impl Attachment {
         barrier.await?;
         // The entries that a shutdown has refused may still become durable in the next attachment.
         self.ensure_active()
+    }
+
+    /// Returns once the source of a move, which knows no later revocation, serves no more reads. Its
+    /// read period began before this attachment.
+    pub async fn wait_for_earlier_read_periods(&self) {
+        if self.get_generation() > Generation::ZERO.next() {
+            sleep_until(self.get_start_time() + MAX_READ_PERIOD).await;
+        }
     }
 }
