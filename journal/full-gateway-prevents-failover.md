@@ -10,7 +10,9 @@
 - **Cost:** up to 2.5 small PUTs a second per probe and store, while a store reports a full disk. Each other server sends up to two large PUTs a second until the failover, or one
   every 5 s if the store is full for it too. Heartbeats and their replies have one more optional field.
 - **Remains:** refused writes above 16 MiB, which only a very large checkpoint has, are not probed. Servers and controllers of release 0.2.0 take no part.
-  A server whose gateway refuses only layers is not failed over, because its health covers only its log and its probes.
-  `server_whose_gateway_refuses_only_layers_is_failed_over` is an expected failure.
+- **Only layers refused:** a server's health covered only its log. While the store rejects an object of a database, the server now sends a probe of that size under a key of no database. If that is refused too, it reports the size,
+  and a stall for as long as another server stores it. A refusal of one database's keys therefore fails no server over. Its next process would have got the databases back within 2 s, so the controller has it
+  repeat the probe, and withholds them until that succeeds. This costs one probe per 2 s during a refusal. A size limit above 16 MiB, or a rule for the prefix `databases/` alone, is not detected.
 - **Tests:** `full_store_is_a_stall_only_if_the_probes_fail`, `server_whose_gateway_refuses_large_writes_is_failed_over`,
-  `store_that_refuses_large_writes_of_all_servers_causes_no_failover`.
+  `store_that_refuses_large_writes_of_all_servers_causes_no_failover`, `server_whose_gateway_refuses_only_layers_is_failed_over`,
+  `refusal_of_the_layers_of_all_servers_or_of_one_database_causes_no_failover`.

@@ -24,7 +24,8 @@ Letting the refusal of the leader alone renew the lease would keep a server that
 ## Cost
 
 One idle connection per server and standby. If a configured controller is down during the outage, reads still end after 30 s, since it may be leading
-on the other side of a partition.
+on the other side of a partition. No narrower rule is safe: a refused connection can come from a firewall, a majority of the controllers excludes no leader because one CAS elects it, and an error from the store can come from the
+server's own gateway.
 
 ## A controller that the server does not know
 

@@ -135,6 +135,13 @@ impl Bucket {
         endpoints.map(|endpoint| endpoint.identity.get_refused_log_write_bytes()).max().unwrap_or(0)
     }
 
+    /// Returns the size of the largest object of a database that a store has rejected, or refused for lack
+    /// of space, in the last 5 s, or 0.
+    pub fn get_refused_database_write_bytes(&self) -> u64 {
+        let endpoints = self.routes.get_backends().iter();
+        endpoints.map(|it| it.identity.refused_database_writes.get_max_bytes()).max().unwrap_or(0)
+    }
+
     /// Reads a whole object. Returns `None` if `key` does not exist.
     pub async fn get(&self, key: &str) -> Result<Option<StoredObject>> {
         let attempt = || self.send_get(self.routes.find_backend(key), key, None);
@@ -427,6 +434,11 @@ impl Bucket {
         let result = self.send_verified(endpoint, RequestKind::Put, request).await;
         if let Err(RequestError::Full(_)) = result {
             endpoint.identity.record_full_disk(key.starts_with(LOG_PREFIX).then_some(byte_count));
+        }
+        if let Err(RequestError::Full(_) | RequestError::Permanent(_)) = result
+            && key.starts_with("databases/")
+        {
+            endpoint.identity.refused_database_writes.record_refusal(byte_count);
         }
         let version = result?;
         self.count_bytes(RequestKind::Put, byte_count);

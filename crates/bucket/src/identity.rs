@@ -18,6 +18,24 @@ use crate::{altered_upload::UnconfirmedUploads, evidence::Evidence, sentinel::Se
 /// A write that the store refuses is sent again within this time.
 const MAX_REFUSAL_AGE: Duration = Duration::from_secs(5);
 
+/// The time and the size of the largest recent write of one kind that a store has refused.
+#[derive(Default)]
+pub(crate) struct RefusedWrites(parking_lot::Mutex<Option<(Instant, u64)>>);
+
+impl RefusedWrites {
+    pub fn record_refusal(&self, byte_count: u64) {
+        if byte_count >= self.get_max_bytes() {
+            *self.0.lock() = Some((Instant::now(), byte_count));
+        }
+    }
+
+    /// Returns 0 if there is none.
+    pub fn get_max_bytes(&self) -> u64 {
+        let write = *self.0.lock();
+        write.filter(|(time, _)| time.elapsed() < MAX_REFUSAL_AGE).map_or(0, |(_, bytes)| bytes)
+    }
+}
+
 /// What a process knows about one store. All its connection pools share it.
 /// Times are microseconds since `creation_time`.
 pub(crate) struct StoreIdentity {
@@ -33,8 +51,10 @@ pub(crate) struct StoreIdentity {
     failure_time_us: AtomicU64,
     /// When the store last refused a write for lack of space, or 0.
     full_disk_time_us: AtomicU64,
-    /// The time and the size of the largest recent such write of a commit log.
-    refused_log_write: parking_lot::Mutex<Option<(Instant, u64)>>,
+    /// Such writes of a commit log.
+    refused_log_write: RefusedWrites,
+    /// The writes of databases' objects that the store has answered with an error.
+    pub refused_database_writes: RefusedWrites,
     /// The bytes of objects sent and received so far, also by requests in progress.
     pub transferred_bytes: AtomicU64,
 }
@@ -50,7 +70,8 @@ impl Default for StoreIdentity {
             unconfirmed_uploads: UnconfirmedUploads::default(),
             failure_time_us: 0.into(),
             full_disk_time_us: 0.into(),
-            refused_log_write: None.into(),
+            refused_log_write: RefusedWrites::default(),
+            refused_database_writes: RefusedWrites::default(),
             transferred_bytes: 0.into(),
         }
     }
@@ -76,15 +97,13 @@ impl StoreIdentity {
     /// `log_write_bytes` is the size of the refused write, if that belongs to a commit log.
     pub fn record_full_disk(&self, log_write_bytes: Option<u64>) {
         self.full_disk_time_us.store(self.get_time_us(), SeqCst);
-        if let Some(bytes) = log_write_bytes.filter(|&it| it >= self.get_refused_log_write_bytes())
-        {
-            *self.refused_log_write.lock() = Some((Instant::now(), bytes));
+        if let Some(bytes) = log_write_bytes {
+            self.refused_log_write.record_refusal(bytes);
         }
     }
 
     pub fn get_refused_log_write_bytes(&self) -> u64 {
-        let write = *self.refused_log_write.lock();
-        write.filter(|(time, _)| time.elapsed() < MAX_REFUSAL_AGE).map_or(0, |(_, bytes)| bytes)
+        self.refused_log_write.get_max_bytes()
     }
 
     pub fn was_full_within(&self, max_age: Duration) -> bool {

@@ -79,9 +79,17 @@ impl Finalization<'_> {
         });
         older_servers.extend_from_slice(older_log_servers);
         if !older_servers.is_empty() {
+            let view = self.fleet.get_view();
+            let is_silent = |id| view.get_condition(id).has_fault;
+            let advice =
+                match transaction.servers.values().all(|it| it.is_down() || is_silent(&it.id)) {
+                    // No server is declared down while all are silent.
+                    true => "no server answers, so start one with the new release",
+                    false => "upgrade or stop them first",
+                };
             let ids: Vec<_> = older_servers.iter().map(ServerId::as_str).collect();
             return Err(ApiError::invalid_argument(format!(
-                "these servers run a release without format level {}; upgrade or stop them first: {}",
+                "these servers run a release without format level {}; {advice}: {}",
                 level.0,
                 ids.join(", ")
             )));

@@ -19,7 +19,9 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     ControllerConfig,
-    catalog::{Candidate, Catalog, CatalogError, qualify_listen_address, run_announcements},
+    catalog::{
+        Candidate, Catalog, CatalogError, qualify_listen_address, read_host_id, run_announcements,
+    },
     leader::Leader,
     metrics::Metrics,
     routes::LookupPermits,
@@ -271,7 +273,10 @@ impl Node {
         address: String,
         stop: CancellationToken,
     ) -> Result<(), CatalogError> {
+        // Without an id of the host, a restarted controller waits for the end of its own lease.
+        let host_id = read_host_id().unwrap_or_else(|_| self.environment.generate_u64() as u32);
         let mut candidate = Candidate::new(bucket, self.environment.clone(), address)
+            .with_host_id(host_id)
             .with_admin_token(self.authenticator.get_admin_token().clone());
         while let Some(leadership) = stop.run_until_cancelled(candidate.wait_for_leadership()).await
         {

@@ -367,12 +367,13 @@ async fn execute_request(
             };
             Ok(describe_database(&server, &attachment))
         }
-        ServerRequest::AnnounceController { process_id, address } => {
-            server
-                .ownership_lease
-                .record_controller(process_id, address, &server.authenticator)
-                .await;
-            encode_result(Ok(()))
+        ServerRequest::AnnounceController { process_id, address, is_on_copy } => {
+            let lease = &server.ownership_lease;
+            match is_on_copy {
+                true => lease.set_foreign(process_id, true),
+                false => lease.record_controller(process_id, address, &server.authenticator).await,
+            }
+            encode_result(Ok(lease.get_catalog_version()))
         }
         ServerRequest::Failpoint(request) => {
             encode_result(server.failpoint_control.execute_request(database_id, request).await)

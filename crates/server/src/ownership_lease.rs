@@ -20,7 +20,7 @@ use pagestore_types::{ApiError, ErrorCode, ProcessId};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 /// Counts from the start of the request that has confirmed the process.
@@ -30,11 +30,15 @@ const RENEWAL_AGE: Duration = Duration::from_secs(10);
 const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A standby announces itself several times within this period.
 const ANNOUNCEMENT_VALIDITY: Duration = Duration::from_secs(60);
+/// The sender of an announcement waits twice as long for the reply.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct OwnershipLease {
     start_time: Instant,
     /// The lease lasts until this long after `start_time`.
     deadline_ms: AtomicU64,
+    /// From the last accepted heartbeat.
+    catalog_version: AtomicU64,
     /// The controllers that may not be among the configured ones.
     unlisted_controllers: Mutex<BTreeMap<ProcessId, Announcement>>,
     pub announcement_signal: Notify,
@@ -55,6 +59,7 @@ impl OwnershipLease {
         Arc::new(Self {
             start_time: Instant::now(),
             deadline_ms: deadline_ms.into(),
+            catalog_version: 0.into(),
             unlisted_controllers: Mutex::default(),
             announcement_signal: Notify::new(),
         })
@@ -77,11 +82,20 @@ impl OwnershipLease {
         let announcement = Announcement { time, address, is_foreign: false };
         self.unlisted_controllers.lock().entry(process_id).or_insert(announcement).time = time;
         self.announcement_signal.notify_one();
-        let is_foreign = match authenticator.verify_peer(Some(process_id)).await {
-            Ok(()) => false,
-            Err(error) if error.code == ErrorCode::PermissionDenied => true,
-            Err(_) => return,
+        let verification = authenticator.verify_peer(Some(process_id));
+        let is_foreign = match timeout(VERIFICATION_TIMEOUT, verification).await {
+            Ok(Ok(())) => false,
+            Ok(Err(error)) if error.code == ErrorCode::PermissionDenied => true,
+            _ => return,
         };
+        self.set_foreign(process_id, is_foreign);
+    }
+
+    pub fn get_catalog_version(&self) -> u64 {
+        self.catalog_version.load(Relaxed)
+    }
+
+    pub fn set_foreign(&self, process_id: ProcessId, is_foreign: bool) {
         if let Some(announcement) = self.unlisted_controllers.lock().get_mut(&process_id) {
             announcement.is_foreign = is_foreign;
         }
@@ -99,8 +113,9 @@ impl OwnershipLease {
     }
 
     /// Records that a controller has accepted the heartbeat of `request_time`.
-    pub fn record_accepted_heartbeat(&self, request_time: Instant) {
+    pub fn record_accepted_heartbeat(&self, request_time: Instant, catalog_version: u64) {
         self.renew_lease(request_time);
+        self.catalog_version.store(catalog_version, Relaxed);
         self.unlisted_controllers.lock().retain(|_, it| it.time.elapsed() < ANNOUNCEMENT_VALIDITY);
     }
 

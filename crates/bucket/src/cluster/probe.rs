@@ -82,7 +82,8 @@ impl Bucket {
         let mut content = vec![0; byte_count];
         rand::fill(&mut content[..]);
         let content = &Bytes::from(content);
-        let key = &format!("{}space{KEY_SUFFIX}", generate_prefix(environment));
+        // A gateway can have a rule for the keys of layers.
+        let key = &format!("{}layers{KEY_SUFFIX}", generate_prefix(environment));
         let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..self.retry_policy };
         let probes = self.split_into_stores().map(|(_, store)| async move {
             let result =

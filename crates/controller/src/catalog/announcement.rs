@@ -30,24 +30,39 @@ pub(crate) async fn run_announcements(
     while let Some(process_id) = authenticator.get_process_id() {
         if !is_active() {
             let token = authenticator.get_admin_token().get_secret();
+            let (first_version, addresses) =
+                list_server_addresses(&reader).await.unwrap_or_default();
             // The handshake presents no process id, which a server without the store could not verify.
             let announce = async |address: String| {
                 let connection = Connection::connect(&environment, &address, &token).await?;
-                let request = ServerRequest::AnnounceController {
-                    process_id,
-                    address: Some(own_address.clone()),
+                let send_announcement = |is_on_copy| {
+                    let address = Some(own_address.clone());
+                    let request =
+                        ServerRequest::AnnounceController { process_id, address, is_on_copy };
+                    connection.call_server::<u64>(DatabaseId(0), request, CALL_TIMEOUT)
                 };
-                connection.call_server::<()>(DatabaseId(0), request, CALL_TIMEOUT).await?;
+                let known_version = send_announcement(false).await?;
+                // A server without the store cannot tell by itself that this controller runs on a copy.
+                // Only a read that follows the server's reply proves it.
+                if first_version < known_version
+                    && reader
+                        .read_head(HEAD_KEY)
+                        .await
+                        .is_ok_and(|it| it.head.version < known_version)
+                {
+                    send_announcement(true).await?;
+                }
                 Ok::<_, ApiError>(())
             };
-            let addresses = list_server_addresses(&reader).await.unwrap_or_default();
             join_all(addresses.into_iter().map(announce)).await;
         }
         sleep(ANNOUNCEMENT_INTERVAL).await;
     }
 }
 
-async fn list_server_addresses(reader: &CatalogReader) -> Result<Vec<String>, CatalogError> {
-    let state = reader.load_state(&mut reader.read_head(HEAD_KEY).await?.head).await?;
-    Ok(state.servers.values().map(|server| server.address.clone()).collect())
+/// Also returns the version of the head.
+async fn list_server_addresses(reader: &CatalogReader) -> Result<(u64, Vec<String>), CatalogError> {
+    let mut head = reader.read_head(HEAD_KEY).await?.head;
+    let state = reader.load_state(&mut head).await?;
+    Ok((head.version, state.servers.values().map(|server| server.address.clone()).collect()))
 }

@@ -3,7 +3,13 @@
 //! The timing here affects only availability. A takeover is a CAS on the catalog head, and so is
 //! every commit, so a former leader cannot change the catalog however long it was paused.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{
+    fs,
+    hash::{DefaultHasher, Hash, Hasher},
+    io,
+    net::SocketAddr,
+    time::Duration,
+};
 
 use pagestore_bucket::{Bucket, VerificationError};
 use pagestore_platform::Environment;
@@ -48,9 +54,19 @@ pub(crate) fn qualify_listen_address(address: &str, host_name: &str) -> String {
     }
 }
 
+/// Identifies the running kernel and the network namespace of this process.
+pub(crate) fn read_host_id() -> io::Result<u32> {
+    let mut hasher = DefaultHasher::new();
+    fs::read("/proc/sys/kernel/random/boot_id")?.hash(&mut hasher);
+    fs::read_link("/proc/self/ns/net")?.hash(&mut hasher);
+    // The high bit gives the head the same size on every host.
+    Ok(hasher.finish() as u32 | 1 << 31)
+}
+
 impl Candidate {
     pub fn new(bucket: Bucket, environment: Environment, address: String) -> Self {
-        let identity = LeaderIdentity { address, process_id: environment.generate_u64() };
+        let identity =
+            LeaderIdentity { address, process_id: u64::from(environment.generate_u64() as u32) };
         Self {
             bucket,
             environment,
@@ -62,15 +78,22 @@ impl Candidate {
         }
     }
 
+    /// `host_id` must differ between hosts on which the same address can be in use.
+    pub fn with_host_id(mut self, host_id: u32) -> Self {
+        self.identity.process_id |= u64::from(host_id) << u32::BITS;
+        self
+    }
+
     /// Makes the candidate leave the catalog to a deployment that refuses `token`.
     pub fn with_admin_token(self, token: SharedSecret) -> Self {
         Self { token_check: Some(TokenCheck::new(self.environment.clone(), token)), ..self }
     }
 
-    /// Two processes cannot listen on one address. If two machines have the same host name, the
-    /// controller that starts later takes over once, which is safe.
+    /// Two processes of one host cannot listen on one address, so the leader has ended.
     fn is_successor_of(&self, leader: &LeaderIdentity) -> bool {
-        !self.has_been_leader && leader.address == self.identity.address
+        !self.has_been_leader
+            && leader.address == self.identity.address
+            && leader.process_id >> u32::BITS == self.identity.process_id >> u32::BITS
     }
 
     /// Waits as a standby until this process has taken over. Fails only on a catalog that is
@@ -135,7 +158,7 @@ impl Candidate {
         &mut self,
         reader: &CatalogReader,
     ) -> Result<StoredHead, CatalogError> {
-        let mut unchanged_poll_count = 0;
+        let (mut unchanged_poll_count, mut damaged_poll_count) = (0, 0);
         loop {
             let (previous_version, poll_timer) = (self.known_version, sleep(POLL_INTERVAL));
             match self.poll_head(reader).await {
@@ -159,6 +182,10 @@ impl Candidate {
                 Err(error @ CatalogError::Damaged { .. }) if previous_version > 0 => {
                     tracing::error!(%error, "cannot read the catalog");
                     unchanged_poll_count = 0;
+                }
+                // A running leader replaces a head that was altered in transit.
+                Err(CatalogError::Damaged { .. }) if damaged_poll_count < TAKEOVER_POLL_COUNT => {
+                    damaged_poll_count += 1;
                 }
                 Err(error) => return Err(error),
             }

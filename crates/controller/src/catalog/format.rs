@@ -115,7 +115,8 @@ impl StoredFormat for HeadV1 {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LeaderIdentity {
     pub address: String,
-    /// Random, so that two candidates never write identical bytes.
+    /// The low half is random, so that two candidates never write identical bytes. Since release 0.3.0,
+    /// the high half identifies the host.
     pub process_id: u64,
 }
 

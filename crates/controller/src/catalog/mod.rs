@@ -15,6 +15,7 @@ mod deleted;
 mod election;
 mod error;
 mod format;
+mod lease;
 mod naming_requests;
 mod reader;
 mod recovery;
@@ -32,13 +33,14 @@ use std::{
 };
 
 pub(crate) use announcement::run_announcements;
-pub(crate) use election::{Candidate, qualify_listen_address};
+pub(crate) use election::{Candidate, qualify_listen_address, read_host_id};
 pub use error::CatalogError;
 pub use format::describe_catalog_object;
 pub(crate) use format::{
     Change, DatabaseRecord, DeletedRecord, EndedLogState, MoveReason, Operation, ProcessState,
     ServerRecord,
 };
+use lease::{LEASE_DURATION, LeaseStart};
 pub(crate) use naming_requests::NamingRequest;
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, envelope::FormatLevel};
 use parking_lot::Mutex;
@@ -53,8 +55,6 @@ use tokio_util::sync::CancellationToken;
 
 /// An idle leader rewrites the head at this interval, which tells a standby that it is alive.
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
-/// For this long after the start of a successful commit, no standby tries to take over.
-const LEASE_DURATION: Duration = Duration::from_secs(2);
 /// After a commit of this many changes, the next starts at least `BUSY_COMMIT_INTERVAL` later. Each
 /// commit rewrites the head and wakes every thread, so larger batches cost much less CPU time.
 const BUSY_CHANGE_COUNT: usize = 16;
@@ -77,12 +77,14 @@ pub(crate) struct Catalog {
 struct CommitRecord {
     batch_number: u64,
     /// `None` once this controller has begun to resign.
-    start_time: Option<Instant>,
+    start_time: Option<LeaseStart>,
+    /// 0 before the first commit.
+    head_version: u64,
 }
 
 impl CommitRecord {
     fn grants_lease(&self) -> bool {
-        self.start_time.is_some_and(|start_time| start_time.elapsed() < LEASE_DURATION)
+        self.start_time.as_ref().is_some_and(LeaseStart::is_lease_valid)
     }
 }
 
@@ -140,7 +142,7 @@ impl Transaction {
 
 impl Catalog {
     /// `takeover_start_time` must precede the write that began the term: the first lease starts there.
-    pub fn new(state: CatalogState, takeover_start_time: Instant) -> Self {
+    pub fn new(state: CatalogState, takeover_start_time: LeaseStart) -> Self {
         Self {
             committed: watch::Sender::new(Arc::new(state.clone())),
             staged: Mutex::new(Transaction { state, changes: Vec::new(), batch_number: 1 }),
@@ -148,6 +150,7 @@ impl Catalog {
             latest_commit: watch::Sender::new(CommitRecord {
                 batch_number: 0,
                 start_time: Some(takeover_start_time),
+                head_version: 0,
             }),
             database_signals: Mutex::default(),
             log_end_signal: Notify::new(),
@@ -220,6 +223,11 @@ impl Catalog {
         }
     }
 
+    /// The head in the store has at least this version.
+    pub fn get_head_version(&self) -> u64 {
+        self.latest_commit.borrow().head_version
+    }
+
     pub fn has_lease(&self) -> bool {
         self.latest_commit.borrow().grants_lease()
     }
@@ -276,7 +284,8 @@ impl Catalog {
                 self.latest_commit.send_modify(|commit| commit.start_time = None);
                 return store.resign().await;
             }
-            let start_time = Instant::now();
+            let (start_time, lease_start) =
+                (Instant::now(), store.get_takeover_start_time().read_clocks_again());
             let (state, changes, batch_number) = {
                 let mut staged = self.staged.lock();
                 staged.batch_number += 1;
@@ -286,8 +295,11 @@ impl Catalog {
             if !changes.is_empty() {
                 self.publish_state(state, &changes);
             }
-            self.latest_commit
-                .send_replace(CommitRecord { batch_number, start_time: Some(start_time) });
+            self.latest_commit.send_replace(CommitRecord {
+                batch_number,
+                start_time: Some(lease_start),
+                head_version: store.get_head_version(),
+            });
             if changes.len() >= BUSY_CHANGE_COUNT {
                 sleep_until(start_time + BUSY_COMMIT_INTERVAL).await;
             }

@@ -11,14 +11,11 @@ use bytes::Bytes;
 use pagestore_bucket::{BucketError, StoredObject, WriteOutcome};
 use pagestore_platform::{Backoff, Environment};
 use pagestore_types::{ClusterId, envelope::FormatLevel};
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::{sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    CatalogError, CatalogState, Change,
+    CatalogError, CatalogState, Change, LeaseStart,
     backup::{BackupProgress, run_backups},
     format::{Chunk, ChunkChecksum, ChunkIdentity, ChunkName, ChunkReference, HEAD_KEY, Head},
     reader::{CatalogReader, StoredHead},
@@ -39,7 +36,7 @@ pub(crate) struct CatalogStore {
     reader: CatalogReader,
     backoff: Backoff,
     stored: StoredHead,
-    takeover_start_time: Instant,
+    takeover_start_time: LeaseStart,
     next_chunk_sequence: u64,
     snapshot: Option<PendingSnapshot>,
     /// The latest head whose content has changed, and the task that copies it.
@@ -74,7 +71,7 @@ impl CatalogStore {
                 Duration::from_millis(250),
             ),
             stored,
-            takeover_start_time: Instant::now(),
+            takeover_start_time: LeaseStart::read_clocks(environment),
             next_chunk_sequence: 0,
             snapshot: None,
             backup: None,
@@ -90,8 +87,12 @@ impl CatalogStore {
     }
 
     /// Returns a time just before the first attempt of the write that began this term.
-    pub fn get_takeover_start_time(&self) -> Instant {
-        self.takeover_start_time
+    pub fn get_takeover_start_time(&self) -> LeaseStart {
+        self.takeover_start_time.clone()
+    }
+
+    pub fn get_head_version(&self) -> u64 {
+        self.stored.head.version
     }
 
     pub fn get_term(&self) -> u64 {

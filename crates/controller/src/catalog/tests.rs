@@ -243,3 +243,15 @@ fn a_snapshot_keeps_reservations_and_cancelled_moves_at_every_level_that_has_the
         assert_eq!(restored, state);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_a_successor_on_the_same_host_takes_over_without_waiting_for_the_lease() {
+    for host_id in [0, 1] {
+        let store = MemoryStore::new();
+        let (catalog, commits) = open_catalog(&store, "controller").await;
+        drop(commits);
+        let mut candidate = create_candidate(&store, "controller").await.with_host_id(host_id);
+        candidate.wait_for_leadership().await.unwrap();
+        assert_eq!(catalog.has_lease(), host_id == 0);
+    }
+}

@@ -60,6 +60,9 @@ struct ServerHistory {
     /// The latest period for which failed attaches have made it a destination of last resort.
     avoidance_period: Duration,
     avoidance_end_time: Duration,
+    /// The size of a write that the store refused when the server failed, until a later process has
+    /// stored a probe of that size, or 0.
+    refused_bytes: u64,
     /// The process that the latest tick has seen.
     log_id: Option<LogId>,
 }
@@ -106,6 +109,9 @@ impl HealthMonitor {
         self.cached_view.take_if(|_| is_first);
         let history = self.histories.entry(heartbeat.server.id).or_default();
         history.zone = heartbeat.zone;
+        if heartbeat.write_sizes.accepted_bytes >= history.refused_bytes {
+            history.refused_bytes = 0;
+        }
         if let Some(mut databases) = heartbeat.busiest_databases {
             databases.truncate(Heartbeat::MAX_DATABASE_COUNT);
             databases.sort_by_key(|(_, rates)| Reverse(rates.ingested_bytes_per_s));
@@ -176,8 +182,14 @@ impl HealthMonitor {
         self.observe_process(log_id).blocked_request_time = Some(self.now);
     }
 
-    pub fn record_failure(&mut self, id: &ServerId) {
+    pub fn record_failure(&mut self, id: &ServerId, log_id: LogId) {
         let history = self.histories.entry(id.clone()).or_default();
+        let refused_bytes =
+            self.observations.get(&log_id).map_or(0, |it| it.write_sizes.refused_bytes);
+        // A refusal that the other servers share says nothing about this one.
+        if (1..=self.max_write_sizes.accepted_bytes).contains(&refused_bytes) {
+            history.refused_bytes = refused_bytes;
+        }
         (history.failure_count, history.failure_time) = (history.failure_count + 1, self.now);
     }
 
@@ -323,8 +335,11 @@ impl HealthMonitor {
         self.has_stalled_server
     }
 
-    pub fn get_max_write_sizes(&self) -> WriteSizes {
-        self.max_write_sizes
+    /// Returns the largest values among all servers. Server `id` also probes what it was refused itself.
+    pub fn get_max_write_sizes(&self, id: &ServerId) -> WriteSizes {
+        let own_bytes = self.histories.get(id).map_or(0, |history| history.refused_bytes);
+        let refused_bytes = self.max_write_sizes.refused_bytes.max(own_bytes);
+        WriteSizes { refused_bytes, ..self.max_write_sizes }
     }
 
     pub fn is_presumed_dead(&self, log_id: LogId) -> bool {
@@ -418,7 +433,7 @@ impl HealthMonitor {
                 condition.withheld_ids =
                     history.client_access.reported_ids.iter().copied().collect();
             }
-            let is_avoided = self.now < history.avoidance_end_time;
+            let is_avoided = self.now < history.avoidance_end_time || history.refused_bytes > 0;
             let is_widely_reported =
                 is_widespread || reports.count_reported(self.now) >= MIN_WIDESPREAD_COUNT;
             condition.is_widely_reported = condition.is_degraded && is_widely_reported;

@@ -35,18 +35,20 @@ impl Fleet {
         }
         let is_fenced = !is_registered(&catalog.get_state());
         let takeover_memory_bytes = self.get_view().estimate_takeover_memory(&heartbeat.server.id);
+        let id = heartbeat.server.id.clone();
         if !is_fenced {
-            let (id, zone) = (heartbeat.server.id.clone(), heartbeat.zone.clone());
+            let zone = heartbeat.zone.clone();
             self.health.lock().record_heartbeat(heartbeat);
-            self.record_zone(id, zone);
+            self.record_zone(id.clone(), zone);
         }
         // The refusal makes the server try the other controllers, one of which may be active.
         self.term.check_lease().await?;
-        let write_sizes = self.health.lock().get_max_write_sizes();
+        let write_sizes = self.health.lock().get_max_write_sizes(&id);
         Ok(HeartbeatReply {
             interval_ms: HEARTBEAT_INTERVAL.as_millis() as u64,
             is_fenced,
             takeover_memory_bytes,
+            catalog_version: catalog.get_head_version(),
             default_limits: catalog.get_state().defaults.limits,
             time: Some(self.term.environment.get_wall_time()),
             needs_write_probe: self.health.lock().needs_write_probes(),

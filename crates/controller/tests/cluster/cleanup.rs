@@ -22,6 +22,8 @@ async fn history_expires_after_a_restart_of_the_cluster_without_any_request() {
     let mut counters = cluster.create_counters(2, 0).await;
     verify_all(&mut counters).await;
     let [expiring_id, other_id] = [counters[0].id, counters[1].id];
+    // A replaced manifest copy at the shutdown would be garbage, for which an attach is right.
+    wait_until(async || cluster.store.get_object(&get_copy_key(other_id, 0)).is_none()).await;
     let set_retention = ServerRequest::SetRetention { retention_s: Some(30), condition: None };
     cluster.call_server(0, expiring_id, set_retention).await.unwrap();
     cluster.terminate_server(0).await;

@@ -201,3 +201,18 @@ async fn the_finalization_does_not_make_an_outdated_manifest_look_current() {
     let status = async { database?.get_status().await }.await;
     assert_eq!(get_error_code(status), Some(ErrorCode::DataCorrupt));
 }
+
+#[tokio::test(start_paused = true)]
+async fn finalization_asks_for_a_new_server_if_all_servers_have_stopped() {
+    let (cluster, environment) = start_unfinalized_cluster().await;
+    let log = create_old_log(&cluster, environment).await;
+    for index in 0..cluster.list_processes().await.len() {
+        cluster.network.isolate_host(&get_server_id(index).to_string());
+        cluster.set_store_disconnected(index, true);
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    send_old_heartbeat(&cluster, &log).await;
+    tokio::time::sleep(std::time::Duration::from_secs(30)).await;
+    let error = cluster.client.finalize_cluster().await.unwrap_err();
+    assert!(error.message.contains("start one with the new release"), "{error}");
+}

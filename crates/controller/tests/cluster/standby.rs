@@ -372,13 +372,14 @@ async fn a_standby_that_ends_before_the_server_connects_to_it_stops_no_reads() {
     counter.check_value().await.expect("the reads have ended");
 }
 
-async fn check_reads_beside_copy(is_started_in_outage: bool) {
+async fn check_reads_beside_copy(is_started_in_outage: bool, copy_age: Duration) {
     let (original, counter) = start_server_with_one_controller().await;
     let store = pagestore_bucket::MemoryStore::new();
     for key in original.store.list_keys("") {
         store.set_object(&key, original.store.get_object(&key).unwrap());
     }
     let mut copy = Cluster::with_parts(original.network.clone(), store);
+    sleep(copy_age).await;
     original.store.set_outage(is_started_in_outage);
     for host in [STANDBY, "controller-2"] {
         copy.start_controller(host).await;
@@ -391,11 +392,33 @@ async fn check_reads_beside_copy(is_started_in_outage: bool) {
 
 #[tokio::test(start_paused = true)]
 async fn a_standby_on_a_copy_stops_no_reads_in_an_outage_of_the_store() {
-    check_reads_beside_copy(false).await;
+    check_reads_beside_copy(false, Duration::ZERO).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the reads have ended")]
 async fn a_standby_that_starts_on_a_copy_during_an_outage_stops_no_reads() {
-    check_reads_beside_copy(true).await;
+    check_reads_beside_copy(true, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_machine_was_suspended_has_no_lease() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    let lookup = || {
+        let request = ControllerRequest::create_lookup(parse_name("orders"));
+        cluster.call_controller::<DatabaseInfo>(CONTROLLER, request)
+    };
+    // Only the wall clock counts a suspension, during which a standby may have taken over.
+    cluster.store.set_disconnected(CONTROLLER, true);
+    cluster.network.shift_wall_clock(CONTROLLER, 10_000);
+    assert_eq!(get_error_code(lookup().await), Some(ErrorCode::Unavailable));
+    cluster.store.set_disconnected(CONTROLLER, false);
+    sleep(Duration::from_secs(2)).await;
+    lookup().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_starts_on_an_older_copy_during_an_outage_stops_no_reads() {
+    check_reads_beside_copy(true, Duration::from_secs(2)).await;
 }

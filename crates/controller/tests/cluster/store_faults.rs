@@ -141,22 +141,53 @@ async fn older_header_loses_no_commit_of_a_damaged_database() {
     counter.verify().await;
 }
 
-/// A server's health covers only the writes of its log and its probes.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the database is still on the server that cannot flush")]
 async fn server_whose_gateway_refuses_only_layers_is_failed_over() {
     let cluster = Cluster::start(2).await;
     let counter = cluster.create_counter("orders", 0).await;
-    let filter =
-        RequestFilter::new(RequestKind::Put, "/layers/").with_client(cluster.get_store_client(0));
-    let refusal = cluster.store.intercept_requests(filter, Interception::RefuseAbove(0));
-    _ = timeout(Duration::from_secs(30), counter.database.flush()).await;
-    sleep(Duration::from_secs(120)).await;
-    assert!(refusal.get_match_count() > 0);
-    let server_id = cluster.client.get_database(counter.id).await.unwrap().server.id;
-    assert_eq!(
-        server_id,
-        get_server_id(1),
-        "the database is still on the server that cannot flush"
-    );
+    let mut process_count = 0;
+    // Each process of the server is another client of the store.
+    let refuse_layers = async {
+        loop {
+            let client = cluster.get_store_client(0);
+            let filter =
+                RequestFilter::new(RequestKind::Put, "/layers/").with_client(client.clone());
+            let _refusal = cluster.store.intercept_requests(filter, Interception::RefuseAbove(0));
+            process_count += 1;
+            while cluster.get_store_client(0) == client {
+                sleep(Duration::from_millis(5)).await;
+            }
+        }
+    };
+    let flush = async {
+        timeout(Duration::from_secs(30), counter.database.flush()).await.unwrap().unwrap();
+        sleep(Duration::from_secs(120)).await;
+    };
+    tokio::select! {
+        biased;
+        () = refuse_layers => {}
+        () = flush => {}
+    }
+    cluster.assert_served_by(&counter, 1).await;
+    assert_eq!(process_count, 2, "the database has returned during the refusal");
+    sleep(Duration::from_secs(30)).await;
+    cluster.assert_served_by(&counter, 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusal_of_the_layers_of_all_servers_or_of_one_database_causes_no_failover() {
+    for is_one_database in [false, true] {
+        let cluster = Cluster::start(3).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        sleep(Duration::from_secs(30)).await;
+        let processes = cluster.list_processes().await;
+        let prefix = if is_one_database { counter.id.to_string() } else { String::new() };
+        let filter = RequestFilter::new(RequestKind::Put, format!("{prefix}/layers/"));
+        let refusal = cluster.store.intercept_requests(filter, Interception::RefuseAbove(0));
+        _ = timeout(Duration::from_secs(30), counter.database.flush()).await;
+        sleep(Duration::from_secs(120)).await;
+        assert!(refusal.get_match_count() > 0);
+        assert_eq!(cluster.list_processes().await, processes);
+        assert!(processes.iter().all(|(state, _)| *state == ServerState::Active));
+    }
 }

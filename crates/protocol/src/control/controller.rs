@@ -459,7 +459,8 @@ pub struct Heartbeat {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct WriteSizes {
-    /// The largest recent write of the commit log that was refused for lack of space.
+    /// The largest recent write of the commit log that was refused for lack of space, or a refused probe
+    /// of the size of a refused layer.
     pub refused_bytes: u64,
     /// A recent probe that every store has accepted, of the size that another server was refused.
     pub accepted_bytes: u64,
@@ -551,6 +552,9 @@ pub struct HeartbeatReply {
     pub takeover_memory_bytes: u64,
     #[serde(default)]
     pub default_limits: DatabaseLimits,
+    /// The catalog's head has at least this version.
+    #[serde(default)]
+    pub catalog_version: u64,
     /// The controller's wall clock.
     #[serde(default)]
     pub time: Option<Timestamp>,

@@ -165,12 +165,16 @@ pub enum ServerRequest {
     AnnounceRewind {
         target_lsn: Lsn,
     },
-    /// States that a controller may take over, and ignores the database of the frame.
+    /// States that a controller may take over, and ignores the database of the frame. Result: the
+    /// `catalog_version` of the last heartbeat reply.
     AnnounceController {
         process_id: ProcessId,
         /// The host name and the listen address, which one process has at a time.
         #[serde(default)]
         address: Option<String>,
+        /// The sender has read an earlier head after that result, so it runs on a copy of the store.
+        #[serde(default)]
+        is_on_copy: bool,
     },
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
     Failpoint(FailpointRequest),

@@ -168,6 +168,7 @@ impl Membership {
             store_heartbeats,
             monitor.probe_all_stores(&marker),
             monitor.probe_free_space(&environment),
+            monitor.probe_layer_writes(&environment),
             restore_marker
         );
     }
@@ -200,7 +201,7 @@ impl Membership {
             match result {
                 Ok(reply) if reply.is_fenced => return self.fenced.cancel(),
                 Ok(reply) => {
-                    lease.record_accepted_heartbeat(start_time);
+                    lease.record_accepted_heartbeat(start_time, reply.catalog_version);
                     interval = Duration::from_millis(reply.interval_ms);
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);

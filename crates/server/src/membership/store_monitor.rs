@@ -5,6 +5,7 @@
 //!   tell a partition from a failure. The same write is the probe that a controller can request.
 //! - All servers read the same key at an interval, so the controller can compare their latencies.
 //! - While the store refuses a log's writes as if it were full, the other servers try writes of that size.
+//!   So they do while it refuses this server's layers, and also its own probe of that size.
 
 use std::{
     pin::pin,
@@ -41,6 +42,7 @@ const WRITE_GRACE_PERIOD: Duration = Duration::from_secs(10);
 /// A write that the store refuses for lack of space is sent again within this time.
 const FULL_STORE_PERIOD: Duration = Duration::from_secs(5);
 const SPACE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const LAYER_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SPACE_PROBE_AGE: Duration = Duration::from_secs(2);
 /// Segments and packs are smaller.
 const MAX_SPACE_PROBE_BYTES: u64 = 16 << 20;
@@ -62,6 +64,8 @@ pub(super) struct StoreMonitor {
     cluster_write_sizes: watch::Sender<WriteSizes>,
     /// The end and the size of the last probe of free space, if that has succeeded.
     accepted_probe: Mutex<Option<(Instant, u64)>>,
+    /// While the store refuses both layers and probes of their size: since when, and that size.
+    refused_layer_probe: Mutex<Option<(Instant, u64)>>,
 }
 
 /// The values that a heartbeat reports about the commit log.
@@ -90,6 +94,7 @@ impl StoreMonitor {
             probe_request,
             cluster_write_sizes: watch::Sender::default(),
             accepted_probe: Mutex::default(),
+            refused_layer_probe: Mutex::default(),
         }
     }
 
@@ -110,11 +115,29 @@ impl StoreMonitor {
         let probe = self.accepted_probe.lock().filter(|(time, _)| {
             time.elapsed() < MAX_SPACE_PROBE_AGE && !self.bucket.was_full_within(FULL_STORE_PERIOD)
         });
-        let refused_bytes = self.bucket.get_refused_log_write_bytes();
+        let layer_bytes = self.refused_layer_probe.lock().map_or(0, |(_, bytes)| bytes);
+        let refused_bytes = self.bucket.get_refused_log_write_bytes().max(layer_bytes);
         WriteSizes { refused_bytes, accepted_bytes: probe.map_or(0, |(_, bytes)| bytes) }
     }
 
     pub fn measure_health(&self) -> LogHealth {
+        let health = self.measure_log_health();
+        LogHealth { stall: health.stall.max(self.measure_layer_stall()), ..health }
+    }
+
+    /// Returns for how long another server has stored a probe that this one is refused.
+    fn measure_layer_stall(&self) -> Duration {
+        let accepted_bytes = self.cluster_write_sizes.borrow().accepted_bytes;
+        let Some((start_time, byte_count)) = &mut *self.refused_layer_probe.lock() else {
+            return Duration::ZERO;
+        };
+        if accepted_bytes < *byte_count {
+            *start_time = Instant::now();
+        }
+        start_time.elapsed()
+    }
+
+    fn measure_log_health(&self) -> LogHealth {
         // The stall counts for as long as another server can store what this one cannot.
         let accepted_bytes = self.cluster_write_sizes.borrow().accepted_bytes;
         let is_refused_alone =
@@ -219,6 +242,20 @@ impl StoreMonitor {
                 && self.bucket.probe_free_space(environment, byte_count as usize).await;
             *self.accepted_probe.lock() = is_accepted.then(|| (Instant::now(), byte_count));
             sleep_until(Instant::now() + SPACE_PROBE_INTERVAL).await;
+        }
+    }
+
+    /// While the store refuses the objects of a database, tests whether it also refuses one that belongs to
+    /// none. Otherwise the next owner would be refused too. It never returns.
+    pub async fn probe_layer_writes(&self, environment: &Environment) {
+        loop {
+            sleep_until(Instant::now() + LAYER_PROBE_INTERVAL).await;
+            let bytes = self.bucket.get_refused_database_write_bytes().min(MAX_SPACE_PROBE_BYTES);
+            let is_refused =
+                bytes > 0 && !self.bucket.probe_free_space(environment, bytes as usize).await;
+            let mut probe = self.refused_layer_probe.lock();
+            let start_time = probe.map_or_else(Instant::now, |(time, _)| time);
+            *probe = is_refused.then_some((start_time, bytes));
         }
     }
 

@@ -134,3 +134,16 @@ async fn an_older_head_is_not_accepted_while_manifest_reads_fail() {
     drop(failure);
     assert_eq!(expect_damage(&store).await, HEAD_KEY);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_starting_controller_waits_for_the_repair_of_an_altered_head() {
+    let (store, _) = create_store(FormatLevel::LATEST).await;
+    let head = store.get_object(HEAD_KEY).unwrap();
+    store.set_object(HEAD_KEY, "altered");
+    let mut candidate = create_candidate(&store, "other").await;
+    let repair = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        store.set_object(HEAD_KEY, head);
+    };
+    assert!(tokio::join!(candidate.wait_for_leadership(), repair).0.is_ok());
+}
