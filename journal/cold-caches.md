@@ -54,8 +54,11 @@ loading 6 GB, at under 1 GB/s, on CPUs that also carry the whole load and its ba
 
 The capacity measurements showed first reads of cold data that waited for 4 s, because a layer's third miss starts its load, and the loads of all databases queue.
 
-**Fix.** After 0.5 s, a read also fetches its single block if at most four wait for that load. That adds at most eight requests per second and pending layer. Its effect on a takeover was not measured.
+**First fix.** After 0.5 s, a read also fetched its single block if at most four waited for that load. The reads of a busier layer still waited, without a limit, and a refusal of the single block was ignored.
 
-**What remains.** The reads of a busier layer wait for its load. Single blocks for all of them, and refusals, are the behavior under "The problem".
+**Fix.** Reads wait until 0.5 s after the start of the load, so consecutive reads do not each wait again. Then every read also fetches its block, and returns that outcome, which can be `throttled`.
+The loads have the share of commits, which is as large as that of reads, so single blocks cannot starve them as under "The problem".
 
-**Tests.** `cold_reads::a_few_cold_reads_do_not_wait_for_a_slow_download`, and the expected failure `many_cold_reads_do_not_wait_for_a_slow_download`.
+**Cost.** Single reads take CPU time and store requests from loads that are already late.
+
+**Tests.** In `cold_reads`: `many_cold_reads_do_not_wait_for_a_slow_download` and `consecutive_cold_reads_wait_only_once_for_a_slow_download_and_none_is_refused`.

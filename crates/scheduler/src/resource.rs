@@ -21,7 +21,7 @@ use crate::{
 
 /// A queue is a burst, and not an overload, within these limits.
 const MAX_BURST_WAITER_COUNT: usize = 1024;
-const MAX_BURST_DURATION: Duration = Duration::from_secs(2);
+const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
 /// An overload lasts until this long after its latest refusal.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
 

@@ -181,6 +181,18 @@ async fn slow_resource_queues_a_burst_but_sheds_an_overload() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn short_queue_of_a_slow_resource_is_served_or_refused_after_a_second() {
+    let (resource, consumer) = (Resource::new("requests", 4), create_consumer(Read, 1));
+    let start_time = Instant::now();
+    let run_request = async |_| {
+        let _permit = resource.acquire_unless_overloaded(consumer, 1).await;
+        assert!(start_time.elapsed() < Duration::from_millis(1100), "{:?}", start_time.elapsed());
+        sleep(Duration::from_millis(45)).await;
+    };
+    join_all((0..512).map(run_request)).await;
+}
+
 proptest! {
     #[test]
     fn usage_stays_within_the_capacity_and_nothing_leaks(

@@ -16,11 +16,11 @@ use pagestore_bucket::{Bucket, BucketError};
 use pagestore_layers::{Block, BlockAddress, BlockKind};
 use pagestore_manifest::{LayerCatalog, Manifest, Ownership, read_existing_manifest};
 use pagestore_platform::is_disk_unavailable;
-use pagestore_scheduler::Overloaded;
+use pagestore_scheduler::{Overloaded, Permit, Resource};
 use pagestore_types::{ApiError, envelope::FormatError};
 use tokio::sync::oneshot;
 
-use super::{Layer, shared_window::WindowRole};
+use super::{Layer, LayerStore, shared_window::WindowRole};
 use crate::{Result, cache::CachedLayer, process::Priority};
 
 /// Reading this much from object storage costs about as much as reading one block.
@@ -37,6 +37,22 @@ pub(super) enum LocalMiss {
     /// There is no local file, it was bad, or the disk is stalled.
     Unreadable,
     Overloaded(Overloaded),
+}
+
+impl LayerStore {
+    /// Waits for a permit. A client's read is refused in an overload, and other work waits.
+    pub(super) async fn acquire_for_read(
+        &self,
+        resource: &Resource,
+        priority: Priority,
+        cost: u64,
+    ) -> Result<Permit> {
+        let consumer = self.get_consumer(priority);
+        match priority {
+            Priority::Foreground => Ok(resource.acquire_unless_overloaded(consumer, cost).await?),
+            _ => Ok(resource.acquire(consumer, cost).await),
+        }
+    }
 }
 
 impl Layer {
@@ -143,11 +159,7 @@ impl Layer {
         let mut is_retry = false;
         let problem = loop {
             store.reach_failpoint("download.before_request").await?;
-            let (reads, consumer) = (&store.remote.reads, store.get_consumer(priority));
-            let _permit = match priority {
-                Priority::Foreground => reads.acquire_unless_overloaded(consumer, 1).await?,
-                _ => reads.acquire(consumer, 1).await,
-            };
+            let _permit = store.acquire_for_read(&store.remote.reads, priority, 1).await?;
             let (bucket, _guard) = store.enter_bucket(priority, "read object")?;
             match bucket.get_range(&key, range.clone()).await.map(&decode) {
                 Ok(Ok(value)) => return Ok(value),

@@ -10,7 +10,6 @@
 //! - The content is shared only while the load holds its memory, so a stalled reader retains none.
 
 use std::{
-    future::pending,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
@@ -23,7 +22,10 @@ use pagestore_layers::{Block, BlockAddress, FileContent};
 use pagestore_lifecycle::TaskScope;
 use pagestore_types::ErrorCode;
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until},
+};
 
 use super::Layer;
 use crate::{Result, process::Priority};
@@ -31,10 +33,9 @@ use crate::{Result, process::Priority};
 /// One connection to object storage transfers about this much in the time of a round trip. A cold
 /// layer is loaded once it has had one miss for each such part.
 const BYTES_PER_MISS: u64 = 2 << 20;
-/// After this long, a read that waits for a load also fetches its single block, if at most
-/// `MAX_HEDGED_READ_COUNT` wait for that load. More such reads would delay the loads.
-const HEDGE_DELAY: Duration = Duration::from_millis(500);
-const MAX_HEDGED_READ_COUNT: usize = 4;
+/// Reads wait for a load until this long after its start. Then they also fetch their single blocks,
+/// which the store serves or refuses by the rules for any other read.
+const MAX_LOAD_WAIT: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
 enum LoadProgress {
@@ -58,23 +59,23 @@ impl LoadState {
     pub fn is_cold(&self) -> bool {
         self.is_cold.load(Relaxed)
     }
-
-    fn count_waiters(&self) -> usize {
-        self.current.lock().upgrade().map_or(0, |load| load.0.receiver_count())
-    }
 }
 
-struct Load(watch::Sender<LoadProgress>);
+struct Load {
+    progress: watch::Sender<LoadProgress>,
+    start_time: Instant,
+}
 
 impl Drop for Load {
     fn drop(&mut self) {
-        self.0.send_replace(LoadProgress::Finished);
+        self.progress.send_replace(LoadProgress::Finished);
     }
 }
 
 /// Dropping it does not cancel the load.
 pub(crate) struct LoadHandle {
     progress: watch::Receiver<LoadProgress>,
+    start_time: Instant,
     scope: TaskScope,
 }
 
@@ -135,19 +136,15 @@ impl Layer {
             }
         }
         let load = load.unwrap_or_else(|| self.start_load(Priority::Handover));
+        let wait_deadline = load.start_time + MAX_LOAD_WAIT;
         let hedge = async {
-            sleep(HEDGE_DELAY).await;
-            if self.load_state.count_waiters() <= MAX_HEDGED_READ_COUNT
-                && let Ok(block) = fetch_single_block().await
-            {
-                return block;
-            }
-            pending().await
+            sleep_until(wait_deadline).await;
+            fetch_single_block().await
         };
         let content = tokio::select! {
             biased;
             content = load.wait_for_content() => content,
-            block = hedge => return Ok(block),
+            result = hedge => return result,
         };
         let block = match content {
             Some(content) => self.decode_block(0, &content, address).ok(),
@@ -166,10 +163,15 @@ impl Layer {
         let scope = self.store.scope.clone();
         let mut current = self.load_state.current.lock();
         if let Some(load) = current.upgrade() {
-            return LoadHandle { progress: load.0.subscribe(), scope };
+            return LoadHandle {
+                progress: load.progress.subscribe(),
+                start_time: load.start_time,
+                scope,
+            };
         }
         let (sender, progress) = watch::channel(LoadProgress::Reading);
-        let (layer, load) = (self.clone(), Arc::new(Load(sender)));
+        let start_time = Instant::now();
+        let (layer, load) = (self.clone(), Arc::new(Load { progress: sender, start_time }));
         *current = Arc::downgrade(&load);
         drop(current);
         let download_bytes = if self.is_local() { 0 } else { self.descriptor.byte_count };
@@ -180,7 +182,7 @@ impl Layer {
             layer.load_state.is_cold.store(false, Relaxed);
         };
         _ = self.store.spawn(&scope, priority, "download", task);
-        LoadHandle { progress, scope }
+        LoadHandle { progress, start_time, scope }
     }
 
     async fn run_load(self: &Arc<Self>, load: &Load, priority: Priority) -> Result<()> {
@@ -191,7 +193,7 @@ impl Layer {
             Ok(content) => content,
             Err(_) => self.read_whole_object(priority).await?,
         };
-        load.0.send_replace(LoadProgress::Available(content.clone()));
+        load.progress.send_replace(LoadProgress::Available(content.clone()));
         let (content, fits_block_cache) = (FileContent::from(content), self.fits_block_cache());
         self.fill_block_cache(&content);
         // A local copy of what is in memory must not delay the loads of what is not.

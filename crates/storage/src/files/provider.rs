@@ -97,12 +97,17 @@ impl PinnedBlocks {
     }
 
     /// Drops all chunks, and waits until the search may hold `byte_count` bytes of them.
-    async fn wait_for_memory(&mut self, provider: CacheProvider<'_>, byte_count: u64) {
+    async fn wait_for_memory(
+        &mut self,
+        provider: CacheProvider<'_>,
+        byte_count: u64,
+    ) -> Result<()> {
         let CacheProvider { store, priority } = provider;
         self.blocks.retain(|_, block| !matches!(block, Block::Chunk(_)));
         (self.chunk_bytes, self.memory) = (0, None);
-        let permit = store.memory.large_reads.acquire(store.get_consumer(priority), byte_count);
-        self.set_memory(store, permit.await);
+        let permit = store.acquire_for_read(&store.memory.large_reads, priority, byte_count);
+        self.set_memory(store, permit.await?);
+        Ok(())
     }
 
     fn set_memory(&mut self, store: &LayerStore, permit: Permit) {
@@ -201,7 +206,7 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
                 let provider = self.get_cache_provider();
                 if !pinned.try_reserve_memory(provider, byte_count) {
                     drop((missing, replay));
-                    Box::pin(pinned.wait_for_memory(provider, 2 * byte_count)).await;
+                    Box::pin(pinned.wait_for_memory(provider, 2 * byte_count)).await?;
                     continue;
                 }
                 match missing.is_empty() {

@@ -69,11 +69,23 @@ async fn a_few_cold_reads_do_not_wait_for_a_slow_download() {
     assert_reads_end_without_download(4).await;
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reads wait for the download")]
 async fn many_cold_reads_do_not_wait_for_a_slow_download() {
     assert_reads_end_without_download(100).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn consecutive_cold_reads_wait_only_once_for_a_slow_download_and_none_is_refused() {
+    let (cluster, _server, database) = restart_with_large_layer(false).await;
+    check_pages(&database, PAGE_COUNT - 1..PAGE_COUNT).await;
+    let filter = RequestFilter::new(RequestKind::Get, "/layers/").with_max_match_count(1);
+    let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    let reads = async {
+        for start in (1..=10).map(|index| PAGE_COUNT - 1 - 50 * index) {
+            check_pages(&database, start..start + 50).await;
+        }
+    };
+    timeout(Duration::from_secs(1), reads).await.expect("the reads wait for the download");
 }
 
 #[tokio::test(start_paused = true)]

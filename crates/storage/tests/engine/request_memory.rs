@@ -163,6 +163,21 @@ async fn a_stalled_read_of_megabytes_does_not_delay_an_ordinary_cold_read() {
     expect_prompt(other.attachment.read_page(0, Lsn(6))).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn excess_reads_that_replay_megabytes_are_refused_within_two_seconds() {
+    let (cluster, _server, database) = create_page_without_image(false, 8000).await;
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(50)));
+    let start_time = tokio::time::Instant::now();
+    let outcomes = join_all((0..64).map(|_| database.attachment.read_page(0, Lsn(2)))).await;
+    assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+    assert!(outcomes.iter().any(Result::is_ok));
+    for outcome in outcomes {
+        if !matches!(&outcome, Err(error) if error.code == pagestore_types::ErrorCode::Throttled) {
+            database.check_read(0, 2, outcome);
+        }
+    }
+}
+
 /// Page 0 gets `record_count` records of 500 bytes at LSN 2. The server has no cache.
 async fn create_page_without_image(
     is_compression_enabled: bool,
