@@ -6,9 +6,14 @@ Found by a tester of the known issues, a model.
 
 **Cause.** For 10 s after a move no retry budget applies, so the excess of that time queued in the retry pacer, without a deadline.
 
-**Fix.** A read that begins in those 10 s leaves the queue with `throttled` at their end, or after 1 s if that is later. The backlog of the pause itself is kept.
+**First fix.** A read that began in those 10 s left the queue with `throttled` at their end. That still allowed 10 s, and the backlog of the pause itself waited until its timeout.
 
-**Test.** `overload::excess_reads_do_not_outlast_the_catch_up_of_a_new_owner`.
+**Fix.** Each read is exempt from the budget, and waits in the pacer, only until 0.5 s after its first refusal.
+
+**Cost.** If a new owner refuses a backlog for longer than that, callers get `throttled` where they used to get a late page. SQLite, exports and rewinds use no budget, and are unchanged.
+
+**Tests.** In `overload`: `excess_reads_are_refused_within_a_second_while_a_new_owner_catches_up`, `backlog_of_a_failover_that_the_new_owner_refuses_does_not_wait_for_its_timeout`,
+and, for a backlog that the server can serve, `retry_budget_drops_no_read_while_a_new_owner_catches_up`.
 
 ## Reads behind commits
 

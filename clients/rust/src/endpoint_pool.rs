@@ -16,9 +16,21 @@ use parking_lot::Mutex;
 pub(crate) struct EndpointPool {
     endpoints: Mutex<BTreeMap<String, Arc<Endpoint>>>,
     bulk_pool: OnceLock<Arc<Self>>,
+    overflow_pool: OnceLock<Box<Self>>,
+    /// Each route of the group holds a clone.
+    pub membership: Arc<()>,
 }
 
 impl EndpointPool {
+    pub fn has_several_routes(&self) -> bool {
+        Arc::strong_count(&self.membership) > 2
+    }
+
+    /// Returns the same group's endpoints for the [backlogs of reads](crate::overflow).
+    pub fn get_overflow_pool(&self) -> &Self {
+        self.overflow_pool.get_or_init(Box::default)
+    }
+
     /// Returns the same group's endpoints for large requests.
     pub fn get_bulk_pool(&self) -> Arc<Self> {
         self.bulk_pool.get_or_init(Arc::default).clone()

@@ -19,6 +19,7 @@ mod database;
 mod endpoint_pool;
 mod known_databases;
 mod limits;
+mod overflow;
 mod read;
 mod read_window;
 mod retry;

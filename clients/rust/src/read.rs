@@ -194,6 +194,8 @@ impl Database {
             Request::ReadPages(ReadRequest { timeout_ms, ..read.clone() })
         };
         let expected_bytes = read.pages.len() * self.get_page_size().as_usize();
+        let backlog_entry = self.get_route().read_backlog.add_read(expected_bytes);
+        retry.is_overflow = backlog_entry.is_overflow;
         match self.get_route().call(retry, Duration::ZERO, create_request).await? {
             Response::Pages(pages) if pages.content.len() == expected_bytes => Ok(pages),
             _ => Err(Response::create_kind_error("Pages, with the requested page count")),

@@ -125,6 +125,8 @@ pub(crate) struct Retry {
     pub uses_budget: bool,
     /// Whether the [`RetryPacer`] delays the call.
     pub is_read: bool,
+    /// Whether the call prefers the [overflow connection](crate::overflow).
+    pub is_overflow: bool,
 }
 
 impl Retry {
@@ -143,6 +145,7 @@ impl Retry {
             failed_connection_count: None,
             uses_budget: false,
             is_read: false,
+            is_overflow: false,
         }
     }
 

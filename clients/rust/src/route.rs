@@ -27,12 +27,13 @@ use pagestore_types::{ApiError, DatabaseId, ErrorCode, Secret, ServerAddress};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
 
 use crate::{
     endpoint_pool::EndpointPool,
     known_databases::KnownDatabases,
+    overflow::{OverflowLink, ReadBacklog},
     retry::{Retry, RetryBudget, RetryPacer, generate_retry_delay, measure_outage},
 };
 
@@ -53,8 +54,9 @@ const CATCH_UP_PERIOD: Duration = Duration::from_secs(10);
 
 /// A resend that fails after this long, on a new connection, has been waiting at a working server.
 const MIN_SERVER_WAIT: Duration = Duration::from_secs(1);
-/// A read that begins just before the end of `CATCH_UP_PERIOD` can still be retried for this long.
-const MIN_PACER_WAIT: Duration = Duration::from_secs(1);
+/// The refusals of a backlog end sooner. A read that is still refused this long after its first
+/// `throttled` is part of an excess, so the retry budget applies even in the `CATCH_UP_PERIOD`.
+const MAX_THROTTLING_DURATION: Duration = Duration::from_millis(500);
 
 /// Counts retry rounds and changes of the server.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,7 +68,8 @@ struct State {
     /// Stays connected, because a request can be sent back during a move.
     previous_endpoint: Option<Arc<Endpoint>>,
     connection: Option<Connection>,
-    /// How often `connection` has been replaced.
+    overflow: Option<Box<OverflowLink>>,
+    /// How often `connection`, or that of `overflow`, has been replaced.
     connection_count: u64,
     round: Round,
     /// Valid while `Route::is_failing` is set.
@@ -87,6 +90,8 @@ pub(crate) struct Route {
     pub database_id: DatabaseId,
     pub controller: Arc<ControllerLink>,
     pool: Arc<EndpointPool>,
+    _pool_membership: Arc<()>,
+    pub read_backlog: ReadBacklog,
     known_databases: Arc<Mutex<KnownDatabases>>,
     /// The server to which this route, or another of the same open database, has changed last.
     pub latest_server: Arc<Mutex<Option<ServerAddress>>>,
@@ -113,6 +118,7 @@ impl Route {
             server,
             previous_endpoint: None,
             connection: None,
+            overflow: None,
             connection_count: 0,
             round: Round(0),
             failure_start: Instant::now(),
@@ -126,7 +132,9 @@ impl Route {
         Self {
             database_id,
             controller,
+            _pool_membership: pool.membership.clone(),
             pool,
+            read_backlog: ReadBacklog::default(),
             known_databases,
             latest_server: Arc::default(),
             state: Mutex::new(state),
@@ -167,7 +175,11 @@ impl Route {
         mut create_request: impl FnMut(&Retry) -> Request,
     ) -> Result<Response, ApiError> {
         loop {
-            let (round, connection) = self.get_connection(retry).await;
+            let (round, mut connection) = self.get_connection(retry).await;
+            if retry.is_overflow && connection.is_ok() && self.pool.has_several_routes() {
+                let overflow = Box::pin(self.get_overflow_connection(round, retry.deadline)).await;
+                connection = overflow.map_or(connection, Ok);
+            }
             let result = match connection {
                 Ok(connection) => {
                     let mut response = connection.send(&create_request(retry), retry.deadline);
@@ -254,6 +266,38 @@ impl Route {
         }
     }
 
+    /// Returns `None` if the server of `round` accepts no such connection, or `round` has ended.
+    async fn get_overflow_connection(&self, round: Round, deadline: Instant) -> Option<Connection> {
+        let change = self.change_signal.notified();
+        let endpoint = {
+            let mut state = self.state.lock();
+            let State { server, overflow, round: current_round, .. } = &mut *state;
+            let link = overflow.get_or_insert_with(|| {
+                let endpoint = self.pool.get_overflow_pool().get_endpoint(&server.address);
+                Box::new(OverflowLink::new(endpoint))
+            });
+            if *current_round != round || link.has_recent_failure() {
+                return None;
+            }
+            if let Some(connection) = link.connection.as_ref().filter(|it| !it.is_closed()) {
+                return Some(connection.clone());
+            }
+            link.endpoint.clone()
+        };
+        let connection = tokio::select! {
+            biased;
+            result = self.controller.connect_to_server(&endpoint) => result.ok(),
+            () = sleep_until(deadline) => return None,
+            () = change => return None,
+        };
+        let mut state = self.state.lock();
+        let link = state.overflow.as_mut().filter(|it| Arc::ptr_eq(&it.endpoint, &endpoint))?;
+        link.failure_time = connection.is_none().then(Instant::now);
+        link.connection.clone_from(&connection);
+        state.connection_count += u64::from(connection.is_some());
+        connection
+    }
+
     /// Asks the controller about a request that has been due since `due_time`, and fails it if the
     /// owner has changed. A server that has lost its object store still answers pings.
     pub fn check_overdue_request(
@@ -279,10 +323,12 @@ impl Route {
         error: ApiError,
         retry: &mut Retry,
     ) -> Result<(), ApiError> {
-        let is_budget_exhausted = error.code == ErrorCode::Throttled
-            && retry.uses_budget
-            && !self.is_catching_up()
-            && !self.retry_budget.record_refusal();
+        let throttling_deadline = (error.code == ErrorCode::Throttled && retry.uses_budget)
+            .then(|| retry.record_throttling() + MAX_THROTTLING_DURATION);
+        let is_budget_exhausted = throttling_deadline.is_some_and(|deadline| {
+            let is_exempt = Instant::now() < deadline && self.is_catching_up();
+            !is_exempt && !self.retry_budget.record_refusal()
+        });
         if is_budget_exhausted || error.code == ErrorCode::LsnNotDurable {
             return Err(error);
         }
@@ -311,7 +357,7 @@ impl Route {
                         return Ok(());
                     }
                     let wait = self.retry_pacer.wait_for_token(&error);
-                    match self.get_catch_up_deadline(retry) {
+                    match throttling_deadline {
                         Some(deadline) => {
                             timeout_at(deadline, wait).await.map_err(|_| error.clone())
                         }
@@ -333,19 +379,13 @@ impl Route {
         self.state.lock().last_failure_time.is_some_and(|time| time.elapsed() < CATCH_UP_PERIOD)
     }
 
-    /// Reads that begin during the catch-up can be a lasting excess, which must not outlast it.
-    fn get_catch_up_deadline(&self, retry: &Retry) -> Option<Instant> {
-        let (failure_time, start_time) = (self.state.lock().last_failure_time?, retry.start_time);
-        let end_time = failure_time + CATCH_UP_PERIOD;
-        (retry.uses_budget && failure_time < start_time && start_time < end_time)
-            .then(|| end_time.max(start_time + MIN_PACER_WAIT))
-    }
-
     /// Returns whether a new attempt would use another connection, with a newer token.
     fn discard_stale_connection(&self, round: Round) -> bool {
         let token = self.controller.connector.get_token();
         let mut state = self.state.lock();
-        if state.connection.take_if(|connection| !connection.has_token(&token)).is_some() {
+        let discard = |slot: &mut Option<Connection>| slot.take_if(|it| !it.has_token(&token));
+        let overflow = state.overflow.as_mut().and_then(|link| discard(&mut link.connection));
+        if discard(&mut state.connection).or(overflow).is_some() {
             state.round.0 += 1;
         }
         state.round != round
@@ -413,6 +453,9 @@ impl Route {
             let previous_endpoint = std::mem::replace(&mut state.endpoint, endpoint);
             if let Some(unused_endpoint) = state.previous_endpoint.replace(previous_endpoint) {
                 self.pool.release_endpoint(unused_endpoint);
+            }
+            if let Some(link) = state.overflow.take() {
+                self.pool.get_overflow_pool().release_endpoint(link.endpoint);
             }
             state.connection = None;
             state.last_failure_time = Some(Instant::now());

@@ -39,6 +39,8 @@ pub struct Model {
     /// A host that answers pings and nothing else.
     pub stalled_host: Option<&'static str>,
     pub sends_hints: bool,
+    /// While set, new connections are closed before their handshake.
+    pub refuses_connections: bool,
     /// While set, each server names the other one as the owner.
     pub is_moving: bool,
     pub is_deleted: bool,
@@ -334,6 +336,9 @@ impl MockCluster {
         environment: Environment,
         connection: Box<dyn AcceptedConnection>,
     ) -> Result<(), ApiError> {
+        if self.lock_model().refuses_connections {
+            return Ok(());
+        }
         let stream = connection.into_stream().await.unwrap();
         let DetectedProtocol::Binary(mut stream) = detect_protocol(stream).await? else {
             panic!("the client sent no magic bytes");

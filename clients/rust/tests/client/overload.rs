@@ -9,7 +9,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::mock_cluster::MockCluster;
+use crate::mock_cluster::{DATABASE_ID, Fault, MockCluster};
 
 /// The error code of a read, if it failed, and its latency in milliseconds.
 type Outcome = (Option<ErrorCode>, u128);
@@ -166,7 +166,7 @@ async fn retries_do_not_grow_with_the_backlog() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn excess_reads_do_not_outlast_the_catch_up_of_a_new_owner() {
+async fn excess_reads_are_refused_within_a_second_while_a_new_owner_catches_up() {
     let cluster = MockCluster::start(1).await;
     let config =
         ClientConfig { request_timeout: Duration::from_secs(30), ..cluster.create_config() };
@@ -175,8 +175,25 @@ async fn excess_reads_do_not_outlast_the_catch_up_of_a_new_owner() {
     expect_successes(vec![spawn_read(&database, 0)], 1000).await;
     cluster.lock_model().throttled_read_count = usize::MAX;
     for outcome in try_join_all(offer_reads(&database, 1, 5000).await).await.unwrap() {
-        assert!(outcome.0 == Some(ErrorCode::Throttled) && outcome.1 <= 11_000, "{outcome:?}");
+        assert!(outcome.0 == Some(ErrorCode::Throttled) && outcome.1 <= 1000, "{outcome:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_of_a_failover_that_the_new_owner_refuses_does_not_wait_for_its_timeout() {
+    let cluster = MockCluster::start(1).await;
+    let config =
+        ClientConfig { request_timeout: Duration::from_secs(30), ..cluster.create_config() };
+    let database = cluster.open_database_with_config(config).await;
+    cluster.network.set_paused("server-a", true);
+    let backlog = offer_reads(&database, 10, 500).await;
+    cluster.lock_model().throttled_read_count = usize::MAX;
+    cluster.fail_over_to("server-b");
+    let failover_time = Instant::now();
+    for outcome in try_join_all(backlog).await.unwrap() {
+        assert_eq!(outcome.0, Some(ErrorCode::Throttled));
+    }
+    assert!(failover_time.elapsed() < Duration::from_secs(2), "{:?}", failover_time.elapsed());
 }
 
 #[tokio::test(start_paused = true)]
@@ -197,4 +214,84 @@ async fn only_a_lasting_silence_of_the_same_server_suspends_the_retry_budget() {
         let expected_count = outcomes.iter().filter(|outcome| outcome.0 == expected_code).count();
         assert_eq!(expected_count, 100, "after a silence of {silence_ms} ms");
     }
+}
+
+/// Returns two handles that share a connection.
+async fn open_database_pair(cluster: &MockCluster) -> [Database; 2] {
+    let client = Client::new(cluster.create_config()).unwrap();
+    let info = client.get_database(DATABASE_ID).await.unwrap();
+    [(); 2].map(|()| client.open_database_from_info(info.clone()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_reads_of_one_database_leave_credit_for_another_of_the_connection() {
+    let cluster = MockCluster::start(1).await;
+    let [heavy, light] = open_database_pair(&cluster).await;
+    cluster.lock_model().stalled_host = Some("server-a");
+    offer_reads(&heavy, 10, 100).await;
+    cluster.lock_model().stalled_host = None;
+    expect_successes(offer_reads(&light, 1, 100).await, 4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_backlog_on_a_shared_connection_opens_another_one() {
+    let cluster = MockCluster::start(1).await;
+    let count_connections = || cluster.lock_model().connection_counts["server-a"];
+    expect_successes(offer_reads(&cluster.open_database().await, 60, 1).await, 100).await;
+    assert_eq!(count_connections(), 1);
+    let databases = open_database_pair(&cluster).await;
+    for (read_count, expected_count) in [(32, 2), (60, 3)] {
+        for database in &databases {
+            let earlier_count = database.get_connection_count();
+            expect_successes(offer_reads(database, read_count, 1).await, 100).await;
+            assert!(database.get_connection_count() > earlier_count);
+        }
+        assert_eq!(count_connections(), expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_on_the_overflow_connection_follows_a_failover() {
+    let cluster = MockCluster::start(1).await;
+    let [database, _other] = open_database_pair(&cluster).await;
+    for is_connected in [false, true] {
+        let (owner, successor) =
+            if is_connected { ("server-b", "server-a") } else { ("server-a", "server-b") };
+        let read_count = if is_connected { 60 } else { 1 };
+        expect_successes(offer_reads(&database, read_count, 1).await, 100).await;
+        cluster.network.set_paused(owner, true);
+        let backlog = offer_reads(&database, 1, 200).await;
+        cluster.fail_over_to(successor);
+        expect_successes(backlog, 2000).await;
+        cluster.network.set_paused(owner, false);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn backlog_uses_the_shared_connection_if_the_server_accepts_no_other() {
+    let cluster = MockCluster::start(1).await;
+    let [database, _other] = open_database_pair(&cluster).await;
+    database.connect().await.unwrap();
+    cluster.lock_model().refuses_connections = true;
+    expect_successes(offer_reads(&database, 30, 50).await, 100).await;
+    assert_eq!(cluster.lock_model().connection_counts["server-a"], 2);
+}
+
+/// A known issue: only `max_writer_buffer_bytes` limits the wait.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the commit has waited for seconds")]
+async fn excess_commits_are_refused_before_they_wait_for_seconds() {
+    let cluster = MockCluster::start(1).await;
+    let writer = cluster.open_database().await.open_writer().await.unwrap();
+    let refusal = || Fault::Refuse(ApiError::throttled("overloaded").with_retry_after_ms(100));
+    cluster.lock_model().faults.extend(std::iter::repeat_with(refusal).take(100_000));
+    let mut last_acknowledgement = None;
+    for lsn in 1..=500 {
+        if let Ok(acknowledgement) = writer.submit(Lsn(lsn), 1, vec![]) {
+            last_acknowledgement = Some((Instant::now(), acknowledgement));
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    let (submit_time, _) = last_acknowledgement.unwrap();
+    assert!(submit_time.elapsed() > Duration::from_secs(2), "the commit has waited for seconds");
 }

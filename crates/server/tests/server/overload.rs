@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagestore_bucket::{Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind};
+use pagestore_client::{Client, ClientConfig, DatabaseInfo, DatabaseState, PageSize};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::{ReadRequest, Request, Response, control::ServerRequest};
 use pagestore_types::{
@@ -47,15 +48,17 @@ async fn excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_co
             let refusal_count = node.get_metric(r#"request_errors_total{code="throttled"}"#).await;
             assert!(refusal_count > 0, "the first 100 ms of the overload had no refusal");
         }
-        sleep(Duration::from_millis(10)).await;
+        client.receive_until(Instant::now() + Duration::from_millis(10)).await;
         heavy_requests.extend(client.send_batch(create_reads()).await);
     }
     let start_time = Instant::now();
     let light_request = client.send(create_read(light_id, 1, [0])).await;
     let count_page_reads =
         |id| node.server.get_engine().get_attachment(id).unwrap().get_load().read_count;
-    sleep_until(start_time + Duration::from_millis(4)).await;
+    client.receive_until(start_time + Duration::from_millis(4)).await;
     assert_eq!(count_page_reads(light_id), 1);
+    client.receive_until(start_time + Duration::from_millis(20)).await;
+    assert!(client.has_received(light_request), "the other database has waited for over 20 ms");
     sleep_until(start_time + Duration::from_millis(100)).await;
     let final_read_count = count_page_reads(heavy_id);
 
@@ -85,22 +88,45 @@ async fn excess_reads_are_refused_promptly_and_delay_no_other_database_of_the_co
     }
 }
 
-/// A known issue: the response waits behind those that the connection has already queued.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the overload has raised the latency")]
 async fn an_overload_does_not_raise_the_latency_of_another_database_of_the_connection() {
     let node = TestServer::start_simulated(|_| {}).await;
-    let (heavy_id, light_id) = (node.create_database(1).await, node.create_database(1).await);
-    let mut client = node.connect().await;
+    let environment = node.environment.clone();
+    let config = ClientConfig { environment, ..ClientConfig::new("controller:1", ADMIN_TOKEN) };
+    let client = Client::new(config).unwrap();
+    let open_database = async || {
+        let database = client.open_database_from_info(DatabaseInfo {
+            id: node.create_database(1).await,
+            name: "a".parse().unwrap(),
+            name_version: 0,
+            state: DatabaseState::Active,
+            server: node.server.get_address().clone(),
+            page_size: PageSize::default(),
+            is_protected: false,
+            is_pinned: false,
+            token_generation: 0,
+        });
+        database.connect().await.unwrap();
+        database
+    };
+    let (heavy, light) = (open_database().await, open_database().await);
     let _slow_cpu = start_slow_cpu();
-    let mut latencies = Vec::new();
-    for heavy_read_count in [0, 1000] {
-        client.send_batch((0..heavy_read_count).map(|_| create_read(heavy_id, 1, [0; 4]))).await;
-        let start_time = Instant::now();
-        assert_pages(client.call(create_read(light_id, 1, [0])).await, 1, [0]);
-        latencies.push(start_time.elapsed());
+    let (mut heavy_reads, mut latencies) = (JoinSet::new(), Vec::new());
+    for heavy_reads_per_step in [0, 100] {
+        let mut max_latency = Duration::ZERO;
+        for _ in 0..50 {
+            for heavy in vec![heavy.clone(); heavy_reads_per_step] {
+                heavy_reads.spawn(async move { heavy.read_pages(&[0; 4], Lsn(1)).await.map(drop) });
+            }
+            let start_time = Instant::now();
+            light.read_page(0, Lsn(1)).await.unwrap();
+            max_latency = max_latency.max(start_time.elapsed());
+        }
+        latencies.push(max_latency);
     }
     assert!(latencies[1] <= 2 * latencies[0], "the overload has raised the latency: {latencies:?}");
+    let outcomes = heavy_reads.join_all().await;
+    assert!(outcomes.iter().any(|it| it.as_ref().is_err_and(|error| error.code == Throttled)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -243,6 +243,11 @@ impl TestClient {
         self.unclaimed_outcomes.remove(&request_id).unwrap()
     }
 
+    /// Receives responses until `deadline`, and keeps them for [`Self::receive`].
+    pub async fn receive_until(&mut self, deadline: tokio::time::Instant) {
+        tokio::time::timeout_at(deadline, self.receive(RequestId(u64::MAX))).await.unwrap_err();
+    }
+
     /// Returns whether the response arrived while the client waited for another one.
     pub fn has_received(&self, request_id: RequestId) -> bool {
         self.unclaimed_outcomes.contains_key(&request_id)
