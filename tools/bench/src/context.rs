@@ -15,7 +15,8 @@ use crate::plan::Plan;
 /// The initial load runs under backpressure, so the client's own timeout is never shorter than
 /// this. A slower operation than the workload's `request_timeout_s` still counts as timed out.
 const MIN_CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
-/// An open-loop sender keeps submitting while its server is away.
+/// An open-loop sender keeps submitting while its server is away. For a stream that accepts refusals,
+/// the generator applies the workload's `writer_buffer_mib` itself.
 const MAX_WRITER_BUFFER_BYTES: usize = 16 << 30;
 const MAX_SHUTDOWN_MS: f64 = 30_000.0;
 const MAX_EXAMPLE_COUNT: usize = 5;

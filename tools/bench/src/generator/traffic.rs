@@ -166,6 +166,14 @@ impl Traffic {
         if stream.max_in_flight.is_some_and(|limit| state.in_flight_count >= limit) {
             return Err(SkipReason::MaxInFlight);
         }
+        // `submit_commit` would refuse it too, but the log cannot take a commit back.
+        if stream.accepts_refusals
+            && stream.operation == OperationKind::Commit
+            && database.writer.get_buffered_bytes() >= plan.workload.get_writer_buffer_bytes()
+        {
+            state.samples.refusals.push(LatencySample::new(time_s, now_s));
+            return Ok(());
+        }
         state.in_flight_count += 1;
         let is_first = !std::mem::replace(&mut state.has_started, true);
         let create_operation = |item_count, byte_count| Operation {

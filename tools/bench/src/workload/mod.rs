@@ -28,6 +28,7 @@ pub struct Workload {
     pub verify_fraction: f64,
     pub request_timeout_s: f64,
     pub databases_per_connection: usize,
+    pub writer_buffer_mib: Option<u32>,
     #[serde(default)]
     pub page_size: PageSize,
     pub cluster: ClusterSettings,
@@ -53,6 +54,11 @@ impl FromStr for Workload {
 }
 
 impl Workload {
+    /// Returns the `max_writer_buffer_bytes` of the commit streams that accept refusals.
+    pub(crate) fn get_writer_buffer_bytes(&self) -> usize {
+        self.writer_buffer_mib.map_or(usize::MAX, |mib| (mib as usize) << 20)
+    }
+
     pub(crate) fn find_group(&self, name: &str) -> Option<usize> {
         self.groups.iter().position(|group| group.name == name)
     }

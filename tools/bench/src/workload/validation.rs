@@ -49,6 +49,7 @@ fn check_top_level(workload: &Workload) -> Check {
     check_value("request_timeout_s", Some(workload.request_timeout_s), INTERVALS)?;
     let sharing = workload.databases_per_connection;
     check_value("databases_per_connection", Some(sharing), 1..=usize::MAX)?;
+    check_value("writer_buffer_mib", workload.writer_buffer_mib, 1..=16_384)?;
     check_unique_names("group", workload.groups.iter().map(|group| &group.name))?;
     check_unique_names("stream", workload.streams.iter().map(|stream| &stream.name))?;
     check_unique_names("event", workload.events.iter().map(|event| &event.name))
@@ -108,7 +109,10 @@ fn check_stream(workload: &Workload, stream: &Stream) -> Check {
     check_key("page_pattern \"recent\"", stream.page_pattern == PagePattern::Recent, is_read)?;
     check_key("lsn_mode", stream.lsn_mode.is_some(), is_read)?;
     check_key("lsn_age_s", stream.lsn_age_s.is_some(), is_read)?;
-    check_key("accepts_refusals", stream.accepts_refusals, is_read)?;
+    let has_writer_buffer = workload.writer_buffer_mib.is_some();
+    check_condition(is_read || !stream.accepts_refusals || has_writer_buffer, || {
+        "accepts_refusals on a commit stream needs writer_buffer_mib".to_owned()
+    })?;
     check_required("record_bytes", stream.record_bytes.is_some(), !is_read, &context)?;
 
     if let Some(sizes) = &stream.record_bytes {
