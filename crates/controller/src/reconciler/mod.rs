@@ -56,7 +56,9 @@ const BUSY_PASS_INTERVAL: Duration = Duration::from_millis(10);
 const IDLE_PASS_INTERVAL: Duration = Duration::from_millis(100);
 /// Lookups can arrive by the thousand, and each would otherwise cause a pass.
 const MIN_URGENT_PASS_INTERVAL: Duration = Duration::from_millis(2);
-const DAMAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long a request waits for a new attempt, which would notice that damage has been repaired.
+const MAX_ATTEMPT_WAIT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Reconciler {
     term: Arc<Term>,
@@ -109,12 +111,17 @@ impl Reconciler {
         id: DatabaseId,
         outcome: impl Future<Output = T>,
     ) -> Result<T, ApiError> {
-        let mut outcome = pin!(outcome);
+        let (mut outcome, start_time) = (pin!(outcome), Instant::now());
+        let earlier_count = self.table.lock().find_damage(id).map(|(count, _)| count);
         loop {
             if let Ok(value) = timeout(DAMAGE_POLL_INTERVAL, &mut outcome).await {
                 return Ok(value);
             }
-            if let Some(ApiError { message, .. }) = self.table.lock().find_damage(id) {
+            if let Some((failure_count, ApiError { message, .. })) =
+                self.table.lock().find_damage(id)
+                && (Some(failure_count) != earlier_count
+                    || start_time.elapsed() >= MAX_ATTEMPT_WAIT)
+            {
                 return Err(ApiError::data_corrupt(format!(
                     "the operation on database {id} stays pending until the damage is repaired: {message}"
                 )));

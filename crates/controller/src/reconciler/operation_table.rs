@@ -239,10 +239,12 @@ impl OperationTable {
         self.entries.get(&id)?.last_error.clone()
     }
 
-    /// Returns the error of an operation that keeps failing because of a damaged object.
-    pub fn find_damage(&self, id: DatabaseId) -> Option<ApiError> {
+    /// Returns the failure count and the error of an operation that keeps failing because of a damaged object.
+    pub fn find_damage(&self, id: DatabaseId) -> Option<(u32, ApiError)> {
         let entry = self.entries.get(&id).filter(|entry| entry.failure_count > 1)?;
-        entry.last_error.clone().filter(|error| error.code == ErrorCode::DataCorrupt)
+        let error =
+            entry.last_error.clone().filter(|error| error.code == ErrorCode::DataCorrupt)?;
+        Some((entry.failure_count, error))
     }
 
     /// Returns the oldest operations.

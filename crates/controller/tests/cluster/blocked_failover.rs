@@ -65,6 +65,24 @@ async fn the_new_server_reports_the_damage_that_prevents_a_seal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_caller_with_a_short_timeout_learns_of_the_damage_but_not_after_its_repair() {
+    let mut cluster = Cluster::start(2).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let header_key = get_header_key(&cluster, 0).await;
+    cluster.kill_server(0).await;
+    let header = cluster.store.get_object(&header_key).unwrap();
+    cluster.store.set_object(&header_key, "damaged");
+    let mut error_codes = Vec::new();
+    for _ in 0..20 {
+        let result = timeout(Duration::from_millis(900), cluster.client.purge_database(id)).await;
+        error_codes.extend(result.ok().and_then(get_error_code));
+    }
+    assert!(error_codes.contains(&ErrorCode::DataCorrupt), "{error_codes:?}");
+    cluster.store.set_object(&header_key, header);
+    cluster.client.purge_database(id).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_branch_has_its_idle_parent_recovered_after_a_failure_of_most_servers() {
     let mut cluster = Cluster::start(3).await;
     let parent_id = create_idle_databases(&cluster, 600, 0).await[0];
