@@ -100,6 +100,7 @@ impl Finalization<'_> {
             )));
         }
         transaction.push(Change::RequireFormatLevel(level));
+        transaction.push(Change::SetDefaultRetentionVersion(transaction.default_retention_version));
         Ok(())
     }
 

@@ -100,7 +100,7 @@ pub struct Manifest {
     /// The former ids of an undeleted branch with layers that end at or below its branch point, unless
     /// `origin_id` identifies those. Empty below format level 3.
     pub earlier_ids: BTreeSet<DatabaseId>,
-    /// The number of calls that have set `retention_s`. Zero below format level 3.
+    /// Rises with every call that sets `retention_s`. Zero below format level 3.
     pub retention_version: u64,
     /// The id of the key that has signed the token of each hold in `hold_token_generations`.
     pub hold_signing_key_ids: BTreeMap<u64, u32>,

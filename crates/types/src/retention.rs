@@ -12,6 +12,12 @@ pub struct RetentionCondition {
 }
 
 impl RetentionCondition {
+    /// Returns the first version of the attachment or term `scope_number`, which counts from 1, for a format level
+    /// that stores no version. Any earlier scope may have set the retention, so only the first begins at 0.
+    pub fn compute_unstored_version(scope_number: u64) -> u64 {
+        scope_number.saturating_sub(1) << 20
+    }
+
     /// Fails unless the retention `current_s` of `version` may become `new_s`.
     pub fn check_change(
         self,

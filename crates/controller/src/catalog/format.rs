@@ -234,7 +234,7 @@ pub(crate) enum Change {
     SetRebalanceTime(DatabaseId, Option<Timestamp>),
     /// Since format level 3. The name that an unfinished update of the database has reserved.
     SetReservedName(DatabaseId, Option<DatabaseName>),
-    /// Since format level 3. The number of calls that have set the default retention.
+    /// Since format level 3. It rises with every call that sets the default retention.
     SetDefaultRetentionVersion(u64),
     /// Since format level 3. The digest of a call with an idempotency key that has succeeded.
     PutCompletedCall(u128),

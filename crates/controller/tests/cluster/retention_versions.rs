@@ -66,8 +66,10 @@ async fn check_later_retention_stays(
 #[tokio::test(start_paused = true)]
 async fn a_delayed_http_call_shortens_no_later_retention() {
     for retention_s in [None, Some(3600)] {
-        check_later_retention_stays(FormatLevel::V2, retention_s, false).await;
-        check_later_retention_stays(FormatLevel::V3, retention_s, true).await;
+        for level in [FormatLevel::V2, FormatLevel::V3] {
+            check_later_retention_stays(level, retention_s, false).await;
+            check_later_retention_stays(level, retention_s, true).await;
+        }
     }
 }
 
@@ -95,5 +97,20 @@ async fn a_current_http_call_and_its_retry_set_the_retention() {
                 }
             }
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retention_version_from_before_the_finalization_outlasts_the_next_owner_and_leader() {
+    let mut cluster = start_cluster_at_level(FormatLevel::V2).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    for uri in [DATABASE_URI, DEFAULTS_URI] {
+        send_update(&cluster, uri, &json!({"retention_s": null})).await;
+    }
+    cluster.client.finalize_cluster().await.unwrap();
+    cluster.client.move_database(id, get_server_id(1)).await.unwrap();
+    cluster.restart_controller().await;
+    for uri in [DATABASE_URI, DEFAULTS_URI] {
+        check_delayed_calls_are_refused(&cluster, uri).await;
     }
 }

@@ -93,6 +93,7 @@ impl DatabaseRecovery<'_> {
                 (latest.name_version, latest.settings, latest.usage);
             manifest.oldest_lsn =
                 manifest.oldest_lsn.max(latest.oldest_lsn.min(manifest.flushed.lsn));
+            manifest.retention_version = latest.retention_version;
             manifest.version_holds.clone_from(&latest.version_holds);
             manifest.hold_token_generations.clone_from(&latest.hold_token_generations);
             manifest.hold_signing_key_ids.clone_from(&latest.hold_signing_key_ids);

@@ -133,7 +133,14 @@ impl Attachment {
     }
 
     pub(super) fn get_retention_version(&self, manifest: &Manifest) -> u64 {
-        manifest.retention_version + self.unstored_retention_change_count.load(Ordering::Relaxed)
+        manifest.retention_version.max(self.unstored_retention_version.load(Ordering::Relaxed))
+    }
+
+    /// Keeps the version from before a finalization for the next attachment.
+    pub(super) fn store_retention_version(&self, manifest: &mut Manifest) {
+        if self.store.get_format_level() >= FormatLevel::V3 {
+            manifest.retention_version = self.get_retention_version(manifest);
+        }
     }
 
     /// Like [`Self::set_retention`]. `check_condition` runs under the lock of the manifest, and gets
@@ -147,11 +154,12 @@ impl Attachment {
         let attachment = self.clone();
         self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
             let old_s = manifest.retention_s;
-            check_condition(old_s, attachment.get_retention_version(manifest))?;
+            let version = attachment.get_retention_version(manifest);
+            check_condition(old_s, version)?;
             if attachment.store.get_format_level() >= FormatLevel::V3 {
-                manifest.retention_version += 1;
+                manifest.retention_version = version + 1;
             } else {
-                attachment.unstored_retention_change_count.fetch_add(1, Ordering::Relaxed);
+                attachment.unstored_retention_version.store(version + 1, Ordering::Relaxed);
             }
             if let Some((new_s, hold)) = retention_s.zip(find_undelete_hold(manifest))
                 && hold.expiration_time > now

@@ -71,6 +71,7 @@ impl Attachment {
             return Ok(());
         }
         self.record_usage(&mut manifest);
+        self.store_retention_version(&mut manifest);
         store.objects.lock().has_unfinished_update = true;
         self.store_layer_lists(priority, &new_lists).await?;
 

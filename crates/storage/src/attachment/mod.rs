@@ -57,7 +57,8 @@ pub(crate) use garbage_collection::expire_whole_files;
 pub(crate) use manifest_update::{CommittedManifest, get_coverage};
 use pagestore_lifecycle::TaskScope;
 use pagestore_types::{
-    ApiError, CommitInfo, DatabaseId, Lsn, PageSize, UsageCounters, WriterEpochStart,
+    ApiError, CommitInfo, DatabaseId, Lsn, PageSize, RetentionCondition, UsageCounters,
+    WriterEpochStart, envelope::FormatLevel,
 };
 use parking_lot::Mutex;
 pub use revocation::{SigningKeyCheck, TokenPermit, TokenValidity};
@@ -111,8 +112,8 @@ pub struct Attachment {
     manifest_lock: tokio::sync::Mutex<()>,
     flush_lock: tokio::sync::Mutex<()>,
     history_update_queues: garbage_collection::HistoryUpdateQueues,
-    /// The calls that have set the retention below format level 3, where the manifest does not count them.
-    unstored_retention_change_count: AtomicU64,
+    /// The version of the retention below format level 3, where the manifest has none.
+    unstored_retention_version: AtomicU64,
     pending_holds: pending_holds::PendingHolds,
     /// Those that the manifest cannot store, below format level 3.
     unstored_marks: Mutex<Vec<pagestore_manifest::DurabilityMark>>,
@@ -162,6 +163,10 @@ impl Attachment {
             ingest: store.scope.create_child(),
             flush: store.scope.create_child(),
         };
+        let unstored_retention_version = match store.get_format_level() < FormatLevel::V3 {
+            true => RetentionCondition::compute_unstored_version(store.generation.0),
+            false => 0,
+        };
         services.active_count.fetch_add(1, Ordering::Relaxed);
         let attachment = Arc::new(Self {
             initial_usage: manifest.usage,
@@ -187,7 +192,7 @@ impl Attachment {
             manifest_lock: tokio::sync::Mutex::new(()),
             flush_lock: tokio::sync::Mutex::new(()),
             history_update_queues: Default::default(),
-            unstored_retention_change_count: Default::default(),
+            unstored_retention_version: unstored_retention_version.into(),
             pending_holds: Default::default(),
             unstored_marks: Default::default(),
             listing_lock: tokio::sync::Mutex::new(()),
