@@ -113,6 +113,9 @@ async fn a_rewind_slows_down_to_a_low_read_limit() {
     let update = LimitsUpdate { max_reads_per_s: Some(Some(15)), ..Default::default() };
     database.update_limits(update).await.unwrap();
     let lsn = database.rewind_to_version(VersionQuery::Lsn(Lsn(2))).await.unwrap();
+    // The rewind has used up the rate and the retry budget, so the limit could refuse the next read.
+    let update = LimitsUpdate { max_reads_per_s: Some(None), ..Default::default() };
+    database.update_limits(update).await.unwrap();
     assert_eq!(database.read_page(1199, lsn).await.unwrap(), expected);
 }
 
