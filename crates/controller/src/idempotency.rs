@@ -6,9 +6,9 @@
 
 use pagestore_protocol::{
     CallHeader, Response,
-    control::{ControllerRequest, LogServerRequest},
+    control::{ControllerRequest, DatabaseInfo, LogServerRequest},
 };
-use pagestore_types::{ApiError, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseId, envelope::FormatLevel};
 
 use crate::{catalog::Change, leader::Leader};
 
@@ -20,30 +20,34 @@ pub(crate) fn find_call_digest(header: CallHeader, request: &ControllerRequest) 
 }
 
 impl Leader {
-    pub async fn record_completed_call(&self, digest: u128) -> Result<(), ApiError> {
+    pub async fn record_completed_call(
+        &self,
+        digest: u128,
+        response: &Response,
+    ) -> Result<(), ApiError> {
+        let id = response.clone().decode_json::<DatabaseInfo>().ok().map(|info| info.id);
         let record = self.catalog.transact(|transaction| {
             if transaction.required_level >= FormatLevel::V3 {
-                transaction.push(Change::PutCompletedCall(digest));
+                transaction.push(Change::PutCompletedCall(digest, id));
             }
             Ok(())
         });
         record.await
     }
 
-    /// Answers the repetition of a completed call with the current state.
+    /// Answers the repetition of a completed call with the current state. `database_id` is the database
+    /// that the call has returned, whose name may belong to another by now.
     pub async fn answer_completed_call(
         &self,
         request: ControllerRequest,
+        database_id: Option<DatabaseId>,
     ) -> Result<Response, ApiError> {
         use ControllerRequest::*;
         self.term.check_lease().await?;
+        if let Some(id) = database_id {
+            return Ok(Response::encode_json(&self.get_database(&id.into(), None).await?));
+        }
         Ok(match request {
-            CreateDatabase { name, .. } => {
-                Response::encode_json(&self.get_database(&name.into(), None).await?)
-            }
-            MoveDatabase { database, .. } => {
-                Response::encode_json(&self.get_catalog_entry(&database).await?)
-            }
             DrainServer { server } | ActivateServer { server } => {
                 Response::encode_json(&self.servers.get_server(&server)?)
             }

@@ -37,6 +37,9 @@ impl Leader {
             .map(|request_id| NamingRequest { request_id, name: new_name.clone() });
         let settings = update.owner_settings.unwrap_or_default();
         settings.limits.validate_values()?;
+        if settings.retention_s.is_some() && settings.limits != LimitsUpdate::default() {
+            self.term.ensure_finalized("a limit")?;
+        }
         let (renames, has_reservation) = (&self.routes.renames, settings != Default::default());
         let _name_guard = match has_reservation {
             true => Some(renames.lock_name(new_name).await),
@@ -142,35 +145,25 @@ impl Leader {
             settings.unwrap_or_default();
         let requests = [
             name_version.map(|name_version| ServerRequest::RaiseNameVersion { name_version }),
+            // Its condition can refuse the update, so it precedes the other visible changes.
+            retention_s.map(|retention_s| ServerRequest::SetRetention { retention_s, condition }),
             (limits != LimitsUpdate::default())
                 .then_some(ServerRequest::UpdateLimits { update: limits }),
-            retention_s.map(|retention_s| ServerRequest::SetRetention { retention_s, condition }),
         ];
         let database_id = record.id;
         let state = self.routes.wait_for_route(&database_id.into(), None).await?;
         let owner = state.get_live_owner(state.select_database(&database_id.into())?)?.clone();
         drop(state);
         self.term.reach_failpoint("rename.before_owner", database_id).await?;
-        let get_status = async || {
-            let request = Request::GetStatus { database_id };
-            self.fleet
-                .send_request(&owner, database_id, request)
-                .await?
-                .decode_json::<DatabaseStatus>()
-        };
         let calls = async {
-            if let Some((new_s, condition)) = retention_s.zip(condition)
-                && requests.iter().flatten().count() > 1
-            {
-                // The retention changes last, and its refusal must leave the other settings unchanged.
-                let status = get_status().await?;
-                condition.check_change(status.retention_s, status.retention_version, new_s)?;
-            }
             for request in requests.into_iter().flatten() {
                 self.fleet.call_server::<IgnoredAny>(&owner, database_id, request).await?;
             }
             match settings {
-                Some(_) => get_status().await.map(Some),
+                Some(_) => {
+                    let request = Request::GetStatus { database_id };
+                    self.fleet.send_request(&owner, database_id, request).await?.decode_json()
+                }
                 None => Ok(None),
             }
         };

@@ -95,16 +95,17 @@ impl Node {
     ) -> Result<Response, ApiError> {
         let mut record = RequestRecord::new(&self.metrics, principal, &request);
         let dispatch = timeout(REQUEST_TIMEOUT, async {
-            if call_digest
-                .is_some_and(|it| leader.catalog.get_state().completed_calls.contains(&it))
-            {
-                return leader.answer_completed_call(request).await;
+            let find_call = |digest| {
+                leader.catalog.get_state().completed_calls.iter().find(|it| it.0 == digest).copied()
+            };
+            if let Some((_, database_id)) = call_digest.and_then(find_call) {
+                return leader.answer_completed_call(request, database_id).await;
             }
             let needs_backup = changes_catalog_setting(&request);
             let response =
                 self.dispatch_request(leader, principal, lookup_permits, request, &fence).await?;
             if let Some(digest) = call_digest {
-                leader.record_completed_call(digest).await?;
+                leader.record_completed_call(digest, &response).await?;
             }
             if needs_backup {
                 leader.catalog.ensure_backup_or_record_lag(&leader.term.bucket).await;

@@ -236,8 +236,9 @@ pub(crate) enum Change {
     SetReservedName(DatabaseId, Option<DatabaseName>),
     /// Since format level 3. It rises with every call that sets the default retention.
     SetDefaultRetentionVersion(u64),
-    /// Since format level 3. The digest of a call with an idempotency key that has succeeded.
-    PutCompletedCall(u128),
+    /// Since format level 3. The digest of a call with an idempotency key that has succeeded, and the
+    /// database that it has returned.
+    PutCompletedCall(u128, Option<DatabaseId>),
 }
 
 /// No database has this id.

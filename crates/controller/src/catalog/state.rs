@@ -44,7 +44,7 @@ pub(crate) struct CatalogState {
     /// Below format level 3 it lasts for one term.
     pub default_retention_version: u64,
     /// The latest calls with an idempotency key that have succeeded, oldest first. Empty below format level 3.
-    pub completed_calls: Vector<u128>,
+    pub completed_calls: Vector<(u128, Option<DatabaseId>)>,
     /// The latest moves that have ended without reaching their destination, oldest first. That server may
     /// still be prefetching.
     pub cancelled_moves: Vector<(DatabaseId, ServerId)>,
@@ -108,8 +108,8 @@ impl CatalogState {
             }
             Change::SetDefaults(defaults) => self.defaults = defaults,
             Change::SetDefaultRetentionVersion(version) => self.default_retention_version = version,
-            Change::PutCompletedCall(digest) => {
-                push_bounded(&mut self.completed_calls, digest, MAX_COMPLETED_CALL_COUNT)
+            Change::PutCompletedCall(digest, id) => {
+                push_bounded(&mut self.completed_calls, (digest, id), MAX_COMPLETED_CALL_COUNT)
             }
             Change::PutUndeletedId(id, new_id) => _ = self.undeleted_ids.insert(id, new_id),
             Change::FinishPurge(id) => {
@@ -191,7 +191,11 @@ impl CatalogState {
                     .iter()
                     .map(|(&id, &time)| Change::SetRebalanceTime(id, Some(time))),
             )
-            .chain(self.completed_calls.iter().copied().map(Change::PutCompletedCall))
+            .chain(
+                self.completed_calls
+                    .iter()
+                    .map(|&(digest, id)| Change::PutCompletedCall(digest, id)),
+            )
             .chain(retention_version.map(Change::SetDefaultRetentionVersion))
             .filter(|_| self.required_level >= FormatLevel::V3);
         let reservations = self.reserved_names.iter().filter_map(|(&id, name)| {

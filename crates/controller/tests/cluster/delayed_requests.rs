@@ -285,3 +285,17 @@ async fn the_next_leader_answers_a_repeated_idempotency_key_without_a_change() {
     let info = cluster.client.get_cluster().await.unwrap();
     assert_eq!((info.defaults, info.servers[2].state), (Default::default(), ServerState::Active));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_create_returns_its_own_database_after_the_reuse_of_its_name() {
+    let mut cluster = Cluster::start(1).await;
+    let create = async |cluster: &Cluster| {
+        let request = axum::http::Request::put("/v1/databases/orders");
+        cluster.send_http_request(CONTROLLER, request.header("Idempotency-Key", "key"), "").await
+    };
+    let id = create(&cluster).await["id"].clone();
+    cluster.client.rename_database(parse_name("orders"), parse_name("archive")).await.unwrap();
+    cluster.create_counter("orders", 0).await;
+    cluster.restart_controller().await;
+    assert!(id.is_string() && create(&cluster).await["id"] == id);
+}

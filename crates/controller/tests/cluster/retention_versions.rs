@@ -1,9 +1,12 @@
 //! An HTTP call that shortens a retention, and is delivered after a later call has set it.
 
+use std::time::Duration;
+
 use pagestore_platform::Environment;
 use pagestore_protocol::control::DefaultsUpdate;
 use pagestore_types::envelope::FormatLevel;
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::harness::*;
 
@@ -112,5 +115,42 @@ async fn a_retention_version_from_before_the_finalization_outlasts_the_next_owne
     cluster.restart_controller().await;
     for uri in [DATABASE_URI, DEFAULTS_URI] {
         check_delayed_calls_are_refused(&cluster, uri).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_that_a_concurrent_retention_refuses_changes_nothing() {
+    let mut refusal_count = 0;
+    for (delay_ms, request_id) in (0..60).step_by(3).flat_map(|it| [(it, None), (it, Some(1))]) {
+        let cluster = Cluster::start(1).await;
+        let database = cluster.create_counter("orders", 0).await.database;
+        let body = json!({"retention_s": 60, "expected_retention_version": 0, "is_pinned": true,
+            "max_size_bytes": 8192, "request_id": request_id});
+        let set_retention = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            database.set_retention(None).await.unwrap();
+        };
+        if tokio::join!(send_update(&cluster, DATABASE_URI, &body), set_retention).0["id"].is_null()
+        {
+            refusal_count += 1;
+            let current = cluster.call_http_api(CONTROLLER, "GET", DATABASE_URI, "").await;
+            assert!(
+                current["is_pinned"] == false && current["max_size_bytes"].is_null(),
+                "{current}"
+            );
+        }
+    }
+    assert!(refusal_count > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_limit_that_needs_the_finalization_leaves_the_retention_unchanged() {
+    let cluster = start_cluster_at_level(FormatLevel::V1).await;
+    let database = cluster.create_counter("orders", 0).await.database;
+    for request_id in [None, Some(1)] {
+        let body = json!({"retention_s": 1, "max_size_bytes": 8192, "request_id": request_id});
+        let reply = send_update(&cluster, DATABASE_URI, &body).await;
+        assert_eq!(reply["error"]["code"], "invalid_argument");
+        assert_eq!(database.get_status().await.unwrap().retention_s, None);
     }
 }

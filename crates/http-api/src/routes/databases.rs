@@ -8,7 +8,7 @@ use pagestore_protocol::control::{
 };
 use pagestore_types::{
     ApiError, DatabaseDiagnostics, DatabaseId, DatabaseName, ErrorCode, LimitsUpdate, PageSize,
-    RetentionCondition, ServerId, deserialize_present,
+    RetentionCondition, ServerId, deserialize_present, envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -259,21 +259,21 @@ pub(super) async fn update_database(
     // There is no rename, or the active controller is of release 0.2.0.
     let database = client.open_database_from_info(info.clone());
     let has_limits = limits != LimitsUpdate::default();
-    if let Some((new_s, condition)) = retention_s.zip(retention_condition)
-        && (has_limits || flags != DatabaseUpdate::default())
-    {
-        // The retention changes last, and its refusal must leave the other settings unchanged.
-        let status = database.get_status().await?;
-        condition.check_change(status.retention_s, status.retention_version, new_s)?;
+    // The retention is first, because only its condition can refuse the call once limits are supported.
+    if let Some(retention_s) = retention_s {
+        if has_limits && client.get_cluster().await?.format_level < FormatLevel::V2 {
+            return Err(ApiError::invalid_argument(
+                "a limit needs format level 2; run `pagestore cluster finalize` first",
+            )
+            .into());
+        }
+        database.set_retention_if(retention_s, retention_condition).await?;
     }
     if has_limits {
         database.update_limits(limits).await?;
     }
     if flags != DatabaseUpdate::default() {
         info = client.update_database(info.id, flags).await?;
-    }
-    if let Some(retention_s) = retention_s {
-        database.set_retention_if(retention_s, retention_condition).await?;
     }
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
