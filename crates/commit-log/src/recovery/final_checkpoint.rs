@@ -3,7 +3,7 @@
 //! Each attempt numbers its objects from a random start, far above any number of the owner. No
 //! attempt overwrites another's objects, and the owner's cleanup keeps them. An attempt that fails
 //! before its CAS deletes them, and otherwise the trim of the sealed log does. The header CAS decides
-//! which attempt counts.
+//! which attempt counts. A checkpoint is stored after its packs, so a later attempt can publish it.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
@@ -19,6 +19,13 @@ use crate::{
 
 /// The packs and checkpoints of an owner have lower numbers.
 pub(super) const FIRST_RANDOM_NUMBER: u64 = 1 << 62;
+/// Marks the checkpoint of a salvage, and the packs with the writer epochs that it has added.
+pub(super) const FIRST_SALVAGE_NUMBER: u64 = 3 << 62;
+
+/// Returns whether a salvage has added `run`, so that the log's owner has never written it.
+pub(super) fn is_added_by_salvage(run: &Run) -> bool {
+    run.get_pack_sequence().is_some_and(|number| number >= FIRST_SALVAGE_NUMBER)
+}
 
 /// Bounds the memory, however long the log is.
 const MAX_BUFFERED_BYTES: u64 = 16 << 20;
@@ -55,10 +62,21 @@ impl<'a> FinalCheckpoint<'a> {
         self.runs.append_runs(runs);
         tokio::task::coop::consume_budget().await;
         if self.buffered_bytes >= MAX_BUFFERED_BYTES {
-            let packs = self.encode_packs().await?;
-            self.store_objects(packs).await?;
+            self.store_packs().await?;
         }
         Ok(())
+    }
+
+    /// Ends the owner's entries with the writer epochs of a salvage.
+    pub async fn append_salvage_epochs(&mut self, runs: Vec<Run>) -> Result<(), LogError> {
+        self.store_packs().await?;
+        self.first_number = FIRST_SALVAGE_NUMBER + self.first_number / 8;
+        self.next_number = self.first_number;
+        self.append_runs(runs).await
+    }
+
+    pub fn iter_runs(&self) -> impl Iterator<Item = &Run> {
+        self.runs.iter_runs()
     }
 
     /// Ends an attempt that has sent no CAS. A seal that cannot succeed is retried until an operator
@@ -78,20 +96,15 @@ impl<'a> FinalCheckpoint<'a> {
         current: &StoredHeader,
         end: u64,
     ) -> Result<HeaderCas, LogError> {
-        let mut objects = self.encode_packs().await?;
+        self.store_packs().await?;
         let checkpoint = (!self.runs.is_empty()).then_some(self.next_number);
-        objects.extend(checkpoint.map(|number| encode_checkpoint(self.log_id, number, &self.runs)));
-        self.store_objects(objects).await?;
-        environment.failpoints.reach("log.seal.before_end", None).await?;
-        let update = current.update(self.bucket, |header| {
-            header.state = LogState::Sealed { end };
-            header.trim_position = end;
-            header.checkpoint = checkpoint;
-        });
-        update.await
+        if let Some(number) = checkpoint {
+            self.store_objects(vec![encode_checkpoint(self.log_id, number, &self.runs)]).await?;
+        }
+        publish_checkpoint(self.bucket, environment, current, checkpoint, end).await
     }
 
-    async fn encode_packs(&mut self) -> Result<Vec<EncodedContainer>, LogError> {
+    async fn store_packs(&mut self) -> Result<(), LogError> {
         let mut packs = Vec::new();
         for plan in plan_packs(&self.runs, |run| run.content.is_some(), PACK_BYTES) {
             let (pack, relocations) =
@@ -102,7 +115,7 @@ impl<'a> FinalCheckpoint<'a> {
             tokio::task::yield_now().await;
         }
         self.buffered_bytes = 0;
-        Ok(packs)
+        self.store_objects(packs).await
     }
 
     async fn store_objects(&self, objects: Vec<EncodedContainer>) -> Result<(), LogError> {
@@ -112,4 +125,21 @@ impl<'a> FinalCheckpoint<'a> {
             });
         Ok(store.await?)
     }
+}
+
+/// Replaces `current` by a sealed header that names the stored `checkpoint`.
+pub(super) async fn publish_checkpoint(
+    bucket: &Bucket,
+    environment: &Environment,
+    current: &StoredHeader,
+    checkpoint: Option<u64>,
+    end: u64,
+) -> Result<HeaderCas, LogError> {
+    environment.failpoints.reach("log.seal.before_end", None).await?;
+    let update = current.update(bucket, |header| {
+        header.state = LogState::Sealed { end };
+        header.trim_position = end;
+        header.checkpoint = checkpoint;
+    });
+    update.await
 }

@@ -8,7 +8,10 @@ use std::{
 use pagestore_bucket::Bucket;
 use pagestore_types::{LogId, Lsn, WriterEpoch};
 
-use super::{final_checkpoint::FIRST_RANDOM_NUMBER, sealed_log::read_container};
+use super::{
+    final_checkpoint::{FIRST_RANDOM_NUMBER, FIRST_SALVAGE_NUMBER, is_added_by_salvage},
+    sealed_log::read_container,
+};
 use crate::{
     LogError, LogHeader,
     format::{ObjectName, Run, RunBounds, StreamId, get_log_prefix},
@@ -19,6 +22,7 @@ pub(super) struct LogListing {
     /// The size of each segment or seal, by position.
     pub segment_sizes: BTreeMap<u64, u64>,
     pub checkpoints: BTreeSet<u64>,
+    packs: BTreeSet<u64>,
     /// Every segment below this position has been durable.
     pub watermark: u64,
 }
@@ -32,6 +36,7 @@ impl LogListing {
                     listing.segment_sizes.insert(position, object.byte_count);
                 }
                 Some(ObjectName::Checkpoint(number)) => _ = listing.checkpoints.insert(number),
+                Some(ObjectName::Pack(number)) => _ = listing.packs.insert(number),
                 Some(ObjectName::Watermark(position)) => {
                     listing.watermark = listing.watermark.max(position);
                 }
@@ -83,23 +88,50 @@ impl LogListing {
         let mut checkpoint = NextCheckpoint::default();
         for &number in self.checkpoints.range(numbers) {
             let name = ObjectName::Checkpoint(number);
-            for run in read_runs_if_intact(bucket, log_id, name).await?.unwrap_or_default() {
-                checkpoint.unmatched_bounds.entry(run.stream).or_default().extend(run.bounds);
-            }
+            let runs = read_runs_if_intact(bucket, log_id, name).await?.unwrap_or_default();
+            checkpoint.add_runs(runs.iter().filter(|run| !is_added_by_salvage(run)));
         }
         Ok(checkpoint)
+    }
+
+    /// Returns the number of a sealer's checkpoint that has all its packs, and every entry of
+    /// `required`. That of a salvage may have gaps, and is never returned.
+    pub async fn find_containing_checkpoint(
+        &self,
+        bucket: &Bucket,
+        log_id: LogId,
+        required: &NextCheckpoint,
+    ) -> Result<Option<u64>, LogError> {
+        let has_pack =
+            |run: &Run| run.get_pack_sequence().is_some_and(|it| self.packs.contains(&it));
+        for &number in self.checkpoints.range(FIRST_RANDOM_NUMBER..FIRST_SALVAGE_NUMBER) {
+            let name = ObjectName::Checkpoint(number);
+            let Some(runs) = read_runs_if_intact(bucket, log_id, name).await? else { continue };
+            let mut remainder = required.clone();
+            remainder.match_runs(&runs);
+            if remainder.is_contained_in_log() && runs.iter().all(has_pack) {
+                return Ok(Some(number));
+            }
+        }
+        Ok(None)
     }
 }
 
 /// The checkpoint after the one that a header names. Either its writer never published it, and the
 /// log still has all its entries, or the header has been replaced by the version before.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct NextCheckpoint {
     /// The ends of its streams that no run of the log has reached yet.
     unmatched_bounds: BTreeMap<StreamId, RunBounds>,
 }
 
 impl NextCheckpoint {
+    pub fn add_runs<'a>(&mut self, runs: impl Iterator<Item = &'a Run>) {
+        runs.for_each(|run| {
+            self.unmatched_bounds.entry(run.stream).or_default().extend(run.bounds)
+        });
+    }
+
     pub fn is_contained_in_log(&self) -> bool {
         self.unmatched_bounds.values().all(|bounds| *bounds == RunBounds::default())
     }

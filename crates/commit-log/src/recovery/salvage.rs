@@ -18,7 +18,7 @@ use serde::Serialize;
 
 use super::{
     LogRecovery,
-    final_checkpoint::FinalCheckpoint,
+    final_checkpoint::{FinalCheckpoint, is_added_by_salvage},
     listing::LogListing,
     replicas::FencedReplicas,
     seal::fence_store_writes,
@@ -193,7 +193,7 @@ impl DamagedLog {
         let (recovery, log_id) = (&self.recovery, self.current.header.log_id);
         let mut damage = DamageList(self.damage.clone());
         let mut checkpoint = FinalCheckpoint::new(&recovery.bucket, &recovery.environment, log_id);
-        let mut databases = Vec::new();
+        let (mut databases, mut epoch_runs) = (Vec::new(), Vec::new());
         for (database_id, generation) in owned_streams | &BTreeSet::from_iter(self.list_streams()) {
             let stream = StreamId { database_id, generation };
             let chain = match unproven_ids.contains(&database_id) {
@@ -226,12 +226,11 @@ impl DamagedLog {
                     start_lsn: recovered_lsn,
                     token: WriterToken(environment.generate_u128()),
                 });
-                checkpoint
-                    .append_runs(encode_runs(log_id, stream, split_payload(&payload)))
-                    .await?;
+                epoch_runs.extend(encode_runs(log_id, stream, split_payload(&payload)));
             }
             databases.push(SalvagedDatabase { database_id, recovered_lsn, highest_seen_lsn });
         }
+        checkpoint.append_salvage_epochs(epoch_runs).await?;
         let damaged_objects =
             damage.0.into_iter().map(|(key, reason)| DamagedObject { key, reason }).collect();
         let report = SalvageReport { damaged_objects, databases };
@@ -358,6 +357,8 @@ impl LogRecovery {
             let Some(mut container) = damage.record_corruption(container)?.flatten() else {
                 continue;
             };
+            // This salvage adds its own.
+            container.runs.retain(|run| !is_added_by_salvage(run));
             container.runs.iter_mut().for_each(|run| run.content = None);
             table.append_runs(container.runs);
         }

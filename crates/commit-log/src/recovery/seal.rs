@@ -25,7 +25,7 @@ use pagestore_types::{Ensemble, LogId};
 
 use super::{
     LogRecovery,
-    final_checkpoint::FinalCheckpoint,
+    final_checkpoint::{FinalCheckpoint, publish_checkpoint},
     listing::{
         LogListing, NextCheckpoint, create_outdated_header_error, create_unsealed_header_error,
         read_runs_if_intact,
@@ -145,20 +145,39 @@ impl LogRecovery {
             if !next_checkpoint.is_contained_in_log() {
                 return Err(create_outdated_header_error(header, header.version));
             }
-            if !final_checkpoints.is_contained_in_log() {
+            if final_checkpoints.is_contained_in_log() {
+                return Ok((end, None));
+            }
+            // The members have erased the further entries, or have lost the only copy of some that
+            // were never acknowledged. In both cases the earlier attempt has found a valid end.
+            final_checkpoints.add_runs(checkpoint.iter_runs());
+            let number = listing
+                .find_containing_checkpoint(&self.bucket, log_id, &final_checkpoints)
+                .await?;
+            if number.is_none() {
                 let evidence = "a sealer's checkpoint has entries that no log server has";
                 return Err(create_unsealed_header_error(log_id, evidence));
             }
-            Ok(end)
+            Ok((end, number))
         };
-        let end = match copy_tail.await {
-            Ok(end) => end,
+        match copy_tail.await {
+            Ok((end, None)) => checkpoint.seal_header(&self.environment, current, end).await,
+            Ok((end, earlier_checkpoint)) => {
+                checkpoint.delete_packs().await;
+                publish_checkpoint(
+                    &self.bucket,
+                    &self.environment,
+                    current,
+                    earlier_checkpoint,
+                    end,
+                )
+                .await
+            }
             Err(error) => {
                 checkpoint.delete_packs().await;
-                return Err(error);
+                Err(error)
             }
-        };
-        checkpoint.seal_header(&self.environment, current, end).await
+        }
     }
 }
 

@@ -97,23 +97,27 @@ async fn write_in_flight_below_the_last_segment_is_fenced() {
     assert_eq!(tokio::join!(stalled_ticket, later_ticket), (Err(LogClosed), Err(LogClosed)));
 }
 
-/// A known issue: the new writer epoch in the unpublished checkpoint looks like an entry that the log has lost.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restored header is refused")]
 async fn header_that_is_put_back_after_an_interrupted_salvage_is_accepted() {
-    let fixture = create_log().await;
-    fixture.store.set_disconnected("owner", true);
-    let key = fixture.list_keys("header").remove(0);
-    let header = fixture.store.get_object(&key).unwrap();
-    fixture.store.corrupt_object(&key, 0);
-    let filter = RequestFilter::new(RequestKind::Put, ".checkpoint").with_client("recovery");
-    let failure = fixture.store.intercept_requests(filter, Interception::LoseResponse);
-    let (recovery, log_id) = (fixture.create_recovery(), fixture.log.get_id());
-    let log = recovery.open_damaged_log(log_id, "server".parse().unwrap(), true).await.unwrap();
-    let owned_streams = BTreeSet::from([(FIRST, GENERATION)]);
-    let before_seal = async |_: &SalvageReport| Ok::<_, LogError>(());
-    log.salvage_entries(&BTreeSet::new(), &owned_streams, before_seal).await.unwrap_err();
-    drop(failure);
-    fixture.store.set_object(&key, header);
-    fixture.create_recovery().seal(log_id).await.expect("the restored header is refused");
+    for attempt_count in 1..=2 {
+        let fixture = create_log().await;
+        fixture.store.set_disconnected("owner", true);
+        let key = fixture.list_keys("header").remove(0);
+        let header = fixture.store.get_object(&key).unwrap();
+        fixture.store.corrupt_object(&key, 0);
+        let filter = RequestFilter::new(RequestKind::Put, ".checkpoint").with_client("recovery");
+        let failure = fixture.store.intercept_requests(filter, Interception::LoseResponse);
+        for _ in 0..attempt_count {
+            let (recovery, server_id) = (fixture.create_recovery(), "server".parse().unwrap());
+            let log =
+                recovery.open_damaged_log(fixture.log.get_id(), server_id, true).await.unwrap();
+            let owned_streams = BTreeSet::from([(FIRST, GENERATION)]);
+            let before_seal = async |_: &SalvageReport| Ok::<_, LogError>(());
+            log.salvage_entries(&BTreeSet::new(), &owned_streams, before_seal).await.unwrap_err();
+        }
+        assert_eq!(fixture.list_keys(".checkpoint").len(), 1 + attempt_count);
+        drop(failure);
+        fixture.store.set_object(&key, header);
+        assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=5));
+    }
 }

@@ -243,7 +243,7 @@ async fn stale_sealer_does_not_report_a_trimmed_checkpoint_as_corruption() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn header_from_before_the_seal_is_reported_and_salvaged() {
+async fn header_from_before_the_seal_loses_no_commit() {
     for restart_count in 0..=3 {
         let mut cluster = Cluster::start().await;
         cluster.store_manifest(FIRST, |_| ());
@@ -257,15 +257,34 @@ async fn header_from_before_the_seal_is_reported_and_salvaged() {
         for index in 0..restart_count {
             cluster.restart_server(index).await;
         }
-        let error = cluster.seal_and_read(FIRST).await.unwrap_err();
-        assert!(
-            matches!(&error, LogError::Corrupt { key: actual, .. } if *actual == key),
-            "{error}"
-        );
-        let (sealer, log_id) = (cluster.create_sealer(), cluster.log.get_id());
-        sealer.salvage_log(log_id, "server".parse().unwrap()).await.unwrap();
+        // Only members that have restarted accept a fence.
+        if restart_count < 3 {
+            let error = cluster.seal_and_read(FIRST).await.unwrap_err();
+            let is_expected = matches!(&error, LogError::Corrupt { key: it, .. } if *it == key);
+            assert!(is_expected, "{error}");
+            let (sealer, log_id) = (cluster.create_sealer(), cluster.log.get_id());
+            sealer.salvage_log(log_id, "server".parse().unwrap()).await.unwrap();
+        }
         assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=3));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn header_from_before_the_seal_is_reported_if_the_final_checkpoint_lacks_a_pack() {
+    let mut cluster = Cluster::start().await;
+    cluster.measure_commits(1..=3).await;
+    cluster.isolate_owner();
+    let key = cluster.list_keys("header").remove(0);
+    let open_header = cluster.store.get_object(&key).unwrap();
+    cluster.seal_and_read(FIRST).await.unwrap();
+    advance_until_idle().await;
+    cluster.store.set_object(&key, open_header);
+    cluster.store.remove_object(&cluster.list_keys(".pack")[0]);
+    for index in 0..3 {
+        cluster.restart_server(index).await;
+    }
+    let error = cluster.seal_and_read(FIRST).await.unwrap_err();
+    assert!(matches!(&error, LogError::Corrupt { key: actual, .. } if *actual == key), "{error}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -298,24 +317,32 @@ async fn header_from_before_the_ensemble_is_reported() {
     assert!(matches!(&error, LogError::Corrupt { key: actual, .. } if *actual == key), "{error}");
 }
 
-/// A known issue: the sealer's checkpoint then looks like that of a header from before the seal.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the log needs a recovery")]
 async fn interrupted_seal_outlasts_the_loss_of_the_only_copy_of_an_unacknowledged_segment() {
-    let mut cluster = Cluster::start().await;
-    cluster.measure_commits(1..=3).await;
-    (0..2).for_each(|index| cluster.network.partition_hosts("owner", &get_host(index)));
-    let append = cluster.append(FIRST, create_small_commit(4));
-    tokio::time::timeout(std::time::Duration::from_millis(20), append).await.unwrap_err();
-    cluster.isolate_owner();
-    for index in 0..3 {
-        cluster.restart_server(index).await;
+    for (failed_key, interception, last_lsn) in [
+        (".checkpoint", Interception::LoseResponse, 4),
+        (".checkpoint", Interception::Fail, 3),
+        (".pack", Interception::Fail, 3),
+    ] {
+        for is_disk_empty in [true, false] {
+            let mut cluster = Cluster::start().await;
+            cluster.measure_commits(1..=3).await;
+            let older_disk = cluster.disks[2].create_snapshot();
+            (0..2).for_each(|index| cluster.network.partition_hosts("owner", &get_host(index)));
+            let append = cluster.append(FIRST, create_small_commit(4));
+            tokio::time::timeout(Duration::from_millis(20), append).await.unwrap_err();
+            cluster.isolate_owner();
+            for index in 0..3 {
+                cluster.restart_server(index).await;
+            }
+            let filter = RequestFilter::new(RequestKind::Put, failed_key).with_client("sealer");
+            let failure = cluster.store.intercept_requests(filter, interception);
+            cluster.seal_and_read(FIRST).await.unwrap_err();
+            drop(failure);
+            let disk = if is_disk_empty { SimulatedJournalDisk::default() } else { older_disk };
+            cluster.restart_on_disk(2, disk).await;
+            let commits = cluster.seal_and_read(FIRST).await.unwrap();
+            assert_eq!(commits, create_small_commits(1..=last_lsn), "{failed_key}");
+        }
     }
-    let filter = RequestFilter::new(RequestKind::Put, ".checkpoint").with_client("sealer");
-    let failure = cluster.store.intercept_requests(filter, Interception::LoseResponse);
-    cluster.seal_and_read(FIRST).await.unwrap_err();
-    drop(failure);
-    cluster.restart_on_disk(2, SimulatedJournalDisk::default()).await;
-    let commits = cluster.seal_and_read(FIRST).await.expect("the log needs a recovery");
-    assert_eq!(commits[..3], create_small_commits(1..=3));
 }
