@@ -154,3 +154,17 @@ async fn a_limit_that_needs_the_finalization_leaves_the_retention_unchanged() {
         assert_eq!(database.get_status().await.unwrap().retention_s, None);
     }
 }
+
+/// The owner stores the version only with its next write of the manifest.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late call has shortened the retention")]
+async fn a_retention_version_outlasts_a_crash_of_its_owner_just_after_the_finalization() {
+    let mut cluster = start_cluster_at_level(FormatLevel::V2).await;
+    let database = cluster.create_counter("orders", 0).await.database;
+    database.set_retention(None).await.unwrap();
+    cluster.client.finalize_cluster().await.unwrap();
+    cluster.kill_server(0).await;
+    send_update(&cluster, DATABASE_URI, &json!({"retention_s": 1})).await;
+    let retention_s = database.get_status().await.unwrap().retention_s;
+    assert_eq!(retention_s, None, "the late call has shortened the retention");
+}

@@ -191,3 +191,16 @@ async fn refusal_of_the_layers_of_all_servers_or_of_one_database_causes_no_failo
         assert!(processes.iter().all(|(state, _)| *state == ServerState::Active));
     }
 }
+
+/// The probes are outside `databases/`, so they succeed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the database cannot flush")]
+async fn server_whose_gateway_refuses_only_the_keys_of_databases_is_failed_over() {
+    let cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    let filter =
+        RequestFilter::new(RequestKind::Put, "databases/").with_client(cluster.get_store_client(0));
+    let _refusal = cluster.store.intercept_requests(filter, Interception::RefuseAbove(0));
+    let flush = timeout(Duration::from_secs(120), counter.database.flush()).await;
+    assert!(matches!(flush, Ok(Ok(()))), "the database cannot flush");
+}
