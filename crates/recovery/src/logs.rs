@@ -75,7 +75,16 @@ impl LogIndex {
         let entries = cluster.logs.find_entries(log_id, id, generation, above_lsn).await?;
         let mut batches = pin!(entries.read_parts(LOG_BATCH_BYTES));
         let mut ranges = Vec::<RangeInclusive<Lsn>>::new();
-        while let Some(batch) = batches.try_next().await? {
+        while let Some(batch) = batches.next().await {
+            let batch = match batch {
+                // The stream has been erased, which counts as a trim.
+                Err(LogError::Corrupt { .. })
+                    if cluster.logs.has_stream_ended(id, generation).await? =>
+                {
+                    return Ok(Vec::new());
+                }
+                batch => batch?,
+            };
             for entry in batch {
                 if let RecoveredEntry::CommitPart(part) = entry
                     && part.is_last

@@ -1,6 +1,7 @@
 //! Sealing, reading and trimming the log of any process.
 
 mod entry_reader;
+mod erasure;
 mod final_checkpoint;
 mod listing;
 mod replicas;

@@ -88,17 +88,23 @@ impl SealedLog {
         bucket: &Bucket,
         stream: StreamId,
     ) -> Result<Option<DatabaseId>, LogError> {
-        // A damaged manifest covers nothing, and must not hide the other databases.
-        let stored = match read_manifest(bucket, stream.database_id).await.map_err(LogError::from) {
-            Err(LogError::Corrupt { .. }) => None,
-            result => result?,
-        };
-        let coverage = stored.and_then(|stored| get_coverage(&stored.manifest, stream.generation));
-        let is_covered = coverage.is_some_and(|coverage| {
+        let is_covered = read_coverage(bucket, stream).await?.is_some_and(|coverage| {
             self.runs.iter_stream_runs(stream).all(|run| run.bounds.is_covered_by(coverage))
         });
         Ok((!is_covered).then_some(stream.database_id))
     }
+}
+
+/// A damaged manifest covers nothing, and must not hide the other databases.
+pub(super) async fn read_coverage(
+    bucket: &Bucket,
+    stream: StreamId,
+) -> Result<Option<Coverage>, LogError> {
+    let stored = match read_manifest(bucket, stream.database_id).await.map_err(LogError::from) {
+        Err(LogError::Corrupt { .. }) => None,
+        result => result?,
+    };
+    Ok(stored.and_then(|stored| get_coverage(&stored.manifest, stream.generation)))
 }
 
 pub(super) async fn read_container(

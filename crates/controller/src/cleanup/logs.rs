@@ -6,7 +6,10 @@ use futures::{StreamExt, stream};
 use pagestore_manifest::{Manifest, Ownership};
 use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, DatabaseId, LogId};
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 
 use crate::{
     budget::{StoreBudget, WorkKind},
@@ -23,6 +26,13 @@ const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The second trim removes objects whose PUTs were in flight during the first.
 pub(super) const SECOND_TRIM_DELAY: Duration = Duration::from_secs(45);
 const LOG_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
+
+/// When to erase the covered databases from a log that the others keep from being trimmed.
+struct ErasureState {
+    due_time: Instant,
+    /// The databases that were uncovered before the last erasure.
+    uncovered_ids: Option<Vec<DatabaseId>>,
+}
 
 pub(crate) struct LogCleaner {
     term: Term,
@@ -45,14 +55,20 @@ impl LogCleaner {
         let environment = &self.term.environment;
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(5));
-        while let Err(error) = self.attempt_log_recovery(log_id).await {
+        let mut erasure =
+            ErasureState { due_time: Instant::now() + SECOND_TRIM_DELAY, uncovered_ids: None };
+        while let Err(error) = self.attempt_log_recovery(log_id, &mut erasure).await {
             tracing::info!(%log_id, %error, "the recovery of a log will be retried");
             backoff.sleep().await;
         }
     }
 
     /// Gets every database that has entries in the log attached, which covers them, and trims the log.
-    async fn attempt_log_recovery(&self, log_id: LogId) -> Result<(), ApiError> {
+    async fn attempt_log_recovery(
+        &self,
+        log_id: LogId,
+        erasure: &mut ErasureState,
+    ) -> Result<(), ApiError> {
         let Term { catalog, recovery, .. } = &self.term;
         self.term.ensure_log_sealed(log_id).await?;
         let server = recovery.get_header(log_id).await?.server_id;
@@ -66,7 +82,16 @@ impl LogCleaner {
         self.attach_databases(unmoved_ids).await;
         if !self.run_scan(ids.len(), recovery.trim_sealed_log(log_id)).await? {
             let scan = self.run_scan(ids.len(), recovery.list_uncovered_databases(log_id));
-            self.attach_databases(scan.await?).await;
+            let uncovered_ids = scan.await?;
+            self.attach_databases(uncovered_ids.clone()).await;
+            if Instant::now() >= erasure.due_time
+                && erasure.uncovered_ids.as_ref() != Some(&uncovered_ids)
+            {
+                erasure.due_time = Instant::now() + SECOND_TRIM_DELAY;
+                self.budget.acquire_permits(WorkKind::Cleanup, ids.len()).await;
+                recovery.erase_ended_streams(log_id).await?;
+                erasure.uncovered_ids = Some(uncovered_ids);
+            }
             return Err(ApiError::unavailable("some entries are not covered by a manifest yet"));
         }
         sleep(SECOND_TRIM_DELAY).await;

@@ -487,7 +487,15 @@ impl Counter {
     }
 
     pub async fn increment(&mut self) -> Result<(), ApiError> {
+        self.increment_and_write("").await
+    }
+
+    /// The same commit stores `text` after the value.
+    pub async fn increment_and_write(&mut self, text: &str) -> Result<(), ApiError> {
         let mut records = RecordBatchBuilder::default();
+        if !text.is_empty() {
+            records.push(0, Operation::Write { offset: 8, data: text.as_bytes() });
+        }
         records.push(0, Operation::Add { offset: 0, value: 1 });
         let (previous_lsn, lsn) = (Lsn(self.value), Lsn(self.value + 1));
         let commit = Commit { previous_lsn, lsn, page_count: 1, batches: records.finish() };

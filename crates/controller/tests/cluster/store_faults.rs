@@ -5,9 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagestore_bucket::{Interception, InterceptionHandle, RequestFilter, RequestKind};
 use pagestore_client::{Commit, Lsn, Operation, RecordBatchBuilder, WriterToken};
-use pagestore_commit_log::LogRecovery;
 use pagestore_manifest::get_manifest_key;
-use pagestore_platform::Environment;
 use pagestore_protocol::control::ServerState;
 use tokio::time::{sleep, timeout};
 
@@ -104,24 +102,40 @@ async fn store_that_refuses_large_writes_of_all_servers_causes_no_failover() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the purged database is still in the log")]
 async fn damaged_database_delays_no_erasure_of_others_from_a_sealed_log() {
-    let mut cluster = Cluster::start(1).await;
-    let mut counters = cluster.create_counters(2, 0).await;
-    let (_, log_id) = cluster.list_processes().await[0];
-    cluster.kill_server(0).await;
-    let key = get_manifest_key(counters[0].id);
-    let manifest = cluster.store.get_object(&key).unwrap();
-    cluster.store.set_object(&key, "damaged");
-    cluster.start_server(0);
-    cluster.client.purge_database(counters[1].id).await.unwrap();
-    sleep(Duration::from_secs(60)).await;
-    let environment = Environment::simulated(&cluster.network, "inspector");
-    let recovery = LogRecovery::new(cluster.store.connect(), environment);
-    let database_ids = recovery.list_databases(log_id).await.unwrap();
-    cluster.store.set_object(&key, manifest);
-    counters[0].verify().await;
-    assert_eq!(database_ids, [counters[0].id], "the purged database is still in the log");
+    for (is_checkpointed, is_header_replaced) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::start(1).await;
+        let mut counters = cluster.create_counters(3, 0).await;
+        let texts = ["damaged database", "purged database", "attached database"];
+        join_all(counters.iter_mut().zip(texts).map(|(it, text)| it.increment_and_write(text)))
+            .await;
+        sleep(Duration::from_secs(if is_checkpointed { 6 } else { 0 })).await;
+        let (_, log_id) = cluster.list_processes().await[0];
+        cluster.kill_server(0).await;
+        let (key, header_key) = (get_manifest_key(counters[0].id), format!("logs/{log_id}/header"));
+        let [manifest, header] =
+            [&key, &header_key].map(|it| cluster.store.get_object(it).unwrap());
+        let store = cluster.store.clone();
+        let is_in_log = |text: &str| {
+            store.list_keys(&format!("logs/{log_id}/")).iter().any(|key| {
+                store.get_object(key).unwrap().windows(text.len()).any(|it| it == text.as_bytes())
+            })
+        };
+        assert_eq!(texts.map(is_in_log), [true; 3]);
+        cluster.store.set_object(&key, "damaged");
+        cluster.start_server(0);
+        cluster.client.purge_database(counters[1].id).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(texts.map(is_in_log), [true, false, false]);
+        if is_header_replaced {
+            cluster.kill_server(0).await;
+            cluster.store.set_object(&header_key, header);
+            cluster.start_server(0);
+        }
+        cluster.store.set_object(&key, manifest);
+        counters[0].verify().await;
+        counters[2].verify().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -104,6 +104,75 @@ fn the_run_after_an_interrupted_recovery_of_every_manifest_finishes_it() {
     }
 }
 
+#[test]
+fn concurrent_recoveries_lose_no_more_than_one() {
+    let mut damaged = run_paused(MixedCluster::create());
+    let objects = &mut damaged.snapshot.objects;
+    let segment_key = objects.keys().filter(|key| key.ends_with(".segment")).nth_back(3).cloned();
+    let manifest_key = get_manifest_key(damaged.databases["branch"].0);
+    for key in [&segment_key.unwrap(), &manifest_key, "catalog/head", "cluster"] {
+        objects.remove(key);
+    }
+    let mut recovered = damaged.clone();
+    let expected = run_paused(recovered.snapshot.run_recovery(false)).unwrap();
+    let expected_versions = run_paused(recovered.read_versions(Duration::ZERO));
+    for request_count in 0.. {
+        let mut raced = damaged.clone();
+        let (mut findings, is_finished) = run_paused(async {
+            let cluster = raced.snapshot.create_cluster();
+            let start_time = Instant::now() + STORE_LATENCY * request_count;
+            let run_recovery = async |start_time| {
+                sleep_until(start_time).await;
+                (recover_cluster(&cluster, false, None).await, Instant::now())
+            };
+            let ((first, end_time), (second, _)) =
+                tokio::join!(biased; run_recovery(Instant::now()), run_recovery(start_time));
+            println!("case: {request_count}, {:?}", [&first, &second].map(|it| it.as_ref().err()));
+            raced.snapshot.capture_state(&cluster);
+            (Vec::from_iter([first, second].into_iter().flatten().flatten()), end_time < start_time)
+        });
+        findings.extend(run_paused(raced.snapshot.run_recovery(false)).unwrap());
+        for lost in expected.iter().filter(|finding| finding.recovered_lsn.is_some()) {
+            let mut results = findings.iter().map(|it| (it.database_id, it.recovered_lsn));
+            let result = (lost.database_id, lost.recovered_lsn);
+            assert!(results.any(|it| it == result), "{request_count}: {lost:?}, {findings:?}");
+        }
+        assert_eq!(run_paused(raced.read_versions(Duration::ZERO)), expected_versions);
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[test]
+fn recovery_after_an_erasure_in_a_sealed_log_loses_no_commit() {
+    for lost_suffix in ["/manifest", ".delta"] {
+        run_paused(async {
+            let mut cluster = Cluster::start(1).await;
+            let counters = cluster.create_counters(2, 0).await;
+            cluster.kill_server(0).await;
+            cluster.store.set_object(&get_manifest_key(counters[0].id), "damaged");
+            cluster.start_server(0);
+            sleep(Duration::from_secs(60)).await;
+            cluster.crash_controller(CONTROLLER);
+            cluster.kill_server(0).await;
+            let mut keys = cluster.store.list_keys(&format!("databases/{}/", counters[1].id));
+            keys.retain(|key| key.ends_with(lost_suffix));
+            let content = cluster.store.get_object(&keys[0]).unwrap();
+            cluster.store.remove_object(&keys[0]);
+            recover_cluster(&cluster, false, None).await.unwrap();
+            if lost_suffix == ".delta" {
+                cluster.store.set_object(&keys[0], content);
+            }
+            cluster.start_controller(CONTROLLER).await;
+            cluster.start_server_with(0, |_| {});
+            for counter in counters {
+                counter.check_value().await.unwrap();
+            }
+        });
+    }
+}
+
 /// Interrupts the recovery of `damaged`, which must lack its marker, after each of its writes.
 fn sweep_interruptions(damaged: &MixedCluster, is_catalog_lost: bool) {
     let mut recovered = damaged.clone();
