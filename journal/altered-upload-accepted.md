@@ -5,7 +5,6 @@
 - **Cause:** the client assumed that every store verifies the signed SHA-256, and took a response without a checksum for a success.
 - **Fix:** uploads carry `Content-MD5` until the store has confirmed a CRC-64. An upload succeeds only if the response has that CRC or the MD5 as its ETag, or
   if a read returns the same bytes. An altered object is replaced by CAS on its ETag.
-- **Rejected:** refusing stores that accept a wrong digest, because they can be made nearly safe, and clusters on them must still start.
 - **Cost:** an MD5 per upload on stores without CRC-64, and a download per upload if their ETags are opaque too.
 - **Failed first:** only the request that got the response replaced the object. A tester, a model, showed that a retry or a hedged request took it for another writer's.
   The next version replaced a conflicting object that differed only within four consecutive bytes, so a wider change stayed.
@@ -19,3 +18,14 @@
 - **Tests:** `altered_upload_is_replaced_on_a_store_without_crc_and_sha256`, `upload_with_many_altered_bytes_and_a_lost_response_is_replaced`,
   `second_request_replaces_an_altered_upload_whose_response_is_pending`, `object_of_another_writer_is_not_taken_for_an_altered_upload`,
   `header_that_is_corrupt_during_its_write_fences_the_log_only_if_it_stays_corrupt`, `log_does_not_end_above_the_altered_seal_of_another_sealer`.
+
+## A sender that ends first
+
+A manifest or a log header is replaced in place by one PUT. If the store accepts other bytes than were sent, the previous version is gone, and only the sender
+knows the new one. If the sender ends then, no later request can restore either. Staging the upload under another key does not help, because the object that points to it is
+replaced by such a PUT too. So the fault can only be excluded, and start-up now does that: it sends one upload whose body matches none of its three digests, and refuses a
+store that accepts it, unless the endpoint has TLS or is a loopback address.
+
+- **Cost:** one PUT at each start on a plaintext store without CRC-64. A cluster on a store that fails the probe needs TLS before its upgrade.
+- **Remains:** an alteration behind a proxy that ends TLS or listens on loopback. It gives `data_corrupt`, never a wrong page.
+- **Tests:** `store_without_digests_is_refused_unless_the_transport_is_protected`. `altered_upload_of_a_node_that_ends_does_not_stay` shows the remainder, and is expected to fail.

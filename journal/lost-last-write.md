@@ -27,3 +27,18 @@ segment before the acknowledgement, which protects against the removal of one of
 Both working designs double the segment PUTs, from about 800 to 1,600 a second on a busy server. That exceeds the 1,000 writes a second that the
 [requirements on the store](../docs/object-storage.md#requirements-on-the-store) state, and doubles the largest part of the store's bill. Every commit would pay that,
 against a removal that must hit the last segments but not their second objects, between the owner's end and the seal. Log servers, the default, have no such window.
+
+### Evidence outside the store
+
+Let history A acknowledge commit c, end the owner, and remove every object that was written since c was submitted. Let history B end the owner just before its first write for c.
+The store is the same in both. A must give an error and B must not, so the sealer needs a witness outside the store that heard of c *before* the acknowledgement. Otherwise A can end the
+owner between the two.
+
+| Witness | Why it does not close the window |
+|---|---|
+| Heartbeats to the controller | They follow the acknowledgement. They would shorten the window from 250 ms to 100 ms. |
+| The owner's data directory | The sealer is another process, and must not wait for a failed machine. The directory may also be empty at any start. |
+| Another node, before each acknowledgement | That is a log server, which also keeps the commit instead of only reporting its loss. |
+
+No promise covers A: [the guarantees](../docs/guarantees.md) "assume that the object store keeps what it has acknowledged". The expected failure removes only the segment. A watermark before each acknowledgement
+would report that case, at the cost in the table above, and is not built.

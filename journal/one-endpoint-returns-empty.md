@@ -12,13 +12,12 @@
   raised the copy's counter until the other nodes accepted it. The evidence was also in the objects' content, so it needed GETs. The fallback to listings needed timers and
   modification times, and [accepted a foreign store](older-copy-accepted-after-outage.md) or [stopped commits](read-outage-stops-commits.md).
 - **Rejected:** one object per process that a CAS advances. MinIO creates a missing key despite `If-Match`, and a lost response needs a GET. A counter per writer in one
-  object still needs a GET, and a rule for dropping writers. Refusing a *new* node on a copy that running nodes have rejected: in a deliberate restore, the first restarted
-  node would then wait for the last.
+  object still needs a GET, and a rule for dropping writers.
 - **Cost:** by the code, one PUT, LIST and DELETE a second for each node and third-party store, also when idle, and up to 20 checks a second. A start takes three more
   round trips. A request waits for the slower of itself and its check, and for both in turn after a failure. Each ended process leaves an object for one to two weeks.
   A command such as a backup has no sentinel, and so does not notice an exchange for an older copy while it runs.
-- **Remains:** an exchange within 100 ms that fails no request, and a copy that lacks only the last 2 s. A node that starts on an older copy uses it, because
-  the store alone does not show whether the restore was deliberate.
+- **Remains:** an exchange within 100 ms that fails no request, and a copy that lacks only the last 2 s. A node that starts on an older copy
+  has [a file of its own](node-starts-on-older-copy.md).
 - **Tests:** `each_endpoint_is_checked_on_each_connection_pool`, `older_copy_is_an_outage_although_a_new_node_has_written_to_it`,
   `older_copy_of_one_store_is_an_outage_for_a_node_that_has_not_written`, `sentinel_that_has_reached_a_wrong_store_does_not_become_current`,
   `failure_of_one_kind_of_request_stops_no_other_kind`, `sweep_deletes_only_sentinels_that_are_not_renewed`,

@@ -128,6 +128,12 @@ pub(crate) trait Backend: Send + Sync {
 
     async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError>;
 
+    /// Returns whether the store accepts an upload to `key` that matches none of its digests. Returns
+    /// false without a request if nothing can alter an upload unnoticed.
+    async fn probe_altered_upload(&self, _key: &str) -> bool {
+        false
+    }
+
     /// Each request holds one of these permits, which bounds the number of connections.
     fn get_request_permits(&self) -> Option<&Semaphore> {
         None

@@ -14,6 +14,7 @@ mod evidence;
 mod identity;
 mod memory;
 mod object;
+mod refusal;
 mod request_context;
 mod retry;
 mod routing;

@@ -27,18 +27,22 @@ use crate::{
     store_check::{READ_HEDGE_DELAY, create_missing_data_error},
 };
 
-const SENTINEL_PREFIX: &str = "sentinels/";
+pub(crate) const SENTINEL_PREFIX: &str = "sentinels/";
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The sentinel of another process is deleted once it has outlived this many renewals, which take
 /// at least a week. No clock is compared, and the time of an outage does not count.
 const RENEWALS_PER_SWEEP: u64 = 7 * 24 * 60 * 60;
+/// Separates the numbers of an imported sentinel's successors from those that are still being written.
+const IMPORT_NUMBER_GAP: u64 = 1 << 16;
 
 /// The sentinels of this process in one store. They are numbered from 1.
 pub(crate) struct Sentinels {
-    pub prefix: String,
+    process_id: AtomicU64,
     /// 0 until the first one has become current.
     current_number: AtomicU64,
     last_written_number: AtomicU64,
+    /// The next process image continues from the current sentinel, so none is deleted any more.
+    is_exported: AtomicBool,
     /// With versioning, listings start after this key, so that the store scans no delete markers.
     pub last_deleted_key: Mutex<Option<String>>,
     /// The last check has had its result from a listing instead of a GET.
@@ -50,9 +54,10 @@ pub(crate) struct Sentinels {
 impl Default for Sentinels {
     fn default() -> Self {
         Self {
-            prefix: format!("{SENTINEL_PREFIX}{:016x}/", rand::random::<u64>()),
+            process_id: rand::random::<u64>().into(),
             current_number: 0.into(),
             last_written_number: 0.into(),
+            is_exported: false.into(),
             last_deleted_key: Mutex::default(),
             prefers_listing: false.into(),
             has_read_failed: false.into(),
@@ -61,6 +66,10 @@ impl Default for Sentinels {
 }
 
 impl Sentinels {
+    pub fn get_prefix(&self) -> String {
+        format!("{SENTINEL_PREFIX}{:016x}/", self.process_id.load(SeqCst))
+    }
+
     pub fn get_current_key(&self) -> Option<String> {
         let number = self.current_number.load(SeqCst);
         (number > 0).then(|| self.format_key(number))
@@ -74,21 +83,52 @@ impl Sentinels {
 
     /// The order of the keys is that of the numbers.
     fn format_key(&self, number: u64) -> String {
-        format!("{}{number:016x}", self.prefix)
+        format!("{}{number:016x}", self.get_prefix())
     }
 }
 
 impl Bucket {
-    /// Gives this process a sentinel in each third-party store in which it has none.
-    pub(crate) async fn create_sentinels(&self, cluster_id: ClusterId) -> Result<()> {
-        let endpoints =
-            self.routes.get_backends().iter().filter(|Endpoint { identity, .. }| {
-                identity.needs_check() && identity.sentinels.get_current_key().is_none()
+    /// Returns the write sequence and the sentinel of each store, for the process image that replaces
+    /// this one. A restart that no operator has asked for must not accept an older copy.
+    pub fn export_store_evidence(&self) -> String {
+        let numbers =
+            self.routes.get_backends().iter().flat_map(|Endpoint { identity, .. }| {
+                let sentinels = &identity.sentinels;
+                sentinels.is_exported.store(true, SeqCst);
+                [
+                    identity.get_write_sequence(),
+                    sentinels.process_id.load(SeqCst),
+                    sentinels.current_number.load(SeqCst),
+                    sentinels.last_written_number.load(SeqCst),
+                ]
             });
-        let creations = endpoints.map(|endpoint| {
-            let attempt = move || self.advance_sentinel(endpoint, cluster_id);
-            let prefix = &endpoint.identity.sentinels.prefix;
-            self.retry_policy.run_with_retries(RequestKind::Put, prefix, attempt)
+        numbers.map(|number| number.to_string()).collect::<Vec<_>>().join(",")
+    }
+
+    /// Continues from a result of [`Self::export_store_evidence`]. Call it before the first request.
+    pub fn import_store_evidence(&self, evidence: &str) {
+        let numbers: Vec<u64> = evidence.split(',').map_while(|text| text.parse().ok()).collect();
+        let stores = self.routes.get_backends().iter().zip(numbers.as_chunks().0);
+        for (Endpoint { identity, .. }, &[write_sequence, process_id, current, last]) in stores {
+            identity.raise_write_sequence(write_sequence);
+            identity.sentinels.process_id.store(process_id, SeqCst);
+            identity.sentinels.current_number.store(current, SeqCst);
+            identity.sentinels.last_written_number.store(last + IMPORT_NUMBER_GAP, SeqCst);
+        }
+    }
+
+    /// Gives this process a sentinel in each third-party store in which it has none. Fails if a
+    /// running node refuses such a store.
+    pub(crate) async fn create_sentinels(&self, cluster_id: ClusterId) -> Result<()> {
+        let creations = self.split_into_stores().map(|(_, store)| async move {
+            let endpoint @ Endpoint { identity, .. } = &store.routes.get_backends()[0];
+            if !identity.needs_check() || identity.sentinels.get_current_key().is_some() {
+                return Ok(());
+            }
+            store.wait_for_running_nodes().await?;
+            let attempt = || self.advance_sentinel(endpoint, cluster_id);
+            let prefix = identity.sentinels.get_prefix();
+            self.retry_policy.run_with_retries(RequestKind::Put, &prefix, attempt).await.map(drop)
         });
         try_join_all(creations).await.map(drop)
     }
@@ -114,6 +154,8 @@ impl Bucket {
                     swept_objects = sweep.await.unwrap_or_default();
                 }
                 renewal_count += 1;
+            } else {
+                self.refuse_older_copy(endpoint, cluster_id).await;
             }
             self.retry_sentinel_read(endpoint).await;
         }
@@ -125,7 +167,7 @@ impl Bucket {
         cluster_id: ClusterId,
     ) -> Result<(), RequestError> {
         let obsolete_keys = self.advance_sentinel(endpoint, cluster_id).await?;
-        if !obsolete_keys.is_empty() {
+        if !obsolete_keys.is_empty() && !endpoint.identity.sentinels.is_exported.load(SeqCst) {
             let keys: Vec<_> = obsolete_keys.iter().map(String::as_str).collect();
             let deletion = self.retry_policy.run_with_timeout(endpoint.backend.delete(&keys));
             // After a failure, the next renewal lists these keys again.
@@ -184,7 +226,7 @@ impl Bucket {
         &self,
         swept_objects: &BTreeSet<ListedObject>,
     ) -> Result<BTreeSet<ListedObject>> {
-        let own_prefix = &self.routes.get_backends()[0].identity.sentinels.prefix;
+        let own_prefix = &self.routes.get_backends()[0].identity.sentinels.get_prefix();
         let mut objects = BTreeSet::from_iter(self.list(SENTINEL_PREFIX).await?);
         objects.retain(|object| !object.key.starts_with(own_prefix));
         let keys: Vec<_> = objects.intersection(swept_objects).map(|it| it.key.clone()).collect();

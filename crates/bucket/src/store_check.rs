@@ -115,7 +115,7 @@ impl Bucket {
     }
 
     /// A damaged marker is accepted, because it shows no loss of other objects.
-    async fn check_marker(
+    pub(crate) async fn check_marker(
         &self,
         endpoint: &Endpoint,
         cluster_id: ClusterId,
@@ -133,7 +133,11 @@ impl Bucket {
 
     /// Returns whether the sentinel `key` exists. A GET and a listing prove that equally, so a store
     /// that fails or stalls only one of them stops no other request.
-    async fn find_sentinel(&self, endpoint: &Endpoint, key: &str) -> Result<bool, RequestError> {
+    pub(crate) async fn find_sentinel(
+        &self,
+        endpoint: &Endpoint,
+        key: &str,
+    ) -> Result<bool, RequestError> {
         let prefers_listing = &endpoint.identity.sentinels.prefers_listing;
         let find = async |uses_listing| {
             let exists = match uses_listing {
@@ -190,7 +194,7 @@ impl Bucket {
         &self,
         endpoint: &Endpoint,
     ) -> Result<ListPage, RequestError> {
-        let (prefix, page_size) = (&endpoint.identity.sentinels.prefix, MAX_KEYS_PER_REQUEST);
+        let (prefix, page_size) = (&endpoint.identity.sentinels.get_prefix(), MAX_KEYS_PER_REQUEST);
         // Directory buckets have neither versioning nor `start-after`.
         let start_key = endpoint.identity.sentinels.last_deleted_key.lock().clone();
         let cursor =

@@ -9,7 +9,7 @@ use std::{
     ptr,
 };
 
-/// Runs `executable` in this process, with the environment variable `name` set to `value`.
+/// Runs `executable` in this process, with `new_variables` set in its environment.
 /// `arguments` start with the program name. It returns only on failure.
 ///
 /// `CommandExt::exec` would first restore the default action of SIGPIPE. Another thread that then
@@ -17,10 +17,11 @@ use std::{
 pub fn replace_process_image(
     executable: &Path,
     arguments: impl IntoIterator<Item = OsString>,
-    (name, value): (&str, &str),
+    new_variables: &[(&str, &str)],
 ) -> io::Error {
-    let variables = (env::vars_os().filter(|variable| variable.0 != name))
-        .chain([(name.into(), value.into())])
+    let variables = env::vars_os()
+        .filter(|variable| new_variables.iter().all(|(name, _)| variable.0 != *name))
+        .chain(new_variables.iter().map(|(name, value)| (name.into(), value.into())))
         .map(|(name, value)| [name, value].join("=".as_ref()));
     let (Ok(executable), Ok(arguments), Ok(variables)) = (
         CString::new(executable.as_os_str().as_bytes()),

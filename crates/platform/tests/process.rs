@@ -15,7 +15,7 @@ fn replace_image_during_failing_writes() -> ! {
     });
     receiver.recv().unwrap();
     let arguments = ["sh", "-c", "exit $EXIT_CODE"].map(Into::into);
-    panic!("{}", replace_process_image(Path::new("/bin/sh"), arguments, ("EXIT_CODE", "42")));
+    panic!("{}", replace_process_image(Path::new("/bin/sh"), arguments, &[("EXIT_CODE", "42")]));
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! Tries every operation that recovery and deletion need on one store, before any data depends on it.
 //!
 //! Commits need only PUT, so a store that cannot list or delete would otherwise be found out by the
-//! first failover. A probe writes two small objects under a prefix of its own, and deletes them.
+//! first failover. A probe writes a few small objects under a prefix of its own, and deletes them.
 
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::{future::join_all, try_join};
+use futures::{future::join_all, join, try_join};
 use pagestore_platform::Environment;
+use tokio::time::timeout;
 
 use crate::{Bucket, BucketError, RetryPolicy, WriteOutcome, s3::RangeIgnored};
 
@@ -15,6 +16,8 @@ use crate::{Bucket, BucketError, RetryPolicy, WriteOutcome, s3::RangeIgnored};
 const PROBE_PREFIX: &str = "probes/";
 const DIRECTORY_NAMES: [&str; 2] = ["a", "b"];
 const KEY_SUFFIX: &str = "/pagestore-probe";
+/// How many writes with one condition compete.
+const CONTENDER_COUNT: usize = 8;
 const MAX_DELETION_COUNT: usize = 3;
 /// Older objects belong to a probe that was interrupted. It is far above any usable clock error.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(24 * 60 * 60);
@@ -36,6 +39,16 @@ pub enum StoreDefect {
     WrongRange,
     #[error("PUT failed although its {0} condition holds; use a store with conditional writes")]
     FalseConflict(&'static str),
+    #[error(
+        "it ignores the {0} header or tests it without a lock: {1} concurrent PUTs with one \
+         condition succeeded; use a store with atomic conditional writes"
+    )]
+    NonAtomicCondition(&'static str, usize),
+    #[error(
+        "it has accepted an upload that does not match its CRC-64, SHA-256 and MD5, so data that is \
+         altered in transit could stay; use an https:// endpoint, or a store that verifies a digest"
+    )]
+    DigestIgnored,
     #[error(
         "the bucket has versioning enabled, so deleted data would never be erased; suspend \
          versioning, or add a lifecycle rule that expires noncurrent versions and delete markers \
@@ -119,7 +132,17 @@ pub(super) async fn probe_store(
 
     let prefix = generate_prefix(environment);
     let keys = DIRECTORY_NAMES.map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
-    let write_result = probe_writes_and_reads(store, &prefix, &keys).await;
+    let mut write_result = probe_writes_and_reads(store, &prefix, &keys).await;
+    let mut keys = keys.to_vec();
+    // The object server needs neither probe.
+    if write_result.is_ok() && store.routes.get_backends()[0].identity.needs_check() {
+        let [contended_key, altered_key] =
+            ["contended", "altered"].map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
+        let (contention_result, digest_result) =
+            join!(probe_contention(store, &contended_key), probe_digests(store, &altered_key));
+        write_result = contention_result.and(digest_result);
+        keys.extend([contended_key, altered_key]);
+    }
     let delete_result = store.delete(&[&keys[..], &expired_keys].concat()).await;
     write_result?;
     delete_result?;
@@ -178,6 +201,40 @@ async fn probe_writes_and_reads(
     };
     let is_replaced = store.get(key).await?.is_some_and(|object| object.content == "replaced");
     check_condition(is_replaced, StoreDefect::StaleRead("PUT of an existing key"))
+}
+
+/// Sends concurrent writes with one condition, of which at most one may succeed. A store that tests
+/// the condition without a lock fails this only if two of them overlap.
+async fn probe_contention(store: &Bucket, key: &str) -> Result<(), ProbeError> {
+    let mut version = None;
+    for header in ["If-None-Match", "If-Match"] {
+        let write = async |index| {
+            let content = format!("{header} {index}").into_bytes();
+            match &version {
+                None => store.create(key, content).await,
+                Some(version) => store.replace(key, version, content).await,
+            }
+        };
+        let mut versions = Vec::new();
+        for outcome in join_all((0..CONTENDER_COUNT).map(write)).await {
+            if let WriteOutcome::Written(version) = outcome? {
+                versions.push(version);
+            }
+        }
+        match versions.len() {
+            0 => return Err(StoreDefect::FalseConflict(header).into()),
+            1 => version = versions.pop(),
+            count => return Err(StoreDefect::NonAtomicCondition(header, count).into()),
+        }
+    }
+    Ok(())
+}
+
+/// Only the sender of an altered upload can replace it, and that process may end first.
+async fn probe_digests(store: &Bucket, key: &str) -> Result<(), ProbeError> {
+    let upload = store.routes.get_backends()[0].backend.probe_altered_upload(key);
+    let is_accepted = timeout(store.retry_policy.request_timeout, upload).await == Ok(true);
+    check_condition(!is_accepted, StoreDefect::DigestIgnored)
 }
 
 async fn list_keys(store: &Bucket, prefix: &str) -> Result<Vec<String>, BucketError> {

@@ -42,6 +42,10 @@ const CONTENT_MD5_HEADER: &str = "content-md5";
 #[derive(Clone, Copy)]
 pub(super) struct ChecksumConfirmed;
 
+/// A request extension: these bytes are sent in place of the body, which has the same length.
+#[derive(Clone, Copy)]
+pub(super) struct AlteredBody(pub &'static str);
+
 /// A request extension that asks for the response extension [`ListingStatus`].
 #[derive(Clone, Copy)]
 pub(super) struct ListingRequest;
@@ -154,6 +158,9 @@ impl Transport {
         }
         if let Some(digest) = request.extensions().get::<ContentDigest>().copied() {
             request.headers_mut().insert(CONTENT_MD5_HEADER, digest.format_header());
+        }
+        if let Some(AlteredBody(body)) = request.extensions().get().copied() {
+            *request.body_mut() = body.to_owned().into();
         }
         let progress = UploadProgress::get_current();
         let request = request.map(|body| {

@@ -12,7 +12,7 @@ use futures::future::{pending, try_join_all};
 use hyper::{Method, header::IF_MATCH};
 use pagestore_bucket::{
     Bucket, BucketConfig, BucketError, CLUSTER_ID_HEADER, CLUSTER_KEY, RetryPolicy,
-    WRITE_SEQUENCE_HEADER, verify_cluster,
+    WRITE_SEQUENCE_HEADER, verify_cluster, wait_for_cluster,
 };
 use pagestore_platform::Environment;
 use parking_lot::Mutex;
@@ -357,19 +357,100 @@ async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
     bucket.put("key", "content").await.unwrap();
 }
 
-/// A known issue: the store alone does not show whether a restore was deliberate.
+/// The running node begins to use the copy only after the new one has.
 #[tokio::test]
-#[should_panic(expected = "the acknowledged write is lost")]
 async fn node_that_starts_on_an_older_copy_loses_no_write() {
+    for has_versioning in [false, true] {
+        let disk = TestServer::start().await;
+        let (store, config) = ThirdPartyStore::start(&disk).await;
+        store.has_versioning.store(has_versioning, SeqCst);
+        let config = BucketConfig { s3_allow_versioning: true, ..config };
+        let bucket = connect_node(&config).await;
+        let copy = copy_disk(&disk).await;
+        renew_sentinel(&bucket, &disk).await;
+        restart_store(&store, &bucket, &copy).await;
+        let (new_node, environment) = (Bucket::connect(&config).unwrap(), Environment::system());
+        let start_node = async {
+            let error = verify_cluster(&new_node, &environment).await.unwrap_err();
+            assert!(error.to_string().contains("a running node refuses it"), "{error}");
+            store.set_disk(Some(&disk));
+            wait_for_cluster(&new_node, &environment).await.unwrap();
+        };
+        tokio::select! {
+            () = bucket.maintain_write_sequences() => unreachable!(),
+            () = start_node => {}
+        }
+        new_node.put("key", "content").await.unwrap();
+        assert!(bucket.get("key").await.unwrap().is_some());
+
+        // After a deliberate restore, the refusal of a node that has stopped has no effect.
+        store.set_disk(Some(&copy));
+        connect_node(&config).await.put("key", "content").await.unwrap();
+        assert_eq!(copy.connect().get("sentinel-refusal").await, Ok(None));
+    }
+}
+
+#[tokio::test]
+async fn node_stores_no_refusal_in_an_empty_or_foreign_store() {
+    let (empty_disk, foreign_disk) = (TestServer::start().await, TestServer::start().await);
+    connect_node(&foreign_disk.get_bucket_config()).await;
+    for wrong_disk in [&empty_disk, &foreign_disk] {
+        let disk = TestServer::start().await;
+        let (store, config) = ThirdPartyStore::start(&disk).await;
+        let bucket = connect_node(&config).await;
+        let objects = wrong_disk.connect().list("").await;
+        restart_store(&store, &bucket, wrong_disk).await;
+        store.check_count.store(0, SeqCst);
+        // Each failed renewal reads the sentinel twice, and the marker.
+        tokio::select! {
+            () = bucket.maintain_write_sequences() => unreachable!(),
+            () = wait_until(async || store.check_count.load(SeqCst) > 3) => {}
+        }
+        assert_eq!(wrong_disk.connect().list("").await, objects);
+    }
+}
+
+#[tokio::test]
+async fn node_that_restarts_itself_refuses_an_older_copy() {
     let disk = TestServer::start().await;
     let (store, config) = ThirdPartyStore::start(&disk).await;
     let bucket = connect_node(&config).await;
     let copy = copy_disk(&disk).await;
     renew_sentinel(&bucket, &disk).await;
-    restart_store(&store, &bucket, &copy).await;
-    let is_acknowledged = connect_node(&config).await.put("key", "content").await.is_ok();
+    let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+    let successor = Bucket::connect(&config).unwrap().with_retry_policy(policy);
+    successor.bind_to_cluster(bucket.get_cluster_id().unwrap());
+    successor.import_store_evidence(&bucket.export_store_evidence());
+    // A renewal after the export must not delete the exported sentinel.
+    let last_key = list_sentinels(&disk).await.pop();
+    let count_new_sentinels = async || {
+        list_sentinels(&disk).await.into_iter().filter(|key| Some(key) > last_key.as_ref()).count()
+    };
+    tokio::select! {
+        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = wait_until(async || count_new_sentinels().await >= 2) => {}
+    }
+    store.set_disk(Some(&copy));
+    assert_data_missing(successor.get("key").await);
     store.set_disk(Some(&disk));
-    let is_stored = bucket.get("key").await.unwrap().is_some();
+    wait_for_cluster(&successor, &Environment::system()).await.unwrap();
+    renew_sentinel(&successor, &disk).await;
+    successor.put("key", "content").await.unwrap();
+}
+
+/// A known issue: without a running node, nothing shows whether a restore was deliberate.
+#[tokio::test]
+#[should_panic(expected = "the acknowledged write is lost")]
+async fn cluster_that_starts_on_an_older_copy_loses_no_write() {
+    let disk = TestServer::start().await;
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    let copy = copy_disk(&disk).await;
+    renew_sentinel(&bucket, &disk).await;
+    drop(bucket);
+    store.set_disk(Some(&copy));
+    let is_acknowledged = connect_node(&config).await.put("key", "content").await.is_ok();
+    let is_stored = disk.connect().get("key").await.unwrap().is_some();
     assert!(is_stored || !is_acknowledged, "the acknowledged write is lost");
 }
 

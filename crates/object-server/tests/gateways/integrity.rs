@@ -12,7 +12,7 @@ use hyper::{
     header::{CONTENT_RANGE, RANGE},
 };
 use md5::{Digest, Md5};
-use pagestore_bucket::{Bucket, WriteOutcome, verify_cluster};
+use pagestore_bucket::{Bucket, WRITE_SEQUENCE_HEADER, WriteOutcome, verify_cluster};
 use pagestore_platform::Environment;
 use pagestore_types::envelope::encode_envelope;
 
@@ -135,6 +135,37 @@ async fn upload_with_an_altered_byte_and_a_lost_response_is_replaced() {
 async fn upload_with_many_altered_bytes_and_a_lost_response_is_replaced() {
     create_with_lost_response("PSXX content WITH A checksum").await;
     create_with_lost_response("----------------------------").await;
+}
+
+#[tokio::test]
+async fn store_without_digests_is_refused_unless_the_transport_is_protected() {
+    for (verifies_md5, is_loopback) in [(false, false), (true, false), (false, true)] {
+        let server = TestServer::start().await;
+        let mut config = start_gateway(&server, move |mut exchange| async move {
+            let digest = STANDARD.encode(Md5::digest(exchange.request.body()));
+            let sent_digest = exchange.request.headers().get("content-md5");
+            if verifies_md5 && sent_digest.is_some_and(|sent| *sent != digest) {
+                return create_response(400, "<Error><Code>BadDigest</Code></Error>");
+            }
+            exchange.remove_signed_header(CRC_HEADER);
+            let mut response = exchange.forward_request().await;
+            response.headers_mut().remove(CRC_HEADER);
+            response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
+            response
+        })
+        .await;
+        if !is_loopback {
+            // Linux connects this address to the local machine.
+            config.s3_endpoints[0] = config.s3_endpoints[0].replace("127.0.0.1", "0.0.0.0");
+        }
+        if verifies_md5 || is_loopback {
+            let bucket = Bucket::connect(&config).unwrap();
+            verify_cluster(&bucket, &Environment::system()).await.unwrap();
+        } else {
+            assert_startup_refused(&config, "a store that verifies a digest").await;
+        }
+        assert_eq!(server.connect().list("probes/").await.unwrap(), []);
+    }
 }
 
 /// A known issue: only the node that has sent an upload knows its content.

@@ -14,7 +14,9 @@ use std::{
 
 use futures::{StreamExt, stream};
 use hyper::{Method, header::HeaderValue};
-use pagestore_bucket::{Bucket, BucketConfig, RetryPolicy, verify_cluster, wait_for_cluster};
+use pagestore_bucket::{
+    Bucket, BucketConfig, RetryPolicy, WRITE_SEQUENCE_HEADER, verify_cluster, wait_for_cluster,
+};
 use pagestore_platform::Environment;
 use parking_lot::Mutex;
 use tokio::{
@@ -282,5 +284,32 @@ async fn only_a_full_disk_is_recorded_as_one() {
         let bucket = Bucket::connect(&start_gateway(&server, refuse).await).unwrap();
         bucket.clone().with_retry_policy(policy).put("key", "content").await.unwrap_err();
         assert_eq!(bucket.was_full_within(Duration::from_secs(600)), expected);
+    }
+}
+
+/// The store tests the condition of the first two concurrent writes before it applies either.
+#[tokio::test]
+async fn store_that_tests_a_condition_without_a_lock_is_refused() {
+    for header in ["If-None-Match", "If-Match"] {
+        let (server, write_count) = (TestServer::start().await, AtomicUsize::new(0));
+        let barrier = Arc::new(tokio::sync::Barrier::new(2));
+        let config = start_gateway(&server, move |mut exchange| {
+            let is_overlapping = exchange.request.uri().path().contains("/contended/")
+                && exchange.request.headers().contains_key(header)
+                && write_count.fetch_add(1, Relaxed) < 2;
+            let barrier = barrier.clone();
+            async move {
+                if is_overlapping {
+                    exchange.remove_signed_header(header);
+                    barrier.wait().await;
+                }
+                let mut response = exchange.forward_request().await;
+                response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
+                response
+            }
+        });
+        let expected_text = format!("the {header} header or tests it without a lock");
+        assert_startup_refused(&config.await, &expected_text).await;
+        assert_eq!(server.connect().list("probes/").await.unwrap(), []);
     }
 }

@@ -32,6 +32,8 @@ const _: () = assert!(SHUTDOWN_TIMEOUT.as_secs() < 29, "SIGTERM must end the pro
 
 /// Tells a server that has restarted itself which cluster it belongs to.
 const CLUSTER_ID_VARIABLE: &str = "PAGESTORE_RESTARTED_CLUSTER_ID";
+/// Tells it which writes the stores must have.
+const STORE_EVIDENCE_VARIABLE: &str = "PAGESTORE_RESTARTED_STORE_EVIDENCE";
 const RESTART_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 enum StopReason {
@@ -51,6 +53,7 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
     let bucket = Bucket::connect(&config.bucket)?;
     if let Some(cluster_id) = env::var(CLUSTER_ID_VARIABLE).ok().and_then(|id| id.parse().ok()) {
         bucket.bind_to_cluster(cluster_id);
+        bucket.import_store_evidence(&env::var(STORE_EVIDENCE_VARIABLE).unwrap_or_default());
     }
     let main_runtime = Builder::new_current_thread().enable_all().build();
     let main_runtime = main_runtime.map_err(ServerError::wrap_system("start the main runtime"))?;
@@ -216,7 +219,8 @@ async fn replace_process(
         return Ok(());
     }
     let cluster_id = bucket.get_cluster_id().map(|id| id.to_string()).unwrap_or_default();
-    let cause =
-        replace_process_image(executable, env::args_os(), (CLUSTER_ID_VARIABLE, &cluster_id));
+    let evidence = bucket.export_store_evidence();
+    let variables = [(CLUSTER_ID_VARIABLE, &*cluster_id), (STORE_EVIDENCE_VARIABLE, &*evidence)];
+    let cause = replace_process_image(executable, env::args_os(), &variables);
     Err(ServerError::System { operation: "restart the fenced server", cause })
 }

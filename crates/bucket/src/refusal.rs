@@ -1,0 +1,88 @@
+//! Lets a starting node learn from the running ones that a third-party store is an older copy.
+//!
+//! A new process has no sentinel, so the store's content cannot tell it. A node that misses its
+//! sentinel in a copy of its cluster's store therefore writes a refusal there every second, and no
+//! process creates its first sentinel while that object changes.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use pagestore_types::ClusterId;
+use tokio::time::sleep;
+
+use crate::{
+    Bucket, BucketError, RequestKind, Result, backend::Precondition, routing::Endpoint,
+    sentinel::SENTINEL_PREFIX,
+};
+
+/// Only a change of its content has a meaning, so it is written without a condition.
+const REFUSAL_KEY: &str = "sentinel-refusal";
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The polls take at least a request timeout and a renewal interval, in which a running node
+/// notices that the store answers again.
+const POLL_COUNT: usize = 25;
+
+impl Bucket {
+    /// Stores a refusal if the store has the marker of `cluster_id` but not this process's sentinel.
+    pub(crate) async fn refuse_older_copy(&self, endpoint: &Endpoint, cluster_id: ClusterId) {
+        let Some(key) = endpoint.identity.sentinels.get_current_key() else { return };
+        if let Ok(false) = self.find_sentinel(endpoint, &key).await
+            && self.check_marker(endpoint, cluster_id).await.is_ok()
+        {
+            let content = format!("{key} is missing; {:016x}", rand::random::<u64>());
+            let content = content.into_bytes().into();
+            let upload = endpoint.backend.put(REFUSAL_KEY, &content, &Precondition::None);
+            let upload = self.retry_policy.run_with_timeout(upload);
+            _ = self.count_request(endpoint, RequestKind::Put, upload).await;
+        }
+    }
+
+    /// Fails if a running node refuses the store. Succeeds once one has renewed its sentinel there,
+    /// or if none does either. `self` must be a handle of a single store.
+    pub(crate) async fn wait_for_running_nodes(&self) -> Result<()> {
+        let read_state = || async { tokio::try_join!(self.read_refusal(), self.list_renewals()) };
+        let (first_refusal, first_renewals) = read_state().await?;
+        if first_refusal.is_none() && first_renewals.as_ref().is_some_and(BTreeMap::is_empty) {
+            return Ok(());
+        }
+        let first_renewals = first_renewals.unwrap_or_default();
+        for _ in 0..POLL_COUNT {
+            sleep(POLL_INTERVAL).await;
+            let (refusal, renewals) = read_state().await?;
+            if let Some(refusal) = refusal.as_ref().filter(|_| refusal != first_refusal) {
+                let reason = format!(
+                    "the store lacks the data of the cluster: a running node refuses it as an older \
+                     copy ({refusal}); start the store on the right disk or, after restoring a \
+                     backup, restart all nodes"
+                );
+                let (kind, key) = (RequestKind::Get, REFUSAL_KEY.to_owned());
+                return Err(BucketError::Unavailable { kind, key, reason });
+            }
+            let is_renewed = renewals.iter().flatten().any(|(process, number)| {
+                first_renewals.get(process).is_some_and(|first_number| number > first_number)
+            });
+            if is_renewed && refusal.is_none() {
+                return Ok(());
+            }
+        }
+        match first_refusal {
+            Some(_) => self.delete(&[REFUSAL_KEY.to_owned()]).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn read_refusal(&self) -> Result<Option<String>> {
+        let object = self.get(REFUSAL_KEY).await?;
+        Ok(object.map(|object| String::from_utf8_lossy(&object.content).into_owned()))
+    }
+
+    /// Returns the number of each process's last sentinel. Returns `None` for a bucket with
+    /// versioning, whose listing would scan a delete marker for every renewal.
+    async fn list_renewals(&self) -> Result<Option<BTreeMap<String, String>>> {
+        if self.routes.get_backends()[0].backend.has_versioning() {
+            return Ok(None);
+        }
+        let objects = self.list(SENTINEL_PREFIX).await?;
+        let keys = objects.iter().filter_map(|object| object.key.rsplit_once('/'));
+        Ok(Some(keys.map(|(process, number)| (process.to_owned(), number.to_owned())).collect()))
+    }
+}

@@ -1,0 +1,22 @@
+# A node that started on an older copy of a third-party store used it
+
+- **Found by** a tester who reviewed the store checks, a model. The self-restart was found by reading the code.
+- **Symptom:** running nodes refused the copy, but a new one wrote to it, and its writes were lost when the original returned.
+- **Cause:** the evidence is a [sentinel](one-endpoint-returns-empty.md) in the memory of each process, and a new process has none. A fenced page server also dropped its
+  sentinel and the object server's write sequence when it restarted itself.
+- **Fix:** a node that misses its sentinel in a store with its cluster's marker rewrites `sentinel-refusal` there every second. A process creates its first sentinel only after
+  another process has renewed one, or after 5 s without a change of that object. A server that restarts itself passes its evidence on in an environment variable.
+- **Rejected:** asking the controller, which would protect only page servers, and only while a controller runs.
+- **Cost:** by the code, a start on a third-party store takes up to 1 s longer, and 5 s if no other node runs or the bucket has versioning. In a deliberate restore, no node
+  starts before the last old one has stopped, as with the object server.
+- **Remains:** a copy that no running node refuses within those 5 s. The same holds if a node that has been cut off since the copy was made renews its sentinel before another refuses.
+- **Tests:** `node_that_starts_on_an_older_copy_loses_no_write`, `node_that_restarts_itself_refuses_an_older_copy`, `node_stores_no_refusal_in_an_empty_or_foreign_store`.
+  `cluster_that_starts_on_an_older_copy_loses_no_write` is expected to fail.
+
+## Without a running node
+
+Stop all nodes, put an older copy at the store's URL, and start them. In history A the original is destroyed and this is the documented restore, so the cluster must
+serve. In history B the original returns later, so it must not. Until then every store, disk and message is the same.
+
+A server's data directory could record its last sentinel, and would show that the store is older. It shows that in A too. To use it, every restore would need a new step,
+such as a confirmation option or emptying those directories. That is possible, and is not built. It would not cover servers that start with empty directories.
