@@ -57,8 +57,14 @@ The capacity measurements showed first reads of cold data that waited for 4 s, b
 **First fix.** After 0.5 s, a read also fetched its single block if at most four waited for that load. The reads of a busier layer still waited, without a limit, and a refusal of the single block was ignored.
 
 **Fix.** Reads wait until 0.5 s after the start of the load, so consecutive reads do not each wait again. Then every read also fetches its block, and returns that outcome, which can be `throttled`.
-The loads have the share of commits, which is as large as that of reads, so single blocks cannot starve them as under "The problem".
+While loads are queueing, the first fix's limit stays: each read waits for 0.5 s, and fetches its block if at most four wait. The others get `throttled`.
 
-**Cost.** Single reads take CPU time and store requests from loads that are already late.
+**What failed.** Single blocks for all late reads, in the belief that the loads' own share would protect them. In three alternating runs of `read-only-failover` at 0.4 of its rate on 3 CPUs of a very busy
+machine, the survivor read 95,000 to 190,000 single blocks instead of 27 to 2,000, loaded 0.3 to 0.8 GB instead of 1.0 to 1.9, and had the longer pause each time.
 
-**Tests.** In `cold_reads`: `many_cold_reads_do_not_wait_for_a_slow_download` and `consecutive_cold_reads_wait_only_once_for_a_slow_download_and_none_is_refused`.
+**Cost.** In a takeover, callers with a retry budget can get `throttled` where they used to get a page after seconds.
+
+**What remains.** A request waits for its database's attach. With 2 CPUs for the survivor of `peak-failover`, the last of 2,000 attaches ended after 10 s. A read of many pages of a queued layer
+continues with fewer at a time, and each step can wait for 0.5 s.
+
+**Tests.** In `cold_reads`: `many_cold_reads_do_not_wait_for_a_slow_download`, `while_loads_are_queueing_a_few_cold_reads_are_served_and_many_are_refused` and `consecutive_cold_reads_wait_only_once_for_a_slow_download_and_none_is_refused`.

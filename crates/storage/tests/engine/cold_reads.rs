@@ -13,11 +13,7 @@ use crate::support::*;
 
 const PAGE_COUNT: u64 = (5 << 20) / PAGE_BYTES as u64;
 
-/// Returns a database with one layer of 5 MiB, on a new process of its server.
-async fn restart_with_large_layer(keeps_disk: bool) -> (Cluster, Server, Database) {
-    let config =
-        StorageConfig { is_compression_enabled: false, ..StorageConfig::new(1 << 30, 1 << 30) };
-    let (mut cluster, a, _, mut database) = start_cluster(config).await;
+async fn write_large_layer(database: &mut Database) {
     let create_record = |page| Record {
         page,
         operation: Operation::Image { data: vec![page as u8 | 1; PAGE_BYTES] },
@@ -25,6 +21,14 @@ async fn restart_with_large_layer(keeps_disk: bool) -> (Cluster, Server, Databas
     let records = (0..PAGE_COUNT).map(create_record).collect();
     database.commit(Commit { lsn: 1, page_count: PAGE_COUNT, records }).await;
     database.attachment.flush().await.unwrap();
+}
+
+/// Returns a database with one layer of 5 MiB, on a new process of its server.
+async fn restart_with_large_layer(keeps_disk: bool) -> (Cluster, Server, Database) {
+    let config =
+        StorageConfig { is_compression_enabled: false, ..StorageConfig::new(1 << 30, 1 << 30) };
+    let (mut cluster, a, _, mut database) = start_cluster(config).await;
+    write_large_layer(&mut database).await;
     let restarted = cluster.crash_and_restart(&a, keeps_disk).await;
     database.attach(&restarted).await;
     (cluster, restarted, database)
@@ -86,6 +90,39 @@ async fn consecutive_cold_reads_wait_only_once_for_a_slow_download_and_none_is_r
         }
     };
     timeout(Duration::from_secs(1), reads).await.expect("the reads wait for the download");
+}
+
+#[tokio::test(start_paused = true)]
+async fn while_loads_are_queueing_a_few_cold_reads_are_served_and_many_are_refused() {
+    let config =
+        StorageConfig { is_compression_enabled: false, ..StorageConfig::new(1 << 30, 1 << 30) };
+    let (mut cluster, a, _, first) = start_cluster(config).await;
+    let mut databases = [first, cluster.create_database(&a).await];
+    for database in &mut databases {
+        write_large_layer(database).await;
+    }
+    // The buffers for downloads hold one of the layers.
+    cluster.config.file_buffer_bytes = 24 << 20;
+    let server = cluster.crash_and_restart(&a, false).await;
+    for database in &mut databases {
+        database.attach(&server).await;
+        check_pages(database, PAGE_COUNT - 1..PAGE_COUNT).await;
+    }
+    let filter = RequestFilter::new(RequestKind::Get, "/layers/").with_max_match_count(1);
+    let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    for database in &databases {
+        let reads = check_pages(database, PAGE_COUNT - 5..PAGE_COUNT - 1);
+        timeout(Duration::from_secs(1), reads).await.expect("the reads wait for the download");
+    }
+    let earlier_count = server.engine.get_statistics().remote_block_reads;
+    let pages = PAGE_COUNT - 105..PAGE_COUNT - 5;
+    let reads = join_all(pages.map(|page| databases[1].attachment.read_page(page, Lsn(1))));
+    let outcomes = timeout(Duration::from_secs(1), reads).await.unwrap();
+    assert!(
+        outcomes.iter().flat_map(|it| it.as_ref().err()).all(|it| it.code == ErrorCode::Throttled)
+    );
+    let block_count = server.engine.get_statistics().remote_block_reads - earlier_count;
+    assert!(block_count <= 8, "{block_count} single blocks were read");
 }
 
 #[tokio::test(start_paused = true)]
