@@ -12,9 +12,11 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use pagestore_bucket::{Bucket, BucketConfig, CLUSTER_KEY};
+use pagestore_client::{Client, ClientConfig, DatabaseName, Lsn};
 use pagestore_local_cluster::{Node, Role};
 use pagestore_manifest::{LayerId, LayerList, Manifest, ObjectName};
 use pagestore_object_server::list_stored_objects;
@@ -91,8 +93,8 @@ async fn write_fixture(directory: &Path) {
     }
     for command in [
         "branch crashed new --lsn 3",
-        "rename new branch",
-        "branch branch recoverable",
+        "rename new renamed",
+        "branch renamed recoverable",
         "delete recoverable",
     ] {
         cluster.run_command(&format!("db {command}")).await;
@@ -102,6 +104,7 @@ async fn write_fixture(directory: &Path) {
             cluster.call("PATCH /v1/cluster", json!({"is_rebalance_paused": is_paused})).await;
         }
     }
+    write_level_3_state(&cluster).await;
     wait_until("the logs of both servers have a checkpoint", async || {
         let objects = bucket.list("logs/").await.unwrap();
         let count_objects =
@@ -135,6 +138,25 @@ async fn write_fixture(directory: &Path) {
     let path = &stored_objects.iter().find(|object| object.key == CLUSTER_KEY).unwrap().path;
     let relative_path = path.strip_prefix(cluster.get_object_directory()).unwrap();
     write_file(&directory.join("object-server").join(relative_path), &fs::read(path).unwrap());
+}
+
+/// Stores the hold of a database token, a completed call, a default retention and a reserved name.
+async fn write_level_3_state(cluster: &TestCluster) {
+    let token = cluster.run_command("db token crashed").await;
+    let client = Client::new(ClientConfig::new(&cluster.url, token.trim())).unwrap();
+    let database = client.open_database("crashed".parse::<DatabaseName>().unwrap()).await.unwrap();
+    database.hold_version(1, Lsn(1), Duration::from_secs(3600)).await.unwrap();
+    let request = cluster
+        .api
+        .http_client
+        .patch(format!("{}/v1/cluster/defaults", cluster.url))
+        .bearer_auth(&cluster.api.token)
+        .header("Idempotency-Key", "fixture")
+        .header("Content-Type", "application/json")
+        .body(json!({"retention_s": 4_000_000_000_u64}).to_string());
+    request.send().await.unwrap().error_for_status().unwrap();
+    let update = json!({"name": "branch", "retention_s": null, "request_id": 1});
+    cluster.call("PATCH /v1/databases/renamed", update).await;
 }
 
 /// Pairs each node address with one whose port is 0, so that a cluster which loads the fixture
@@ -250,6 +272,14 @@ async fn every_committed_fixture_is_readable() {
     for entry in entries {
         verify_fixture(&entry.unwrap().path()).await;
     }
+}
+
+#[test]
+fn a_committed_fixture_has_the_latest_manifest_version() {
+    let paths = list_files(Path::new(FIXTURES_DIRECTORY));
+    let mut manifests = paths.iter().filter(|path| path.ends_with("manifest"));
+    let version = Manifest::FORMAT_VERSION.to_le_bytes();
+    assert!(manifests.any(|path| fs::read(path).unwrap()[4..8] == version));
 }
 
 /// With `SAVE_FIXTURE=NAME`, the fixture is kept in `tests/fixtures/NAME`.
