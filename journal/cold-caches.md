@@ -63,6 +63,8 @@ While loads are queueing, the first fix's limit stays: each read waits for 0.5 s
 machine, the survivor read 95,000 to 190,000 single blocks instead of 27 to 2,000, loaded 0.3 to 0.8 GB instead of 1.0 to 1.9, and had the longer pause each time.
 
 **Cost.** In a takeover, callers with a retry budget can get `throttled` where they used to get a page after seconds.
+The refusals also cost CPU time: in three such pairs of runs with the final rule, the survivor refused 139,000 to 202,000 reads for their loads, read 5,500 to 14,000 single blocks, and used 18 to 25 CPU seconds instead of 16 to 19.
+In those and one more pair, the worst pause was 9.1, 13.4, 9.3 and 9.5 s, against 9.6, 5.2, 3.9 and 11.4 s before. The machine's load varied as much, so a longer pause is neither shown nor excluded.
 
 **What remains.** A request waits for its database's attach. With 2 CPUs for the survivor of `peak-failover`, the last of 2,000 attaches ended after 10 s. A read of many pages of a queued layer
 continues with fewer at a time, and each step can wait for 0.5 s.
