@@ -8,7 +8,8 @@
   An object is replaced by CAS, after two equal downloads. The pass is repeated only when the set of uncovered databases changes.
 - **Cost:** a download of the log for each pass. If the manifest of an erased database is lost too, `cluster recover` takes the zeros for damage: it salvages the log, and
   reports a possible loss although it keeps every commit.
-- **Remains:** a log whose header, checkpoint or index is itself damaged stays whole until `cluster recover`.
+- **A damaged log** has no list of its databases, so its pass is repeated every 45 s (`purged_database_is_erased_from_a_log_that_lacks_a_segment`). An object whose own index is corrupt stays whole,
+  because nothing says whose bytes it has. A log that cannot be sealed is not changed, and the purge of its databases answers `data_corrupt`.
 - **Tried and reverted:** after 45 s the controller copied the damaged databases' entries into a final checkpoint, and deleted the other objects.
   A tester, a model, found two losses. The deleted segments and watermarks were the proof of the log's length, so an older header then emptied the log without an error.
   And `cluster recover` no longer joined a restored segment with the commits after it. The copy was also impossible if one of the entries was corrupt.

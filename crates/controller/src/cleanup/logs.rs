@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
+use pagestore_commit_log::LogError;
 use pagestore_manifest::{Manifest, Ownership};
 use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, DatabaseId, LogId};
@@ -72,7 +73,12 @@ impl LogCleaner {
         let Term { catalog, recovery, .. } = &self.term;
         self.term.ensure_log_sealed(log_id).await?;
         let server = recovery.get_header(log_id).await?.server_id;
-        let ids = self.run_scan(0, recovery.list_databases(log_id)).await?;
+        let ids = self.run_scan(0, recovery.list_databases(log_id)).await;
+        // Nothing lists the databases of a damaged log, so any of them may have been purged since.
+        if matches!(ids, Err(LogError::Corrupt { .. })) && Instant::now() >= erasure.due_time {
+            self.erase_ended_streams(log_id, 0, erasure).await?;
+        }
+        let ids = ids?;
         self.wait_for_live_servers(ids.clone()).await;
 
         // The others were attached when they moved.
@@ -87,9 +93,7 @@ impl LogCleaner {
             if Instant::now() >= erasure.due_time
                 && erasure.uncovered_ids.as_ref() != Some(&uncovered_ids)
             {
-                erasure.due_time = Instant::now() + SECOND_TRIM_DELAY;
-                self.budget.acquire_permits(WorkKind::Cleanup, ids.len()).await;
-                recovery.erase_ended_streams(log_id).await?;
+                self.erase_ended_streams(log_id, ids.len(), erasure).await?;
                 erasure.uncovered_ids = Some(uncovered_ids);
             }
             return Err(ApiError::unavailable("some entries are not covered by a manifest yet"));
@@ -102,6 +106,19 @@ impl LogCleaner {
                 Ok(())
             })
             .await
+    }
+
+    /// Takes no scan permit, because a pass over a large log must not delay the recovery of others.
+    async fn erase_ended_streams(
+        &self,
+        log_id: LogId,
+        manifest_count: usize,
+        erasure: &mut ErasureState,
+    ) -> Result<(), LogError> {
+        self.budget.acquire_permits(WorkKind::Cleanup, manifest_count).await;
+        let result = self.term.recovery.erase_ended_streams(log_id).await;
+        erasure.due_time = Instant::now() + SECOND_TRIM_DELAY;
+        result
     }
 
     /// Runs a `scan` that reads the index of a log and `manifest_count` manifests.

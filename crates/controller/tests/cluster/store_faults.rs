@@ -139,6 +139,31 @@ async fn damaged_database_delays_no_erasure_of_others_from_a_sealed_log() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn purged_database_is_erased_from_a_log_that_lacks_a_segment() {
+    const TEXT: &str = "purged database";
+    let mut cluster = Cluster::start(1).await;
+    let mut other = cluster.create_counter("other", 0).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.increment_and_write(TEXT).await.unwrap();
+    let (_, log_id) = cluster.list_processes().await[0];
+    cluster.kill_server(0).await;
+    let segment_key = format!("logs/{log_id}/000000000000.segment");
+    let segment = cluster.store.get_object(&segment_key).unwrap();
+    cluster.store.remove_object(&segment_key);
+    cluster.start_server(0);
+    sleep(Duration::from_secs(60)).await;
+    cluster.client.purge_database(counter.id).await.unwrap();
+    sleep(Duration::from_secs(60)).await;
+    for key in cluster.store.list_keys(&format!("logs/{log_id}/")) {
+        let content = cluster.store.get_object(&key).unwrap();
+        let has_text = content.windows(TEXT.len()).any(|it| it == TEXT.as_bytes());
+        assert!(!has_text, "the purged database is still in the log");
+    }
+    cluster.store.set_object(&segment_key, segment);
+    other.verify().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn older_header_loses_no_commit_of_a_damaged_database() {
     let mut cluster = Cluster::start(1).await;
     let mut counter = cluster.create_counter("orders", 0).await;

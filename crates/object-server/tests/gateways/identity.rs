@@ -433,6 +433,7 @@ async fn node_that_restarts_itself_refuses_an_older_copy() {
     store.set_disk(Some(&copy));
     assert_data_missing(successor.get("key").await);
     store.set_disk(Some(&disk));
+    successor.get("key").await.unwrap();
     wait_for_cluster(&successor, &Environment::system()).await.unwrap();
     renew_sentinel(&successor, &disk).await;
     successor.put("key", "content").await.unwrap();
