@@ -138,7 +138,11 @@ impl MemoryPool {
                 outage_bytes.saturating_sub(tail_bytes).min(total_bytes.saturating_sub(used_bytes))
             }
         };
-        self.final_flushes.set_capacity(config.max_final_flush_bytes + copy_bytes);
+        // The cache cannot lend what the outage has already taken from it.
+        let available_bytes =
+            self.final_flush_headroom_bytes + total_bytes.saturating_sub(outage_bytes);
+        self.final_flushes
+            .set_capacity(config.max_final_flush_bytes.min(available_bytes) + copy_bytes);
         let total_bytes = total_bytes.saturating_sub(self.get_outage_copy_bytes(config));
         let get_rest = |other: &Resource| total_bytes.saturating_sub(other.get_usage());
         self.log_tail.set_capacity(get_rest(&self.large_commits));
@@ -255,6 +259,19 @@ mod tests {
         pool.divide_commit_memory(&config, 0);
         assert_eq!(pool.final_flushes.get_capacity(), config.max_final_flush_bytes);
         assert_eq!(pool.large_commits.get_capacity(), config.get_large_commit_bytes());
+    }
+
+    #[tokio::test]
+    async fn final_flushes_and_outage_commits_fit_in_the_pool_together() {
+        let config = StorageConfig::new(1 << 30, 0);
+        let pool = MemoryPool::new(&config, &Scheduler::default());
+        let consumer = Consumer::for_server(WorkClass::Commit);
+        let _unflushed = pool.unflushed.force_acquire(consumer, config.max_unflushed_bytes);
+        let outage = pool.log_tail.force_acquire(consumer, config.get_max_outage_bytes());
+        pool.divide_commit_memory(&config, outage.get_cost() / 2);
+        let copies = pool.final_flushes.force_acquire(consumer, pool.final_flushes.get_capacity());
+        assert!(copies.get_cost() >= config.get_max_buffered_file_bytes());
+        assert!(pool.get_borrowed_bytes() <= config.shared_memory_bytes);
     }
 
     #[tokio::test]
