@@ -122,6 +122,7 @@ impl Attachment {
     /// Adds the pending holds to the `manifest` of a release. None weakens a stored hold.
     pub(super) fn store_pending_holds(&self, manifest: &mut Manifest) {
         let now = self.store.process.environment.get_cluster_time().earliest;
+        self.store_resend_period(manifest, now);
         for entry in &self.pending_holds.state.lock().holds {
             if !self.is_hold_acceptable(manifest, entry, now) {
                 continue;
@@ -133,6 +134,24 @@ impl Attachment {
                 // Its request would also have been refused at the limit on holds.
                 None => _ = self.insert_hold(manifest, entry.hold, entry.token, now),
             }
+        }
+    }
+
+    /// Continues the suspension in the next attachment, as the hold that stands for the retention.
+    fn store_resend_period(&self, manifest: &mut Manifest, now: Timestamp) {
+        let deadline = self.pending_holds.resend_deadline.get();
+        let Some(duration) = deadline.and_then(|end| end.checked_duration_since(Instant::now()))
+        else {
+            return;
+        };
+        if manifest.retention_s.is_none() {
+            return;
+        }
+        let (id, expiration_time) = (manifest.get_undelete_hold_id(), now.saturating_add(duration));
+        let hold = VersionHold { id, lsn: manifest.oldest_lsn, expiration_time };
+        match manifest.version_holds.iter_mut().find(|stored| stored.id == id) {
+            Some(stored) => *stored = merge_holds(hold, VersionHold { lsn: hold.lsn, ..*stored }),
+            None => manifest.version_holds.push(hold),
         }
     }
 

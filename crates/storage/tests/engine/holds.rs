@@ -80,6 +80,24 @@ async fn a_hold_that_waits_in_an_outage_can_be_resent_after_a_restart_or_a_failo
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_move_does_not_end_the_period_for_resending_a_hold() {
+    for is_resent in [true, false] {
+        let (mut cluster, a, b, mut database) = start_with_history().await;
+        request_hold_in_outage(&cluster, &a, &database).await;
+        let a = cluster.crash_and_restart(&a, true).await;
+        database.attach(&a).await;
+        database.move_between(&a, &b).await;
+        sleep(8 * SECOND).await;
+        assert_eq!(compute_oldest_lsn(&database).await, 0);
+        if is_resent {
+            database.attachment.hold_version(1, Lsn(1), HOLD_DURATION, None).await.unwrap();
+        }
+        sleep(4 * SECOND).await;
+        assert_eq!(compute_oldest_lsn(&database).await, if is_resent { 1 } else { 3 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_pending_hold_weakens_no_stored_one_in_a_move() {
     let (_cluster, a, b, mut database) = start_with_history().await;
     database.attachment.hold_version(1, Lsn(1), 2 * HOLD_DURATION, None).await.unwrap();
