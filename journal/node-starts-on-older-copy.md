@@ -6,10 +6,12 @@
   sentinel and the object server's write sequence when it restarted itself.
 - **Fix:** a node that misses its sentinel in a store with its cluster's marker rewrites `sentinel-refusal` there every second. A process creates its first sentinel only after
   another process has renewed one, or after 5 s without a change of that object. A server that restarts itself passes its evidence on in an environment variable.
+- **Failed first:** a store without any sentinel needed no wait. A tester, a model, showed that every copy from before the upgrade is such a store. Now only the creators of a cluster skip it.
 - **Rejected:** asking the controller, which would protect only page servers, and only while a controller runs.
 - **Cost:** by the code, a start on a third-party store takes up to 1 s longer, and 5 s if no other node runs or the bucket has versioning. In a deliberate restore, no node
   starts before the last old one has stopped, as with the object server.
 - **Remains:** a copy that no running node refuses within those 5 s. The same holds if a node that has been cut off since the copy was made renews its sentinel before another refuses.
+  A node that has accepted a copy also refuses the original, so it keeps other nodes from starting there until it is restarted.
 - **Tests:** `node_that_starts_on_an_older_copy_loses_no_write`, `node_that_restarts_itself_refuses_an_older_copy`, `node_stores_no_refusal_in_an_empty_or_foreign_store`.
   `cluster_that_starts_on_an_older_copy_loses_no_write` is expected to fail.
 

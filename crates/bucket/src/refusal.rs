@@ -40,11 +40,7 @@ impl Bucket {
     /// or if none does either. `self` must be a handle of a single store.
     pub(crate) async fn wait_for_running_nodes(&self) -> Result<()> {
         let read_state = || async { tokio::try_join!(self.read_refusal(), self.list_renewals()) };
-        let (first_refusal, first_renewals) = read_state().await?;
-        if first_refusal.is_none() && first_renewals.as_ref().is_some_and(BTreeMap::is_empty) {
-            return Ok(());
-        }
-        let first_renewals = first_renewals.unwrap_or_default();
+        let (first_refusal, mut first_renewals) = read_state().await?;
         for _ in 0..POLL_COUNT {
             sleep(POLL_INTERVAL).await;
             let (refusal, renewals) = read_state().await?;
@@ -57,8 +53,8 @@ impl Bucket {
                 let (kind, key) = (RequestKind::Get, REFUSAL_KEY.to_owned());
                 return Err(BucketError::Unavailable { kind, key, reason });
             }
-            let is_renewed = renewals.iter().flatten().any(|(process, number)| {
-                first_renewals.get(process).is_some_and(|first_number| number > first_number)
+            let is_renewed = renewals.into_iter().any(|(process, number)| {
+                *first_renewals.entry(process).or_insert_with(|| number.clone()) < number
             });
             if is_renewed && refusal.is_none() {
                 return Ok(());
@@ -75,14 +71,14 @@ impl Bucket {
         Ok(object.map(|object| String::from_utf8_lossy(&object.content).into_owned()))
     }
 
-    /// Returns the number of each process's last sentinel. Returns `None` for a bucket with
+    /// Returns the number of each process's last sentinel. Returns none for a bucket with
     /// versioning, whose listing would scan a delete marker for every renewal.
-    async fn list_renewals(&self) -> Result<Option<BTreeMap<String, String>>> {
+    async fn list_renewals(&self) -> Result<BTreeMap<String, String>> {
         if self.routes.get_backends()[0].backend.has_versioning() {
-            return Ok(None);
+            return Ok(BTreeMap::new());
         }
         let objects = self.list(SENTINEL_PREFIX).await?;
         let keys = objects.iter().filter_map(|object| object.key.rsplit_once('/'));
-        Ok(Some(keys.map(|(process, number)| (process.to_owned(), number.to_owned())).collect()))
+        Ok(keys.map(|(process, number)| (process.to_owned(), number.to_owned())).collect())
     }
 }

@@ -119,13 +119,19 @@ impl Bucket {
 
     /// Gives this process a sentinel in each third-party store in which it has none. Fails if a
     /// running node refuses such a store.
-    pub(crate) async fn create_sentinels(&self, cluster_id: ClusterId) -> Result<()> {
+    pub(crate) async fn create_sentinels(
+        &self,
+        cluster_id: ClusterId,
+        is_new_cluster: bool,
+    ) -> Result<()> {
         let creations = self.split_into_stores().map(|(_, store)| async move {
             let endpoint @ Endpoint { identity, .. } = &store.routes.get_backends()[0];
             if !identity.needs_check() || identity.sentinels.get_current_key().is_some() {
                 return Ok(());
             }
-            store.wait_for_running_nodes().await?;
+            if !is_new_cluster {
+                store.wait_for_running_nodes().await?;
+            }
             let attempt = || self.advance_sentinel(endpoint, cluster_id);
             let prefix = identity.sentinels.get_prefix();
             self.retry_policy.run_with_retries(RequestKind::Put, &prefix, attempt).await.map(drop)
@@ -248,7 +254,7 @@ mod tests {
         let bucket = MemoryStore::connect_to_all(std::slice::from_ref(store));
         bucket.put(crate::CLUSTER_KEY, "damaged").await.unwrap();
         bucket.routes.get_backends()[0].identity.set_needs_check(true);
-        bucket.create_sentinels(CLUSTER_ID).await.unwrap();
+        bucket.create_sentinels(CLUSTER_ID, true).await.unwrap();
         bucket.bind_to_cluster(CLUSTER_ID);
         bucket
     }

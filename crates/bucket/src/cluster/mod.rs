@@ -119,7 +119,7 @@ pub async fn create_cluster_at_level(
     };
     bucket.verify_pairing(marker.required_level).await?;
     bucket.raise_format_level(marker.format_level);
-    bucket.create_sentinels(marker.cluster_id).await?;
+    bucket.create_sentinels(marker.cluster_id, !marker.is_complete).await?;
     bucket.bind_to_cluster(marker.cluster_id);
     Ok(marker.cluster_id)
 }
@@ -193,7 +193,7 @@ pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Res
         let result = match known_id {
             Some(cluster_id) => {
                 let create_sentinels =
-                    async |id| Ok(bucket.create_sentinels(id).await.map(|()| id)?);
+                    async |id| Ok(bucket.create_sentinels(id, false).await.map(|()| id)?);
                 rejoin_cluster(bucket, environment, cluster_id).and_then(create_sentinels).await
             }
             None => verify_cluster(bucket, environment).await,

@@ -360,13 +360,16 @@ async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
 /// The running node begins to use the copy only after the new one has.
 #[tokio::test]
 async fn node_that_starts_on_an_older_copy_loses_no_write() {
-    for has_versioning in [false, true] {
+    for (has_versioning, has_sentinels) in [(false, true), (true, true), (false, false)] {
         let disk = TestServer::start().await;
         let (store, config) = ThirdPartyStore::start(&disk).await;
         store.has_versioning.store(has_versioning, SeqCst);
         let config = BucketConfig { s3_allow_versioning: true, ..config };
         let bucket = connect_node(&config).await;
         let copy = copy_disk(&disk).await;
+        if !has_sentinels {
+            copy.connect().delete(&list_sentinels(&copy).await).await.unwrap();
+        }
         renew_sentinel(&bucket, &disk).await;
         restart_store(&store, &bucket, &copy).await;
         let (new_node, environment) = (Bucket::connect(&config).unwrap(), Environment::system());
