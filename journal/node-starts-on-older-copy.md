@@ -22,3 +22,8 @@ serve. In history B the original returns later, so it must not. Until then every
 
 A server's data directory could record its last sentinel, and would show that the store is older. It shows that in A too. To use it, every restore would need a new step,
 such as a confirmation option or emptying those directories. That is possible, and is not built. It would not cover servers that start with empty directories.
+
+## A replaced log bucket
+
+A tester, a model, found that `cluster recover` fails after a third-party log bucket was replaced by an empty one, because the running log servers miss their sentinels.
+They cannot tell that from a wrong disk. [Recovery](../docs/recovery.md#running-a-recovery) and the error now name the missing step, a restart of all log servers.

@@ -48,7 +48,7 @@ impl Bucket {
                 let reason = format!(
                     "the store lacks the data of the cluster: a running node refuses it as an older \
                      copy ({refusal}); start the store on the right disk or, after restoring a \
-                     backup, restart all nodes"
+                     backup, stop all nodes and then start them"
                 );
                 let (kind, key) = (RequestKind::Get, REFUSAL_KEY.to_owned());
                 return Err(BucketError::Unavailable { kind, key, reason });

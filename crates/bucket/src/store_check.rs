@@ -33,7 +33,8 @@ pub(crate) fn create_missing_data_error(
     endpoint.identity.record_failure();
     RequestError::Transient(format!(
         "the store lacks the data of cluster {cluster_id}: it does not have that cluster's object \
-         {key:?}; start the store on the right disk or, after restoring a backup, restart all nodes"
+         {key:?}; start the store on the right disk or, after restoring a backup or losing a \
+         bucket, stop all nodes, including the log servers, and then start them"
     ))
 }
 
