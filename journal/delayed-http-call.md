@@ -14,8 +14,8 @@
   A count in the catalog alone, since clients set a retention at the owner.
 - **No fix exists** for a reversible setting whose call has no key. "Set A, set B, set A" and "set A with a retry, set B, the first attempt arrives" deliver the same requests, and need different results. A call
   with a key that has never had a result is still pending, and "may or may not have taken effect" (`docs/http-api.md`).
-- **Below format level 3** nothing can be stored. The count then starts from the generation or the term, so only the first of those accepts a call without it. The finalization, or the next write of the manifest, stores it;
-  an owner that crashes before that write leaves 0. A key lasts for one process.
+- **Below format level 3** nothing can be stored. The count then starts from the generation or the term, so only the first of those accepts a call without it. The finalization, or the next write of the manifest, stores it.
+  A second tester, a model, showed that an idle database, like one whose owner crashed first, then had 0. The first attach at level 3 now starts from the generation too. A key lasts for one process.
 - **Cost:** manifest version 5 and two catalog changes, at level 3. A program that shortens a retention more than once needs one more field. One catalog write per call with a key, and a manifest write for an
   unchanged retention.
 - **Tests:** `retention_versions.rs`, `the_next_leader_answers_a_repeated_idempotency_key_without_a_change`, `a_delayed_http_call_with_an_idempotency_key_has_no_effect_on_the_next_leader`.

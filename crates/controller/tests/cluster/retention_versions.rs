@@ -155,16 +155,34 @@ async fn a_limit_that_needs_the_finalization_leaves_the_retention_unchanged() {
     }
 }
 
-/// The owner stores the version only with its next write of the manifest.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late call has shortened the retention")]
-async fn a_retention_version_outlasts_a_crash_of_its_owner_just_after_the_finalization() {
-    let mut cluster = start_cluster_at_level(FormatLevel::V2).await;
-    let database = cluster.create_counter("orders", 0).await.database;
-    database.set_retention(None).await.unwrap();
-    cluster.client.finalize_cluster().await.unwrap();
-    cluster.kill_server(0).await;
-    send_update(&cluster, DATABASE_URI, &json!({"retention_s": 1})).await;
-    let retention_s = database.get_status().await.unwrap().retention_s;
-    assert_eq!(retention_s, None, "the late call has shortened the retention");
+async fn a_retention_version_that_no_owner_has_stored_outlasts_the_finalization() {
+    for is_crash in [true, false] {
+        let mut cluster = start_cluster_at_level(FormatLevel::V2).await;
+        let database = cluster.create_counter("orders", 0).await.database;
+        database.set_retention(None).await.unwrap();
+        if !is_crash {
+            cluster.terminate_server(1).await;
+            cluster.terminate_server(0).await;
+            cluster.start_server(0);
+            sleep(Duration::from_secs(10)).await;
+        }
+        cluster.client.finalize_cluster().await.unwrap();
+        if is_crash {
+            cluster.kill_server(0).await;
+        }
+        database.get_status().await.unwrap();
+        check_delayed_calls_are_refused(&cluster, DATABASE_URI).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_retention_of_a_moved_database_or_of_its_branch_needs_no_version() {
+    let cluster = Cluster::start(2).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.client.move_database(id, get_server_id(1)).await.unwrap();
+    crate::branches::create_branch(&cluster, id, "copy", None).await;
+    for uri in [DATABASE_URI, "/v1/databases/copy"] {
+        assert_eq!(send_update(&cluster, uri, &json!({"retention_s": 1})).await["retention_s"], 1);
+    }
 }

@@ -10,11 +10,13 @@ use std::{
 };
 
 use pagestore_manifest::{
-    DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, ObjectName, VersionHold, get_copy_key,
-    get_layer_prefix,
+    DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, ObjectName, RESTORED_GENERATION, VersionHold,
+    get_copy_key, get_layer_prefix,
 };
 use pagestore_platform::TimeBounds;
-use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery, envelope::FormatLevel};
+use pagestore_types::{
+    ApiError, Lsn, RetentionCondition, Timestamp, VersionQuery, envelope::FormatLevel,
+};
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{Attachment, TokenValidity, read::create_expired_error};
@@ -124,6 +126,22 @@ fn compute_undelete_hold_end(
     let min_end_time =
         end_time.saturating_sub(old_period - new_period).min(now.saturating_add(new_period));
     end_time.min(now.saturating_add(Duration::from_secs(new_s))).max(min_end_time)
+}
+
+/// Gives the `manifest` of the first attach at format level 3 a retention version above all those that
+/// earlier attachments have reported without storing them.
+pub(crate) fn start_retention_versions(
+    manifest: &mut Manifest,
+    previous: &Manifest,
+    level: FormatLevel,
+) {
+    // Every attach at that level sets `schema_rewind_lsn`.
+    let has_unstored_versions =
+        previous.schema_rewind_lsn == Lsn::ZERO && previous.generation != RESTORED_GENERATION;
+    if level >= FormatLevel::V3 && has_unstored_versions {
+        let version = RetentionCondition::compute_unstored_version(manifest.generation.0);
+        manifest.retention_version = manifest.retention_version.max(version);
+    }
 }
 
 impl Attachment {

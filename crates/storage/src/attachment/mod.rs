@@ -20,7 +20,7 @@ mod diagnostics;
 mod epoch_history;
 mod erasure;
 mod flush;
-mod garbage_collection;
+pub(crate) mod garbage_collection;
 mod ingest;
 mod limits;
 mod lsn_waiters;

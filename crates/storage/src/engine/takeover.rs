@@ -30,7 +30,8 @@ use super::{manifest_check::check_manifest_is_current, replay::Replay};
 use crate::{
     AttachMode, Attachment, Result,
     attachment::{
-        AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files, get_coverage,
+        AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files,
+        garbage_collection::start_retention_versions, get_coverage,
         schema_rewind::start_rewind_records,
     },
     files::{FileMap, FileServices, Layer, LayerStore},
@@ -299,6 +300,7 @@ impl Takeover {
         }
         (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
         digests.store_digests(&mut manifest, store.get_format_level());
+        start_retention_versions(&mut manifest, previous, store.get_format_level());
         start_rewind_records(&mut manifest, store.get_format_level());
         // Only a release stores the holds that were waiting for the store.
         let may_have_lost_holds = matches!(previous.ownership, Ownership::Owned { .. });
