@@ -132,7 +132,8 @@ impl Database {
         self.shared.route.get_server()
     }
 
-    /// Returns a number that rises whenever requests start to use another network connection.
+    /// Returns a number that rises whenever requests start to use another network connection, other than
+    /// a second one to the same process.
     pub fn get_connection_count(&self) -> u64 {
         self.shared.route.get_connection_count()
     }

@@ -294,7 +294,10 @@ impl Route {
         let link = state.overflow.as_mut().filter(|it| Arc::ptr_eq(&it.endpoint, &endpoint))?;
         link.failure_time = connection.is_none().then(Instant::now);
         link.connection.clone_from(&connection);
-        state.connection_count += u64::from(connection.is_some());
+        // The process of the first connection has the same history.
+        let peer_id = state.connection.as_ref().and_then(Connection::get_peer_id);
+        let is_other_peer = |it: &Connection| peer_id.is_none() || it.get_peer_id() != peer_id;
+        state.connection_count += u64::from(connection.as_ref().is_some_and(is_other_peer));
         connection
     }
 

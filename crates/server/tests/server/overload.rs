@@ -110,6 +110,7 @@ async fn an_overload_does_not_raise_the_latency_of_another_database_of_the_conne
         database
     };
     let (heavy, light) = (open_database().await, open_database().await);
+    let connection_count = heavy.get_connection_count();
     let _slow_cpu = start_slow_cpu();
     let (mut heavy_reads, mut latencies) = (JoinSet::new(), Vec::new());
     for heavy_reads_per_step in [0, 100] {
@@ -127,6 +128,8 @@ async fn an_overload_does_not_raise_the_latency_of_another_database_of_the_conne
     assert!(latencies[1] <= 2 * latencies[0], "the overload has raised the latency: {latencies:?}");
     let outcomes = heavy_reads.join_all().await;
     assert!(outcomes.iter().any(|it| it.as_ref().is_err_and(|error| error.code == Throttled)));
+    // SQLite takes another count for a reconnection, after which it checks for a restore.
+    assert_eq!(heavy.get_connection_count(), connection_count);
 }
 
 #[tokio::test(start_paused = true)]
