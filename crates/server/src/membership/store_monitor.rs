@@ -64,8 +64,9 @@ pub(super) struct StoreMonitor {
     cluster_write_sizes: watch::Sender<WriteSizes>,
     /// The end and the size of the last probe of free space, if that has succeeded.
     accepted_probe: Mutex<Option<(Instant, u64)>>,
-    /// While the store refuses both layers and probes of their size: since when, and that size.
-    refused_layer_probe: Mutex<Option<(Instant, u64)>>,
+    /// While the store refuses both layers and probes of their size: since when, when the last
+    /// refused probe began, and that size.
+    refused_layer_probe: Mutex<Option<(Instant, Instant, u64)>>,
 }
 
 /// The values that a heartbeat reports about the commit log.
@@ -115,7 +116,7 @@ impl StoreMonitor {
         let probe = self.accepted_probe.lock().filter(|(time, _)| {
             time.elapsed() < MAX_SPACE_PROBE_AGE && !self.bucket.was_full_within(FULL_STORE_PERIOD)
         });
-        let layer_bytes = self.refused_layer_probe.lock().map_or(0, |(_, bytes)| bytes);
+        let layer_bytes = self.refused_layer_probe.lock().map_or(0, |(.., bytes)| bytes);
         let refused_bytes = self.bucket.get_refused_log_write_bytes().max(layer_bytes);
         WriteSizes { refused_bytes, accepted_bytes: probe.map_or(0, |(_, bytes)| bytes) }
     }
@@ -125,16 +126,18 @@ impl StoreMonitor {
         LogHealth { stall: health.stall.max(self.measure_layer_stall()), ..health }
     }
 
-    /// Returns for how long another server has stored a probe that this one is refused.
+    /// Returns for how long another server has stored a probe that this one is refused. The time
+    /// since the last refused probe does not count, because the refusal may have ended.
     fn measure_layer_stall(&self) -> Duration {
         let accepted_bytes = self.cluster_write_sizes.borrow().accepted_bytes;
-        let Some((start_time, byte_count)) = &mut *self.refused_layer_probe.lock() else {
+        let Some((start_time, probe_time, byte_count)) = &mut *self.refused_layer_probe.lock()
+        else {
             return Duration::ZERO;
         };
         if accepted_bytes < *byte_count {
             *start_time = Instant::now();
         }
-        start_time.elapsed()
+        probe_time.saturating_duration_since(*start_time)
     }
 
     fn measure_log_health(&self) -> LogHealth {
@@ -251,11 +254,12 @@ impl StoreMonitor {
         loop {
             sleep_until(Instant::now() + LAYER_PROBE_INTERVAL).await;
             let bytes = self.bucket.get_refused_database_write_bytes().min(MAX_SPACE_PROBE_BYTES);
+            let probe_time = Instant::now();
             let is_refused =
                 bytes > 0 && !self.bucket.probe_free_space(environment, bytes as usize).await;
             let mut probe = self.refused_layer_probe.lock();
-            let start_time = probe.map_or_else(Instant::now, |(time, _)| time);
-            *probe = is_refused.then_some((start_time, bytes));
+            let start_time = probe.map_or_else(Instant::now, |(time, ..)| time);
+            *probe = is_refused.then_some((start_time, probe_time, bytes));
         }
     }
 
@@ -388,6 +392,32 @@ mod tests {
         let marker =
             ProcessMarker::create(bucket.clone(), &environment, ClusterId(1), process_id).await;
         (StoreMonitor::new(log, bucket, write_start_time), marker)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_probe_after_a_refusal_of_all_servers_is_no_stall() {
+        let stores = [MemoryStore::new()];
+        let (monitor, _) = create_monitor(&stores, Instant::now()).await;
+        let environment = Environment::simulated(&SimulatedNetwork::new(0), "server");
+        let filter = RequestFilter::new(RequestKind::Put, "/layers/");
+        let refusal = stores[0].intercept_requests(filter.clone(), Interception::RefuseAbove(0));
+        monitor.bucket.put("databases/1/layers/1.delta", "layer").await.unwrap_err();
+        let check_stall = async {
+            sleep_until(Instant::now() + LAYER_PROBE_INTERVAL * 3 / 2).await;
+            let sizes = monitor.get_write_sizes();
+            assert!(sizes.refused_bytes > 0);
+            assert_eq!(monitor.measure_layer_stall(), Duration::ZERO);
+            drop(refusal);
+            let _stall = stores[0].intercept_requests(filter, Interception::Stall);
+            monitor.set_cluster_write_sizes(WriteSizes { accepted_bytes: u64::MAX, ..sizes });
+            sleep_until(Instant::now() + LAYER_PROBE_INTERVAL * 2).await;
+            assert_eq!(monitor.measure_layer_stall(), Duration::ZERO);
+        };
+        tokio::select! {
+            biased;
+            () = check_stall => {}
+            () = monitor.probe_layer_writes(&environment) => {}
+        }
     }
 
     #[tokio::test(start_paused = true)]
