@@ -57,16 +57,15 @@ The capacity measurements showed first reads of cold data that waited for 4 s, b
 **First fix.** After 0.5 s, a read also fetched its single block if at most four waited for that load. The reads of a busier layer still waited, without a limit, and a refusal of the single block was ignored.
 
 **Fix.** Reads wait until 0.5 s after the start of the load, so consecutive reads do not each wait again. Then every read also fetches its block, and returns that outcome, which can be `throttled`.
-While loads are queueing, the first fix's limit stays: each read waits for 0.5 s, and fetches its block if at most four wait. The others get `throttled`.
 
-**What failed.** Single blocks for all late reads, in the belief that the loads' own share would protect them. In three alternating runs of `read-only-failover` at 0.4 of its rate on 3 CPUs of a very busy
+**Cost.** Single blocks take CPU time from the loads of a saturated server. In three alternating runs of `read-only-failover` at 0.4 of its rate on 3 CPUs of a very busy
 machine, the survivor read 95,000 to 190,000 single blocks instead of 27 to 2,000, loaded 0.3 to 0.8 GB instead of 1.0 to 1.9, and had the longer pause each time.
 
-**Cost.** In a takeover, callers with a retry budget can get `throttled` where they used to get a page after seconds.
+**Tried and reverted.** While loads were queueing, a read got `throttled` if more than four waited for its load. A tester, a model, showed that loads also queue on an idle server, for their
+buffers. On a store with 2 MB/s per connection, ten exports that had taken 5 s all timed out, and SQLite scans took 245 s instead of 6.
 The refusals also cost CPU time: in three such pairs of runs with the final rule, the survivor refused 139,000 to 202,000 reads for their loads, read 5,500 to 14,000 single blocks, and used 18 to 25 CPU seconds instead of 16 to 19.
 In those and one more pair, the worst pause was 9.1, 13.4, 9.3 and 9.5 s, against 9.6, 5.2, 3.9 and 11.4 s before. The machine's load varied as much, so a longer pause is neither shown nor excluded.
 
-**What remains.** A request waits for its database's attach. With 2 CPUs for the survivor of `peak-failover`, the last of 2,000 attaches ended after 10 s. A read of many pages of a queued layer
-continues with fewer at a time, and each step can wait for 0.5 s.
+**What remains.** A request waits for its database's attach. With 2 CPUs for the survivor of `peak-failover`, the last of 2,000 attaches ended after 10 s.
 
-**Tests.** In `cold_reads`: `many_cold_reads_do_not_wait_for_a_slow_download`, `while_loads_are_queueing_a_few_cold_reads_are_served_and_many_are_refused` and `consecutive_cold_reads_wait_only_once_for_a_slow_download_and_none_is_refused`.
+**Tests.** In `cold_reads`: `many_cold_reads_do_not_wait_for_a_slow_download`, `cold_reads_are_served_while_loads_are_queueing` and `consecutive_cold_reads_wait_only_once_for_a_slow_download_and_none_is_refused`.

@@ -16,7 +16,6 @@ The wait for loads was seen in the runs, and the three other waits of reads were
 ## Runs
 
 The server had 2 CPUs of a machine with a load average of 40 to 120, so the runs compare only roughly. Each is a single one. In the earlier build only reads accept refusals.
-The later build did not yet limit single blocks while loads are queueing.
 
 | Longest read or refusal, s | Before | After |
 |---|---|---|

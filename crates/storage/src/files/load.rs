@@ -36,9 +36,6 @@ const BYTES_PER_MISS: u64 = 2 << 20;
 /// Reads wait for a load until this long after its start. Then they also fetch their single blocks,
 /// which the store serves or refuses by the rules for any other read.
 const MAX_LOAD_WAIT: Duration = Duration::from_millis(500);
-/// While loads are queueing, single blocks would prolong that queue. Each read then waits for
-/// `MAX_LOAD_WAIT` itself, and is refused if more than this many wait for its load.
-const MAX_HEDGED_READ_COUNT: usize = 4;
 
 #[derive(Clone)]
 enum LoadProgress {
@@ -61,10 +58,6 @@ impl LoadState {
     #[inline]
     pub fn is_cold(&self) -> bool {
         self.is_cold.load(Relaxed)
-    }
-
-    fn count_waiters(&self) -> usize {
-        self.current.lock().upgrade().map_or(0, |load| load.progress.receiver_count())
     }
 }
 
@@ -143,16 +136,9 @@ impl Layer {
             }
         }
         let load = load.unwrap_or_else(|| self.start_load(Priority::Handover));
-        let (load_start_time, arrival_time) = (load.start_time, Instant::now());
+        let wait_deadline = load.start_time + MAX_LOAD_WAIT;
         let hedge = async {
-            let downloads = &store.memory.downloads;
-            sleep_until(load_start_time + MAX_LOAD_WAIT).await;
-            if downloads.has_waiters() {
-                sleep_until(arrival_time + MAX_LOAD_WAIT).await;
-                if self.load_state.count_waiters() > MAX_HEDGED_READ_COUNT {
-                    return Err(downloads.record_refusal().into());
-                }
-            }
+            sleep_until(wait_deadline).await;
             fetch_single_block().await
         };
         let content = tokio::select! {

@@ -93,7 +93,7 @@ async fn consecutive_cold_reads_wait_only_once_for_a_slow_download_and_none_is_r
 }
 
 #[tokio::test(start_paused = true)]
-async fn while_loads_are_queueing_a_few_cold_reads_are_served_and_many_are_refused() {
+async fn cold_reads_are_served_while_loads_are_queueing() {
     let config =
         StorageConfig { is_compression_enabled: false, ..StorageConfig::new(1 << 30, 1 << 30) };
     let (mut cluster, a, _, first) = start_cluster(config).await;
@@ -114,15 +114,8 @@ async fn while_loads_are_queueing_a_few_cold_reads_are_served_and_many_are_refus
         let reads = check_pages(database, PAGE_COUNT - 5..PAGE_COUNT - 1);
         timeout(Duration::from_secs(1), reads).await.expect("the reads wait for the download");
     }
-    let earlier_count = server.engine.get_statistics().remote_block_reads;
-    let pages = PAGE_COUNT - 105..PAGE_COUNT - 5;
-    let reads = join_all(pages.map(|page| databases[1].attachment.read_page(page, Lsn(1))));
-    let outcomes = timeout(Duration::from_secs(1), reads).await.unwrap();
-    assert!(
-        outcomes.iter().flat_map(|it| it.as_ref().err()).all(|it| it.code == ErrorCode::Throttled)
-    );
-    let block_count = server.engine.get_statistics().remote_block_reads - earlier_count;
-    assert!(block_count <= 8, "{block_count} single blocks were read");
+    let reads = check_pages(&databases[1], PAGE_COUNT - 105..PAGE_COUNT - 5);
+    timeout(Duration::from_secs(1), reads).await.expect("the reads wait for the download");
 }
 
 #[tokio::test(start_paused = true)]
