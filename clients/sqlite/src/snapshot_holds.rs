@@ -180,3 +180,41 @@ impl SnapshotHolds {
         Ok(reader.compute_hold_delay(retention_s).is_zero())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use pagestore_client::{Client, ClientConfig, DatabaseInfo, DatabaseState};
+    use pagestore_types::{DatabaseId, PageSize, ServerAddress};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_hold_is_due_within_half_of_a_short_retention_although_no_status_arrives() {
+        let silent_server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = silent_server.local_addr().unwrap().to_string();
+        let client = Client::new(ClientConfig::new(&address, "token".to_owned())).unwrap();
+        let remote = client.open_database_from_info(DatabaseInfo {
+            id: DatabaseId(1),
+            name: "items".parse().unwrap(),
+            state: DatabaseState::Active,
+            server: ServerAddress { id: "server".parse().unwrap(), address },
+            page_size: PageSize::DEFAULT,
+            is_protected: false,
+            is_pinned: false,
+            name_version: 0,
+            token_generation: 0,
+        });
+        for retention_s in 1..=4 {
+            let holds = SnapshotHolds::new(remote.clone(), Some(retention_s));
+            let reader = Reader { lsn: Lsn(1), start_time: Instant::now(), is_past_version: false };
+            sleep(CHECK_INTERVAL).await;
+            assert!(holds.is_hold_needed(reader).await.unwrap());
+            let hold_delay = reader.start_time.elapsed();
+            // The two timers round up to whole milliseconds.
+            let max_delay = Duration::from_millis(retention_s * 500 + 2);
+            assert!(hold_delay <= max_delay, "{hold_delay:?} at a retention of {retention_s} s");
+        }
+    }
+}

@@ -292,7 +292,8 @@ fn a_snapshot_is_held_although_no_status_arrives() {
 fn a_first_snapshot_is_held_within_a_short_retention_although_no_status_arrives() {
     let (cluster, proxy) = Proxy::start_cluster();
     cluster.runtime.block_on(cluster.open_database("items").set_retention(Some(2))).unwrap();
-    // A busy machine can delay any one attempt. Each token has its own first snapshot.
+    // This shows that the open passes the retention on. A unit test of `SnapshotHolds` checks the exact
+    // time. A busy machine can delay any one attempt. Each token has its own first snapshot.
     let mut readers = Vec::new();
     let is_held_in_time = (3600..3620).any(|ttl_s| {
         let token = cluster.issue_token("items", Access::Read, ttl_s);
