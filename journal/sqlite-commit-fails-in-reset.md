@@ -9,6 +9,9 @@ Found by the tester of the clients, a model.
 **Fix.** The VFS keeps the error of a commit that fails outside `sqlite3_step`, and fails the connection's next transaction with it, once. That has a plain I/O result code, since a retry loop would absorb `SQLITE_BUSY`.
 No interface tells a step from a reset. But `sqlite3_expanded_sql` renders a statement as a comment if it runs inside the step of another, so the VFS runs one that expands itself.
 `pagestore.sqlite.connect` returns a subclass that raises at the right call: it runs a `RETURNING` statement to its end, and asks `PRAGMA pagestore_check_commit` after a blob or `executemany`.
+The clients' second tester, a model, bypassed that with `sqlite3.Cursor(connection)`, cursor factories and `PRAGMA count_changes`. So any write that returns rows now runs to its end,
+and `commit`, `close` and the end of `with` ask too. The same tester found that kept rows ignored a later `row_factory`, a closed connection and the thread check; each fetch now applies those.
+The Django and SQLAlchemy recipes pass the subclass as `factory`. Without it, fetching only the first of several `RETURNING` rows hid the failure. Django's own one-row inserts did raise.
 
 | Rejected | Reason |
 |---|---|
@@ -18,7 +21,7 @@ No interface tells a step from a reset. But `sqlite3_expanded_sql` renders a sta
 
 **Cost.** A driver that heeds the result of a reset gets the error twice. Python's cursors have one more Python call for each `execute` and fetch (not timed), and keep the rows of a `RETURNING` statement in memory.
 
-**Tests.** `resets::*` of the SQLite tests, and `test_autocommit.py`.
+**Tests.** `resets::*` of the SQLite tests, `recipes::*_raises_a_failed_commit_*`, and `test_autocommit.py`.
 
 **What no fix can remove.** If such a driver runs no further transaction on the connection, no call is left whose result it heeds. Standard error has the message.
 The VFS gets no call between the last write and the close, and refusing blobs outside a transaction would break correct programs. `test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored` is expected to fail.

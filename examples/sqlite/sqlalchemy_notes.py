@@ -5,7 +5,10 @@ from sqlalchemy import create_engine, text
 import pagestore.sqlite
 
 pagestore.sqlite.load_extension()
-engine = create_engine("sqlite:///file:notes?vfs=pagestore&uri=true")
+engine = create_engine(
+    "sqlite:///file:notes?vfs=pagestore&uri=true",
+    connect_args={"factory": pagestore.sqlite.Connection},
+)
 
 with engine.begin() as connection:
     connection.execute(text("CREATE TABLE IF NOT EXISTS notes(text)"))

@@ -9,19 +9,24 @@ import itertools
 import re
 import sqlite3
 from collections.abc import Iterator
-from typing import Any
+from contextlib import closing
+from typing import Any, Literal
 
-_RETURNING = re.compile(r"\bRETURNING\b", re.IGNORECASE)
+# Every statement that changes rows has one of these reserved words.
+_WRITE_KEYWORD = re.compile(r"\b(?:INTO|UPDATE|DELETE)\b", re.IGNORECASE)
+_FAILED_COMMIT_MESSAGE = "the commit of a statement that was reset, or of a closed blob, has failed"
 _LITERALS_AND_COMMENTS = re.compile(
     r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)""", re.DOTALL
 )
 
 
-def _commits_on_reset(connection: sqlite3.Connection, sql: str) -> bool:
+def _commits_on_reset(cursor: sqlite3.Cursor, sql: str) -> bool:
+    """Return whether `sql` writes and returns rows, by `RETURNING` or `PRAGMA count_changes`."""
     return (
-        not connection.in_transaction
-        and _RETURNING.search(sql) is not None
-        and _RETURNING.search(_LITERALS_AND_COMMENTS.sub(" ", sql)) is not None
+        not cursor.connection.in_transaction
+        and cursor.description is not None
+        and _WRITE_KEYWORD.search(sql) is not None
+        and _WRITE_KEYWORD.search(_LITERALS_AND_COMMENTS.sub(" ", sql)) is not None
     )
 
 
@@ -30,9 +35,16 @@ def _check_commit(connection: sqlite3.Connection) -> None:
     try:
         sqlite3.Cursor(connection).execute("PRAGMA main.pagestore_check_commit").close()
     except sqlite3.DatabaseError as error:
-        # Under an authorizer that denies the pragma, the next transaction reports the failure.
-        if str(error) != "not authorized":
+        # The pragma also fails on a closed connection, or by an authorizer or an interrupt.
+        if _FAILED_COMMIT_MESSAGE in str(error):
             raise
+
+
+@functools.cache
+def _is_size_zero_unlimited() -> bool:
+    """Return whether `fetchmany(0)` returns all rows, which depends on the Python version."""
+    with closing(sqlite3.connect(":memory:")) as connection:
+        return bool(connection.execute("SELECT 1").fetchmany(0))
 
 
 @functools.lru_cache(maxsize=64)
@@ -56,31 +68,45 @@ class Cursor(sqlite3.Cursor):
     def execute(self, sql: str, parameters: Any = (), /) -> "Cursor":
         self.__rows = None
         super().execute(sql, parameters)
-        if _commits_on_reset(self.connection, sql):
-            self.__rows = iter(super().fetchall())
+        if _commits_on_reset(self, sql):
+            row_factory, self.row_factory = self.row_factory, None
+            try:
+                self.__rows = iter(sqlite3.Cursor.fetchall(self))
+            finally:
+                self.row_factory = row_factory
         return self
 
     def executemany(self, sql: str, parameters: Any, /) -> "Cursor":
         self.__rows = None
         super().executemany(sql, parameters)
-        if _commits_on_reset(self.connection, sql):
+        if not self.connection.in_transaction:
             _check_commit(self.connection)
         return self
 
+    def __take_rows(self, max_count: int | None) -> list[Any]:
+        assert self.__rows is not None
+        # It returns no row, but raises for a closed cursor or connection, and in another thread.
+        super().fetchall()
+        rows = itertools.islice(self.__rows, max_count)
+        row_factory: Any = self.row_factory
+        return [row if row_factory is None else row_factory(self, row) for row in rows]
+
     def __next__(self) -> Any:
-        return super().__next__() if self.__rows is None else next(self.__rows)
+        return super().__next__() if self.__rows is None else next(iter(self.__take_rows(1)))
 
     def fetchone(self) -> Any:
-        return super().fetchone() if self.__rows is None else next(self.__rows, None)
+        return super().fetchone() if self.__rows is None else next(iter(self.__take_rows(1)), None)
 
     def fetchmany(self, size: int | None = None) -> list[Any]:
         size = self.arraysize if size is None else size
+        rows = super().fetchmany(size)
         if self.__rows is None:
-            return super().fetchmany(size)
-        return list(itertools.islice(self.__rows, size if size >= 0 else None))
+            return rows
+        is_unlimited = size < 0 or (size == 0 and _is_size_zero_unlimited())
+        return self.__take_rows(None if is_unlimited else size)
 
     def fetchall(self) -> list[Any]:
-        return super().fetchall() if self.__rows is None else list(self.__rows)
+        return super().fetchall() if self.__rows is None else self.__take_rows(None)
 
     def close(self) -> None:
         self.__rows = None
@@ -92,6 +118,11 @@ class Blob:
 
     def __init__(self, blob: Any, connection: sqlite3.Connection) -> None:
         self._blob, self._connection = blob, connection
+
+    @property  # type: ignore[misc]
+    def __class__(self) -> type:
+        """Make `isinstance(self, sqlite3.Blob)` true."""
+        return type(self._blob)
 
     def close(self) -> None:
         self._blob.close()
@@ -119,7 +150,27 @@ class Blob:
 
 
 class Connection(sqlite3.Connection):
-    """Raises the error of a failed commit from `execute`, `executemany` and `Blob.close`."""
+    """Raises the error of a failed commit from `execute`, `executemany` and `Blob.close`.
+
+    For a cursor that bypasses `Cursor.execute`, `commit`, `close` and the end of `with` raise it.
+    """
+
+    def commit(self) -> None:
+        # A transaction has reported an earlier failure at its start.
+        if not self.in_transaction:
+            _check_commit(self)
+        super().commit()
+
+    def __exit__(self, exception_type: Any, exception: Any, traceback: Any, /) -> Literal[False]:
+        if exception_type is None and not self.in_transaction:
+            _check_commit(self)
+        return super().__exit__(exception_type, exception, traceback)
+
+    def close(self) -> None:
+        try:
+            _check_commit(self)
+        finally:
+            super().close()
 
     def cursor(self, factory: Any = Cursor) -> Any:
         return super().cursor(combine_factory(factory, Cursor))
@@ -129,6 +180,9 @@ class Connection(sqlite3.Connection):
 
     def executemany(self, sql: str, parameters: Any, /) -> sqlite3.Cursor:
         return super().cursor(Cursor).executemany(sql, parameters)
+
+    def executescript(self, script: str, /) -> sqlite3.Cursor:
+        return super().cursor(Cursor).executescript(script)
 
     if hasattr(sqlite3.Connection, "blobopen"):
 

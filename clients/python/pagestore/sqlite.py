@@ -10,7 +10,8 @@ from pathlib import Path
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
-from pagestore._connection import Connection, combine_factory
+from pagestore._connection import Connection as Connection
+from pagestore._connection import combine_factory
 
 EXTENSION_PATH = Path(__file__).with_name("libpagestore_sqlite.so")
 """The loadable extension, for other bindings and for the `sqlite3` shell."""

@@ -1,7 +1,8 @@
 """Statements that commit when they are closed, whose result the `sqlite3` module ignores."""
 
 import sqlite3
-from contextlib import closing, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 
@@ -10,6 +11,10 @@ import pagestore.sqlite
 pytestmark = pytest.mark.skipif(
     not hasattr(sqlite3.Connection, "blobopen"), reason="it needs Python 3.11"
 )
+
+# What a lost write lock gives at the commit, and with the next transaction.
+FAILED_COMMIT_ERROR_NAMES = {"SQLITE_BUSY_SNAPSHOT", "SQLITE_IOERR_LOCK", "SQLITE_IOERR_READ"}
+INSERT = "INSERT INTO items VALUES (1), (2), (3) RETURNING value"
 
 
 @pytest.fixture
@@ -50,12 +55,21 @@ def test_a_plain_connection_reports_a_failed_commit_with_its_next_statement(clie
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 def test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored(client, name, connection):
-    values = [(b"new",)]
-    with suppress(sqlite3.OperationalError):
-        with closing(sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True)) as writer:
-            write_blob_and_lose_write_lock(client, name, writer)
-        values = connection.execute("SELECT value FROM items").fetchall()
-    assert values == [(b"new",)]
+    writer = sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True)
+    blob = writer.blobopen("items", "value", 1)
+    blob.write(b"new")
+    client.open_database(name).open_writer()
+    try:
+        with closing(writer):
+            blob.close()
+    except sqlite3.OperationalError as error:
+        # Another error is no `AssertionError`, so it fails the test.
+        if error.sqlite_errorname not in FAILED_COMMIT_ERROR_NAMES:
+            raise
+        expected_value = b"old"
+    else:
+        expected_value = b"new"
+    assert connection.execute("SELECT value FROM items").fetchall() == [(expected_value,)]
 
 
 def test_a_blob_is_stored_also_if_the_authorizer_denies_pragmas(connection):
@@ -78,6 +92,9 @@ class CustomCursor(sqlite3.Cursor):
         lambda connection, sql: connection.cursor().execute(sql),
         lambda connection, sql: connection.cursor(CustomCursor).execute(sql),
         lambda connection, sql: connection.executemany(sql, [()]),
+        lambda connection, sql: connection.executescript("PRAGMA count_changes = 1").execute(
+            sql.removesuffix("returning value")
+        ),
     ],
 )
 def test_a_statement_with_unfetched_rows_raises_if_its_commit_fails(
@@ -102,3 +119,86 @@ def test_the_rows_of_a_committed_statement_can_be_fetched_in_every_way(name, con
         assert (cursor.fetchone(), next(cursor), cursor.fetchmany()) == ((1,), (2,), [(3,)])
         assert (cursor.fetchall(), cursor.fetchone(), cursor.rowcount) == ([(4,), (5,)], None, 5)
         assert cursor.execute("SELECT 'returning'").fetchall() == [("returning",)]
+
+
+class BaseCallingCursor(sqlite3.Cursor):
+    def execute(self, *arguments):
+        return sqlite3.Cursor.execute(self, *arguments)
+
+
+@pytest.mark.parametrize(
+    "create_cursor",
+    [
+        sqlite3.Cursor,
+        lambda connection: connection.cursor(BaseCallingCursor),
+        lambda connection: connection.cursor(lambda connection: sqlite3.Cursor(connection)),
+    ],
+)
+@pytest.mark.parametrize(
+    "finish",
+    [
+        lambda connection: connection.commit(),
+        lambda connection: connection.close(),
+        lambda connection: connection.__exit__(None, None, None),
+    ],
+)
+def test_the_connection_raises_the_failed_commit_of_any_dropped_cursor(
+    client, name, connection, create_cursor, finish
+):
+    connection.create_function("fence", 0, lambda: client.open_database(name).open_writer().epoch)
+    create_cursor(connection).execute("INSERT INTO items VALUES (1), (fence()) RETURNING value")
+    with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
+        finish(connection)
+
+
+def test_commit_and_close_succeed_if_no_commit_has_failed(connection):
+    with connection:
+        sqlite3.Cursor(connection).execute(INSERT)
+    connection.set_progress_handler(lambda: 1, 1)
+    connection.commit()
+    connection.close()
+    connection.close()
+
+
+def fetch_with_later_row_factory(connection):
+    connection.row_factory = sqlite3.Row
+    cursor = connection.execute(INSERT)
+    first_row = dict(next(cursor))
+    cursor.row_factory = lambda _, row: row[0]
+    return first_row, list(cursor)
+
+
+def fetch_after_close(connection):
+    cursor = connection.execute(INSERT)
+    connection.close()
+    return cursor.fetchone()
+
+
+def check_blob_type(connection):
+    with connection.blobopen("items", "value", 1) as blob:
+        return isinstance(blob, sqlite3.Blob)
+
+
+@pytest.mark.parametrize(
+    "get_result",
+    [
+        fetch_with_later_row_factory,
+        fetch_after_close,
+        check_blob_type,
+        lambda connection: (
+            ThreadPoolExecutor().submit(connection.execute(INSERT).fetchall).result()
+        ),
+        lambda connection: connection.execute(INSERT).fetchmany(0),
+        lambda connection: connection.execute(INSERT).fetchmany(-1),
+    ],
+)
+def test_the_connection_gives_the_results_of_a_plain_one(connection, get_result):
+    def get_outcome(connection):
+        try:
+            return get_result(connection)
+        except (sqlite3.ProgrammingError, ValueError) as error:
+            return type(error)
+
+    with closing(sqlite3.connect(":memory:", isolation_level=None)) as plain_connection:
+        plain_connection.execute("CREATE TABLE items AS SELECT CAST('old' AS BLOB) AS value")
+        assert get_outcome(connection) == get_outcome(plain_connection)

@@ -46,6 +46,49 @@ fn sqlalchemy_inserts_rows() {
     test_recipe(ClusterAccess::create_python_command, name, expected_outputs, Some("&uri=true"));
 }
 
+/// Runs `script` after the recipe, with a size limit that fails the commit of its `large_value`.
+fn run_after_python_recipe(name: &str, script: &str) -> String {
+    let cluster = TestCluster::start(1);
+    cluster.open_connection("notes", "").execute_batch("CREATE TABLE notes(text)").unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(400_000)), ..Default::default() };
+    cluster.runtime.block_on(cluster.open_database("notes").update_limits(update)).unwrap();
+    let recipe = fs::read_to_string(get_example_path(&format!("sqlite/{name}"))).unwrap();
+    let script = format!("{recipe}large_value = 'x' * 500_000\n{script}");
+    let output = cluster.create_python_command().args(["-c", &script]).output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+#[test]
+#[ignore = "requires Django"]
+fn django_raises_a_failed_commit_of_a_statement_that_returns_rows() {
+    let script = "
+from django.contrib.auth.models import User
+from django.db import OperationalError, connection
+def insert_rows():
+    with connection.cursor() as cursor:
+        cursor.execute('INSERT INTO notes VALUES (1), (%s) RETURNING rowid', [large_value])
+        return cursor.fetchone()
+for insert in [lambda: User.objects.create(username='b', password=large_value), insert_rows]:
+    try: print(insert())
+    except OperationalError as error: print(error)";
+    let expected_output = format!("created Ada\n{}", "database or disk is full\n".repeat(2));
+    assert_eq!(run_after_python_recipe("django_notes.py", script), expected_output);
+}
+
+#[test]
+#[ignore = "requires SQLAlchemy"]
+fn sqlalchemy_raises_a_failed_commit_of_a_statement_that_returns_rows() {
+    let script = "
+from sqlalchemy.exc import OperationalError
+insert = text('INSERT INTO notes VALUES (1), (:value) RETURNING rowid')
+with engine.connect().execution_options(isolation_level='AUTOCOMMIT') as connection:
+    try: print(connection.scalar(insert, {'value': large_value}))
+    except OperationalError as error: print(error.orig)";
+    let output = run_after_python_recipe("sqlalchemy_notes.py", script);
+    assert_eq!(output, "1 notes\ndatabase or disk is full\n");
+}
+
 #[test]
 #[ignore = "requires Node.js and better-sqlite3"]
 fn node_inserts_rows() {
