@@ -12,7 +12,7 @@ schema inherited the hash of the earlier one with the same cookie.
 The change feed does not mark a rewind, and two substitutes were rejected. The difference between the LSN and SQLite's change counter misses a rewind to an
 abandoned version whose counter is one higher. Reloading after every large commit could starve a writer, since SQLite prepares a statement again only 50 times.
 
-**Cost.** In a database with an FTS5 table, each commit hashes the schema pages again, and a new version also reads each settings page.
+**Cost.** In a database with an FTS5 table, a new version also reads each settings page.
 
 **Tests.** In `versions`: `a_connection_drops_fts5_settings_that_a_rewind_has_undone` and
 `a_connection_reloads_its_schema_after_a_rewind_to_an_empty_database_is_undone`.

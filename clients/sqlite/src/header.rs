@@ -4,12 +4,15 @@
 //! cookie. Neither is reliable here: other clients can commit without changing them, and after a
 //! rewind or a restore of the cluster the same values can belong to other content.
 
-use std::ops::Range;
+use std::{
+    hash::{BuildHasher, RandomState},
+    ops::Range,
+};
 
 use pagestore_types::sqlite_schema::SchemaHash;
 pub use pagestore_types::sqlite_schema::{HEADER_BYTES, get_page_size};
 
-use crate::page_cache::Snapshot;
+use crate::page_cache::{Page, Snapshot};
 
 pub const DEFAULT_PAGE_SIZE: u64 = 4096;
 /// The write version, which the read version follows: 1 for a rollback journal, 2 for WAL.
@@ -19,8 +22,7 @@ const PAGE_COUNT_OFFSET: usize = 28;
 const SCHEMA_COOKIE_OFFSET: usize = 40;
 /// The bytes that SQLite compares after a `SHARED` lock to validate its page cache.
 const CACHE_VALIDATION_RANGE: Range<u64> = 24..40;
-/// More schema changes than a restore discards.
-const SCHEMA_COOKIE_STEP: u32 = 1 << 24;
+const MAX_SCHEMA_COOKIE_STEP: u64 = 1 << 24;
 
 fn read_field(header: &[u8], offset: usize) -> u32 {
     u32::from_be_bytes(std::array::from_fn(|index| header[offset + index]))
@@ -48,12 +50,18 @@ pub fn create_empty_file() -> Vec<u8> {
     file
 }
 
-#[derive(Clone, Copy)]
+/// A schema hash, and the stored pages that it depends on.
+pub struct HashedSchema {
+    pub hash: SchemaHash,
+    pub first_page: Page,
+    pub other_page_numbers: Vec<u64>,
+}
+
 struct SchemaVersion {
     snapshot: Snapshot,
     cookie: u32,
     /// `None` if the schema table could not be read, or the database has been empty since.
-    hash: Option<SchemaHash>,
+    schema: Option<HashedSchema>,
 }
 
 /// Makes SQLite discard what it has cached of other versions.
@@ -68,48 +76,57 @@ pub struct HeaderAdapter {
 
 impl HeaderAdapter {
     pub fn has_seen_version(&self, snapshot: Snapshot) -> bool {
-        self.schema_version.is_some_and(|version| version.snapshot == snapshot)
+        self.schema_version.as_ref().is_some_and(|version| version.snapshot == snapshot)
     }
 
     /// Is called with the first page of each version before SQLite sees it.
-    pub fn record_version(
-        &mut self,
-        snapshot: Snapshot,
-        first_page: &[u8],
-        schema_hash: SchemaHash,
-    ) {
-        let (cookie, hash) = (read_field(first_page, SCHEMA_COOKIE_OFFSET), Some(schema_hash));
-        let previous = self.schema_version.replace(SchemaVersion { snapshot, cookie, hash });
+    pub fn record_version(&mut self, snapshot: Snapshot, schema: HashedSchema) {
+        let (cookie, hash) = (read_field(&schema.first_page, SCHEMA_COOKIE_OFFSET), schema.hash);
+        let version = SchemaVersion { snapshot, cookie, schema: Some(schema) };
+        let Some(previous) = self.schema_version.replace(version) else { return };
         // SQLite may not look at a lower cookie before it has risen again.
-        if previous.is_some_and(|previous| {
-            previous.snapshot.history != snapshot.history
-                || previous.cookie > cookie
-                || (previous.cookie == cookie && previous.hash != hash)
-        }) {
-            self.cookie_offset = self.cookie_offset.wrapping_add(SCHEMA_COOKIE_STEP);
+        if previous.snapshot.history != snapshot.history
+            || previous.cookie > cookie
+            || (previous.cookie == cookie && previous.schema.is_none_or(|it| it.hash != hash))
+        {
+            // Stored cookies are arbitrary, so the step applies to the visible cookie. It is random
+            // because SQLite may have parsed an earlier one, to which a fixed step could return.
+            let step = 1 + RandomState::new().hash_one(()) % MAX_SCHEMA_COOKIE_STEP;
+            let visible_cookie = previous.cookie.wrapping_add(self.cookie_offset);
+            self.cookie_offset = visible_cookie.wrapping_add(step as u32).wrapping_sub(cookie);
         }
     }
 
     /// Is called for a version without pages, after which SQLite counts its cookie from zero.
     pub fn record_empty_version(&mut self) {
         if let Some(version) = &mut self.schema_version {
-            version.hash = None;
+            version.schema = None;
         }
     }
 
+    /// Returns the numbers of the pages after the first that the recorded schema hash depends on.
+    pub fn list_schema_pages(&self) -> &[u64] {
+        let schema = self.schema_version.as_ref().and_then(|version| version.schema.as_ref());
+        schema.map_or(&[], |schema| &schema.other_page_numbers)
+    }
+
     /// Is called with the first page of a version that SQLite has written itself.
+    /// `has_written_schema_page` refers to the pages of [`Self::list_schema_pages`].
     pub fn record_own_version(
         &mut self,
         snapshot: Snapshot,
         first_page: &[u8],
-        compute_schema_hash: impl FnOnce() -> Option<SchemaHash>,
+        has_written_schema_page: bool,
+        hash_schema: impl FnOnce() -> Option<HashedSchema>,
     ) {
         let cookie = read_field(first_page, SCHEMA_COOKIE_OFFSET);
-        let unchanged = self.schema_version.filter(|previous| {
-            previous.cookie == cookie && previous.hash.is_some_and(|hash| !hash.has_fts5_settings)
-        });
-        let hash = unchanged.map_or_else(compute_schema_hash, |previous| previous.hash);
-        self.schema_version = Some(SchemaVersion { snapshot, cookie, hash });
+        // `PRAGMA writable_schema` and FTS5 change hashed pages without changing the cookie.
+        let schema = (self.schema_version.take())
+            .filter(|previous| previous.cookie == cookie && !has_written_schema_page)
+            .and_then(|previous| previous.schema)
+            .filter(|schema| schema.first_page[HEADER_BYTES..] == first_page[HEADER_BYTES..])
+            .or_else(hash_schema);
+        self.schema_version = Some(SchemaVersion { snapshot, cookie, schema });
     }
 
     /// Adjusts the bytes that SQLite has read from `offset`.

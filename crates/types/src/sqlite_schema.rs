@@ -23,11 +23,7 @@ const TEXT_ENCODING_OFFSET: usize = 59;
 const MIN_PAGE_SIZE: u64 = 512;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct SchemaHash {
-    value: u64,
-    /// If so, the hash can change without the schema cookie.
-    pub has_fts5_settings: bool,
-}
+pub struct SchemaHash(u64);
 
 /// A page of a hashed table. SQLite counts pages from 1.
 struct PageReference {
@@ -49,7 +45,6 @@ pub fn get_page_size(header: &[u8]) -> u64 {
 /// what is malformed, which SQLite reports itself.
 pub struct SchemaHasher {
     hasher: FxHasher,
-    has_fts5_settings: bool,
     text_encoding: u8,
     usable_size: usize,
     page_count: u64,
@@ -66,7 +61,6 @@ impl SchemaHasher {
         let page_size = get_page_size(header).max(MIN_PAGE_SIZE);
         Self {
             hasher: FxHasher::default(),
-            has_fts5_settings: false,
             text_encoding: header[TEXT_ENCODING_OFFSET],
             usable_size: page_size as usize - usize::from(header[RESERVED_BYTES_OFFSET]),
             page_count: file_size / page_size,
@@ -108,13 +102,12 @@ impl SchemaHasher {
                 read_reference(page, 0, true).map(|it| PageReference { partial_row, ..it }),
             );
         } else {
-            self.has_fts5_settings |= page[start] == INDEX_LEAF_PAGE_TYPE;
             list_references(&page[..self.usable_size], start, self.text_encoding, pending);
         }
     }
 
     pub fn finish(self) -> SchemaHash {
-        SchemaHash { value: self.hasher.finish(), has_fts5_settings: self.has_fts5_settings }
+        SchemaHash(self.hasher.finish())
     }
 }
 

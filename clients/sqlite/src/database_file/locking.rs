@@ -3,14 +3,14 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use pagestore_client::ErrorCode;
-use pagestore_types::sqlite_schema::{SchemaHash, SchemaHasher};
+use pagestore_types::sqlite_schema::SchemaHasher;
 
 use super::{DatabaseFile, WriteState, split_at_pages};
 use crate::{
     connection_state::CommitPhase,
     error::{Error, Result},
-    header::{self, HEADER_BYTES},
-    page_cache::Snapshot,
+    header::{self, HEADER_BYTES, HashedSchema},
+    page_cache::{Page, Snapshot},
     prefetch::SnapshotReader,
     temporary_file::TemporaryFile,
     transaction::Transaction,
@@ -93,8 +93,7 @@ impl DatabaseFile {
                 }
                 if snapshot.page_count > 0 {
                     let first_page = reader.read_page(0)?;
-                    let schema_hash = hash_schema(reader, &first_page)?;
-                    self.header.record_version(snapshot, &first_page, schema_hash);
+                    self.header.record_version(snapshot, hash_schema(reader, first_page)?);
                 } else {
                     self.header.record_empty_version();
                 }
@@ -236,6 +235,8 @@ impl DatabaseFile {
     pub(super) fn send_commit(&mut self) -> Result<()> {
         self.inherit_credentials()?;
         let mut first_page = vec![0; self.get_reader()?.database.get_page_size()];
+        let has_written_schema_page = matches!(&self.write_state, WriteState::Writing(it)
+            if self.header.list_schema_pages().iter().any(|&page| it.has_written_page(page)));
         let transaction = self.get_transaction()?;
         let has_first_page = transaction.read_page(0, 0, &mut first_page)?;
         let snapshot = transaction.commit()?;
@@ -246,23 +247,25 @@ impl DatabaseFile {
         self.get_reader()?.reset(snapshot);
         if has_first_page && let Some(reader) = &mut self.reader {
             // The commit is durable, so a failed read must not be reported.
-            self.header.record_own_version(snapshot, &first_page, || {
-                hash_schema(reader, &first_page).ok()
+            self.header.record_own_version(snapshot, &first_page, has_written_schema_page, || {
+                hash_schema(reader, first_page[..].into()).ok()
             });
         }
         Ok(())
     }
 }
 
-fn hash_schema(reader: &mut SnapshotReader, first_page: &[u8]) -> Result<SchemaHash> {
+fn hash_schema(reader: &mut SnapshotReader, first_page: Page) -> Result<HashedSchema> {
     let page_size = first_page.len();
     let file_size = reader.snapshot.page_count.saturating_mul(page_size as u64);
-    let mut hasher = SchemaHasher::new(first_page, file_size);
+    let mut hasher = SchemaHasher::new(&first_page, file_size);
+    let mut other_page_numbers = Vec::new();
     while let Some((buffer, offset)) = hasher.request_page() {
         for (page, page_offset, range) in split_at_pages(offset, buffer.len(), page_size) {
             let content = reader.read_page(page)?;
+            other_page_numbers.extend((page > 0).then_some(page));
             buffer[range.clone()].copy_from_slice(&content[page_offset..][..range.len()]);
         }
     }
-    Ok(hasher.finish())
+    Ok(HashedSchema { hash: hasher.finish(), first_page, other_page_numbers })
 }

@@ -165,6 +165,95 @@ fn a_connection_reloads_its_schema_after_a_rewind_to_an_empty_database_is_undone
     assert_eq!(query_value::<i64>(&connection, "SELECT a FROM items"), 1);
 }
 
+fn create_named_tables(connection: &Connection, names: [&str; 2]) {
+    for name in names {
+        let sql = format!("CREATE TABLE {name} AS SELECT '{name}' AS value");
+        connection.execute_batch(&sql).unwrap();
+    }
+}
+
+#[test]
+fn an_idle_connection_sees_a_schema_that_was_created_with_another_cookie_offset() {
+    let cluster = TestCluster::start(1);
+    let writer = cluster.open_connection("shop", "");
+    let recreate_tables = |names| {
+        let lsn = get_lsn(&writer);
+        writer.execute_batch("CREATE TABLE migration(value)").unwrap();
+        rewind_to_lsn(&cluster, "shop", lsn);
+        assert_integrity(&writer);
+        rewind_to_lsn(&cluster, "shop", 0);
+        create_named_tables(&writer, names);
+    };
+    create_named_tables(&writer, ["orders", "sessions"]);
+    recreate_tables(["orders", "sessions"]);
+    let (idle, sql) = (cluster.open_connection("shop", ""), "SELECT value FROM sessions");
+    assert_eq!(query_value::<String>(&idle, sql), "sessions");
+    recreate_tables(["sessions", "orders"]);
+    assert_eq!(query_value::<String>(&idle, sql), "sessions");
+}
+
+#[test]
+fn an_idle_connection_sees_a_schema_with_any_assigned_cookie() {
+    let cluster = TestCluster::start(1);
+    for (index, difference) in [0, -1, 1 << 24, -(1 << 24), -(2 << 24)].into_iter().enumerate() {
+        let name = &format!("shop{index}");
+        let [writer, idle] = [(); 2].map(|()| cluster.open_connection(name, ""));
+        let sql = "SELECT value FROM sessions";
+        create_named_tables(&writer, ["orders", "sessions"]);
+        writer.pragma_update(None, "schema_version", 1 << 30).unwrap();
+        assert_eq!(query_value::<String>(&idle, sql), "sessions");
+        writer.execute_batch("DROP TABLE orders; DROP TABLE sessions; VACUUM").unwrap();
+        create_named_tables(&writer, ["sessions", "orders"]);
+        writer.pragma_update(None, "schema_version", (1 << 30) + difference).unwrap();
+        assert_eq!(query_value::<String>(&idle, sql), "sessions", "{difference}");
+    }
+}
+
+#[test]
+fn a_connection_drops_its_own_schema_edit_that_a_rewind_has_undone() {
+    let cluster = TestCluster::start(1);
+    // The edit changes only the first page, another leaf page, or an overflow page.
+    for (name, table_count, comment_length) in
+        [("first", 0, 0), ("leaf", 60, 0), ("overflow", 0, 20_000)]
+    {
+        let connection = cluster.open_connection(name, "");
+        let (padding, comment) = ("x".repeat(200), "x".repeat(comment_length));
+        let tables: Vec<_> =
+            (0..table_count).map(|index| format!("CREATE TABLE t{index}({padding});")).collect();
+        let sql = format!(
+            "BEGIN; {} CREATE TABLE items(/* {comment} */ price DEFAULT 10); COMMIT",
+            tables.concat()
+        );
+        connection.execute_batch(&sql).unwrap();
+        let lsn = get_lsn(&connection);
+        let sql = "PRAGMA writable_schema = ON;
+             UPDATE sqlite_schema SET sql = replace(sql, '10', '99') WHERE name = 'items';
+             PRAGMA writable_schema = RESET";
+        connection.execute_batch(sql).unwrap();
+        let insert_default = || {
+            connection.execute_batch("INSERT INTO items DEFAULT VALUES").unwrap();
+            query_value::<i64>(&connection, "SELECT price FROM items")
+        };
+        assert_eq!(insert_default(), 99, "{name}");
+        rewind_to_lsn(&cluster, name, lsn);
+        assert_eq!(insert_default(), 10, "{name}");
+    }
+}
+
+#[test]
+fn commits_without_a_rewind_keep_the_stored_schema_cookie_visible() {
+    let cluster = TestCluster::start(1);
+    let connections = [(); 2].map(|()| cluster.open_isolated_connection("items", ""));
+    for (index, connection) in (0..4).zip(connections.iter().cycle()) {
+        let sql = format!("CREATE TABLE t{index}(value); INSERT INTO t0 VALUES (1)");
+        connection.execute_batch(&sql).unwrap();
+        for connection in &connections {
+            connection.execute_batch("INSERT INTO t0 VALUES (1)").unwrap();
+            assert_eq!(query_value::<i64>(connection, "PRAGMA schema_version"), index + 1);
+        }
+    }
+}
+
 #[test]
 fn a_connection_drops_fts5_settings_that_a_rewind_has_undone() {
     let cluster = TestCluster::start(1);
