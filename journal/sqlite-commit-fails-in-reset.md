@@ -13,6 +13,10 @@ The clients' second tester, a model, bypassed that with `sqlite3.Cursor(connecti
 and `commit`, `close` and the end of `with` ask too. The same tester found that kept rows ignored a later `row_factory`, a closed connection and the thread check; each fetch now applies those.
 The Django and SQLAlchemy recipes pass the subclass as `factory`. Without it, fetching only the first of several `RETURNING` rows hid the failure. Django's own one-row inserts did raise.
 
+A tester of the fixes, a model, found three more losses. FTS5 and `auto_vacuum` read pages in a commit, and failed reads were not kept. SQLite's schema check after a parse error consumed the kept error,
+which now goes only to a statement that runs. An authorizer that denies functions failed the query for a step. Where a step cannot be told from a reset (under that authorizer, or in a
+page access beside another running statement, which may be that of FTS5), the failure of a `RETURNING` statement is kept, and so may be reported twice.
+
 | Rejected | Reason |
 |---|---|
 | Repeat every failure of a `RETURNING` statement. | Django inserts that way and sees the error, so its retry would fail too. |

@@ -29,4 +29,7 @@ the data version under the backup's lock (`a_failed_commit_keeps_what_another_co
 if that is missing. The VFS said that no file exists, so a failed commit kept all 1,500 changed rows. It now reports the super-journal of the thread's last commit as existing. The bundled 3.55
 is not affected, so the test is in Python: `test_a_failed_commit_with_a_super_journal_rolls_back_a_temporary_table`.
 
+A tester, a model, found that this failed for a repeated `COMMIT`, whose super-journal has another name, and with a local main database, whose rollback deletes the real file. When its first commit phase fails,
+the VFS now invalidates that record in the journals of temporary databases. It cannot intercept the write, since such a journal can be in memory (`test_a_repeated_or_refused_commit_rolls_back_a_large_temporary_table`).
+
 **Open.** SQLite refuses that restore while a query of the connection is unfinished, so the first tables remain then (`..._beside_an_unfinished_query`, expected to fail).

@@ -2,6 +2,7 @@
 
 import sqlite3
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -28,4 +29,38 @@ def test_a_failed_commit_with_a_super_journal_rolls_back_a_temporary_table(
         connection.rollback()
         assert connection.execute("SELECT sum(value) FROM staging").fetchall() == [(0,)]
         connection.execute("UPDATE staging SET value = 2")
+        assert connection.execute("PRAGMA temp.integrity_check").fetchall() == [("ok",)]
+
+
+@pytest.mark.parametrize("has_local_main", [False, True])
+# The journal of the first change is a file, and that of the second stays in memory.
+@pytest.mark.parametrize(
+    "change",
+    ["UPDATE staging SET value = 1", "INSERT INTO staging SELECT 1, payload FROM staging"],
+)
+def test_a_repeated_or_refused_commit_rolls_back_a_large_temporary_table(
+    client: Client, name: str, tmp_path: Path, has_local_main: bool, change: str
+) -> None:
+    pagestore.sqlite.load_extension()
+    main_uri = f"file:{tmp_path}/main.db" if has_local_main else f"file:{name}?vfs=pagestore"
+    with closing(sqlite3.connect(main_uri, uri=True, isolation_level=None)) as connection:
+        connection.executescript(f"""
+            PRAGMA temp_store = FILE; CREATE TABLE items(value);
+            ATTACH 'file:{name}-events?vfs=pagestore' AS other; CREATE TABLE other.events(value);
+            CREATE TEMP TABLE staging AS
+                WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM numbers LIMIT 1500)
+                SELECT 0 AS value, zeroblob(3000) AS payload FROM numbers;
+            BEGIN IMMEDIATE; INSERT INTO events VALUES (1); {change};
+        """)
+        if has_local_main:
+            connection.execute("INSERT INTO items VALUES (1)")
+        else:
+            client.open_database(f"{name}-events").open_writer()
+        for _ in range(2):
+            if connection.in_transaction:
+                with pytest.raises(sqlite3.OperationalError):
+                    connection.commit()
+        connection.rollback()
+        totals = connection.execute("SELECT count(*), sum(value) FROM staging").fetchall()
+        assert totals == [(1500, 0)]
         assert connection.execute("PRAGMA temp.integrity_check").fetchall() == [("ok",)]

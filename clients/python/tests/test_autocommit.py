@@ -202,3 +202,9 @@ def test_the_connection_gives_the_results_of_a_plain_one(connection, get_result)
     with closing(sqlite3.connect(":memory:", isolation_level=None)) as plain_connection:
         plain_connection.execute("CREATE TABLE items AS SELECT CAST('old' AS BLOB) AS value")
         assert get_outcome(connection) == get_outcome(plain_connection)
+
+
+def test_a_failed_commit_is_reported_if_the_authorizer_denies_functions(client, name, connection):
+    connection.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_FUNCTION))
+    with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
+        write_blob_and_lose_write_lock(client, name, connection)

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::{
     error::{Error, Result},
-    interface::{Connection, JournalHandle, LocalFileObserver, OtherDatabase},
+    interface::{Connection, JournalHandle, LocalFileObserver, OtherDatabase, ffi},
     options::Credentials,
 };
 
@@ -128,6 +128,10 @@ impl ConnectionState {
         self.inner.lock().unreported_failure.get_or_insert(error);
     }
 
+    pub fn has_unreported_failure(&self) -> bool {
+        self.inner.lock().unreported_failure.is_some()
+    }
+
     /// Returns a recorded failure once.
     pub fn take_unreported_failure(&self) -> Result<()> {
         self.inner.lock().unreported_failure.take().map_or(Ok(()), Err)
@@ -145,7 +149,10 @@ impl ConnectionState {
     pub fn register_stored_commit(self: &Arc<Self>, connection: Connection) -> Arc<()> {
         connection.observe_temporary_files(Arc::<Self>::downgrade(self));
         let registration = Arc::default();
-        self.inner.lock().stored_commit = Arc::downgrade(&registration);
+        let mut inner = self.inner.lock();
+        inner.stored_commit = Arc::downgrade(&registration);
+        // A failure that was recorded during this transaction has not prevented its commit.
+        inner.unreported_failure = None;
         registration
     }
 
@@ -178,7 +185,10 @@ impl ConnectionState {
     /// Sends the commit that waits for the deletion of the super-journal `path`, if there is one.
     pub fn delete_super_journal(path: &str) -> Result<()> {
         let Some((connection, _)) = Self::find_by_super_journal(path) else { return Ok(()) };
-        connection.use_write_locked_files(|file| file.commit_at_super_journal_deletion())
+        connection.use_write_locked_files(|file| {
+            file.commit_at_super_journal_deletion()
+                .inspect_err(|error| file.record_failure(error, ffi::SQLITE_IOERR_WRITE, false))
+        })
     }
 
     /// Checks a commit for which SQLite opens the super-journal `path` through this VFS. That

@@ -2,7 +2,7 @@
 
 use crate::{error::Result, temporary_file::TemporaryFile, virtual_file::VirtualFile};
 
-const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
+pub const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 
 /// Returns what to write to a journal in place of `data`.
 ///

@@ -50,8 +50,8 @@ pub trait VirtualFile {
         Ok(())
     }
 
-    /// Follows a failed write, truncation or commit phase, whose result code has `default_code`.
-    fn record_write_failure(&mut self, _error: &Error, _default_code: c_int) {}
+    /// Follows a failed page access, truncation or commit phase, whose result code has `default_code`.
+    fn record_failure(&mut self, _error: &Error, _default_code: c_int, _is_page_access: bool) {}
 
     /// Discards any writes that have not been committed.
     fn end_write(&mut self) {}

@@ -222,7 +222,12 @@ impl VirtualFile for DatabaseFile {
             return Ok(());
         }
         self.expire_prepared_pragmas();
-        self.report_earlier_failure()?;
+        // Outside a step SQLite can discard the error, as in its schema check after a syntax error.
+        if self.connection_state.has_unreported_failure()
+            && self.connection.is_in_step() != Some(false)
+        {
+            self.report_earlier_failure()?;
+        }
         self.check_locking_mode()?;
         if !self.options.is_read_only {
             self.connection_state.inspect_local_files(self.connection);
@@ -267,6 +272,7 @@ impl VirtualFile for DatabaseFile {
     fn prepare_commit(&mut self, has_super_journal: bool) -> Result<()> {
         self.expire_prepared_pragmas();
         self.run_first_commit_phase(has_super_journal)
+            .inspect_err(|_| self.connection.erase_earlier_super_journal_records())
     }
 
     fn commit_at_super_journal_deletion(&mut self) -> Result<()> {
@@ -291,10 +297,10 @@ impl VirtualFile for DatabaseFile {
         }
     }
 
-    fn record_write_failure(&mut self, error: &Error, default_code: c_int) {
+    fn record_failure(&mut self, error: &Error, default_code: c_int, is_page_access: bool) {
         // After a stored commit, only its rollback can fail.
         if matches!(self.write_state, WriteState::Writing(_))
-            && self.connection.is_committing_in_reset()
+            && self.connection.may_be_committing_in_reset(is_page_access)
         {
             self.connection_state.record_unreported_failure(Error::FailedCommitInReset {
                 result_code: error.get_result_code(default_code),

@@ -29,6 +29,7 @@ use super::{
 };
 use crate::{
     error::Result,
+    journal::{JOURNAL_MAGIC, omit_super_journal_record},
     runtime::{Completion, PendingResult},
     virtual_file::VirtualFile,
 };
@@ -83,6 +84,33 @@ impl JournalHandle {
             }
             // An unreadable journal may have any change.
             _ => Some([u8::MAX; JOURNAL_HEADER_BYTES]),
+        }
+    }
+
+    /// Invalidates the name of a super-journal at the end of the journal, if there is one.
+    fn erase_super_journal_record(self) {
+        if !self.is_open() {
+            return;
+        }
+        let (mut size, mut end) = (0, [0_u8; JOURNAL_MAGIC.len()]);
+        let length = end.len() as c_int;
+        // SAFETY: the journal is open and belongs to the calling thread's connection, and both
+        // buffers have `length` bytes.
+        unsafe {
+            let methods = &*(*self.0).methods;
+            (methods.file_size)(self.0, &mut size);
+            let offset = size - i64::from(length);
+            if offset > 0
+                && (methods.read)(self.0, end.as_mut_ptr().cast(), length, offset) == ffi::SQLITE_OK
+                && end == JOURNAL_MAGIC
+            {
+                (methods.write)(
+                    self.0,
+                    omit_super_journal_record(&end).as_ptr().cast(),
+                    length,
+                    offset,
+                );
+            }
         }
     }
 
@@ -301,6 +329,11 @@ impl Connection {
         (self.list_databases().take_while(|&(_, file)| !ptr::eq(file, self.file)))
             .filter(|(schema, _)| self.is_temporary(schema))
             .map(|(schema, _)| (schema, JournalHandle(self.get_journal_file(schema))))
+    }
+
+    /// Lets SQLite roll those back after their first commit phase, also without the super-journal.
+    pub fn erase_earlier_super_journal_records(self) {
+        self.list_earlier_temporary_databases().for_each(|(_, it)| it.erase_super_journal_record());
     }
 
     /// Returns whether one of those has changed, and was not empty.
@@ -602,12 +635,37 @@ impl Connection {
     }
 
     /// Returns whether a statement or a blob handle is committing outside `sqlite3_step`, that is in
-    /// `sqlite3_reset`, `sqlite3_finalize` or `sqlite3_blob_close`.
-    pub fn is_committing_in_reset(self) -> bool {
+    /// `sqlite3_reset`, `sqlite3_finalize` or `sqlite3_blob_close`. If unknown, it returns whether it can.
+    pub fn may_be_committing_in_reset(self, is_page_access: bool) -> bool {
+        let list_writes =
+            || self.list_running_statements().filter(|(_, is_read_only)| !is_read_only);
         // SAFETY: the connection is open.
-        (unsafe { self.host.api.get_autocommit()(self.pointer) } != 0)
-            && self.list_running_statements().any(|(_, is_read_only)| !is_read_only)
-            && self.query_text(NESTING_QUERY).as_deref() == Some("0")
+        if unsafe { self.host.api.get_autocommit()(self.pointer) } == 0
+            || list_writes().count() == 0
+        {
+            return false;
+        }
+        let has_returning =
+            |sql: &[u8]| sql.windows(9).any(|word| word.eq_ignore_ascii_case(b"returning"));
+        match self.is_in_step() {
+            Some(false) => true,
+            // A virtual table, such as FTS5, steps its own statements during a commit.
+            Some(true) => {
+                is_page_access
+                    && self.list_running_statements().count() > 1
+                    && list_writes().any(|(sql, _)| has_returning(sql))
+            }
+            // A blob handle has no text.
+            None => list_writes().any(|(sql, _)| sql.is_empty() || has_returning(sql)),
+        }
+    }
+
+    /// Returns whether `sqlite3_step` is running, unless an authorizer or an interrupt fails the query.
+    pub fn is_in_step(self) -> Option<bool> {
+        if self.list_running_statements().next().is_none() {
+            return Some(false);
+        }
+        self.query_text(NESTING_QUERY).map(|result| result != "0")
     }
 
     /// Computes the result of [`NESTING_QUERY`]. SQLite expands a nested statement as a comment.

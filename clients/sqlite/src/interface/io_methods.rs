@@ -127,7 +127,7 @@ fn run_method(
     file.host.run_callback(default_code, || file.use_content(body))
 }
 
-/// Like [`run_method`], for a call that can be part of a commit.
+/// Like [`run_method`], for a truncation or a phase of a commit.
 #[inline]
 fn run_write_method(
     file: *mut ffi::File,
@@ -135,7 +135,7 @@ fn run_write_method(
     body: impl FnOnce(&mut dyn VirtualFile) -> Result<()>,
 ) -> c_int {
     run_method(file, default_code, |file| {
-        body(file).inspect_err(|error| file.record_write_failure(error, default_code))?;
+        body(file).inspect_err(|error| file.record_failure(error, default_code, false))?;
         Ok(ffi::SQLITE_OK)
     })
 }
@@ -161,7 +161,8 @@ unsafe extern "C" fn read_file(
         let available_length = file.get_size().saturating_sub(offset as u64).min(length as u64);
         let (available, missing) = buffer.split_at_mut(available_length as usize);
         if !available.is_empty() {
-            file.read_at(available, offset as u64)?;
+            file.read_at(available, offset as u64)
+                .inspect_err(|error| file.record_failure(error, ffi::SQLITE_IOERR_READ, true))?;
         }
         missing.fill(0);
         Ok(if missing.is_empty() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
@@ -193,10 +194,12 @@ unsafe extern "C" fn write_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    run_write_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
+    run_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
         // SAFETY: `data` has `length` readable bytes.
         let data = unsafe { slice::from_raw_parts(data.cast(), length as usize) };
-        file.write_at(data, offset as u64).map_err(Error::require_rollback)
+        let result = file.write_at(data, offset as u64).map_err(Error::require_rollback);
+        result.inspect_err(|error| file.record_failure(error, ffi::SQLITE_IOERR_WRITE, true))?;
+        Ok(ffi::SQLITE_OK)
     })
 }
 

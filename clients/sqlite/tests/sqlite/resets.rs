@@ -60,3 +60,42 @@ fn a_stored_commit_and_a_failure_in_a_step_do_not_fail_the_next_transaction() {
         assert_eq!(query_value::<i64>(&connection, SUM), expected_sum);
     }
 }
+
+#[test]
+fn a_statement_that_fails_to_compile_leaves_the_failure_to_the_next_transaction() {
+    let cluster = TestCluster::start(1);
+    let connection = open_items(&cluster);
+    run_update(&cluster, &connection, true, true);
+    for _ in 0..3 {
+        assert_failure(&connection, "SELECT * FROM missing", SQLITE_ERROR);
+    }
+    assert_failure(&connection, SUM, SQLITE_IOERR_READ);
+    assert_eq!(query_value::<i64>(&connection, SUM), 0);
+}
+
+#[test]
+fn a_commit_that_fails_in_a_reset_on_a_page_read_is_reported() {
+    let cluster = TestCluster::start(1);
+    let fts5_schema = "CREATE TABLE items(value); CREATE VIRTUAL TABLE search USING fts5(value);
+        CREATE TRIGGER index_item AFTER INSERT ON items BEGIN INSERT INTO search VALUES (new.value); END";
+    let vacuum_schema = "PRAGMA auto_vacuum = FULL; CREATE TABLE items(value)";
+    for (name, schema, sql) in [
+        ("fts5", fts5_schema, "INSERT INTO items VALUES ('a'), ('b') RETURNING rowid"),
+        ("vacuum", vacuum_schema, "DELETE FROM items WHERE rowid <= 20 RETURNING rowid"),
+    ] {
+        let fill = "WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM numbers LIMIT 5000)
+            INSERT INTO items SELECT hex(randomblob(500)) FROM numbers";
+        let writer = cluster.open_isolated_connection(name, "");
+        writer.execute_batch(&format!("{schema}; {fill}")).unwrap();
+        let connection = cluster.open_isolated_connection(name, "");
+        connection.busy_timeout(std::time::Duration::from_secs(120)).unwrap();
+        let mut statement = connection.prepare(sql).unwrap();
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap();
+        let database_id = cluster.open_database(name).get_id();
+        cluster.runtime.block_on(cluster.client.delete_database(database_id)).unwrap();
+        drop(rows);
+        let error = connection.execute_batch("PRAGMA pagestore_check_commit").expect_err(name);
+        assert!(error.to_string().contains("a statement that was reset"), "{name}: {error}");
+    }
+}
