@@ -29,3 +29,4 @@ page access beside another running statement, which may be that of FTS5), the fa
 
 **What no fix can remove.** If such a driver runs no further transaction on the connection, no call is left whose result it heeds. Standard error has the message.
 The VFS gets no call between the last write and the close, and refusing blobs outside a transaction would break correct programs. `test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored` is expected to fail.
+So is `test_close_raises_the_failed_commit_of_an_unfinished_plain_cursor`: a cursor that bypasses the subclass, and outlives its connection, commits after the last call.

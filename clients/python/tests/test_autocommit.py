@@ -208,3 +208,14 @@ def test_a_failed_commit_is_reported_if_the_authorizer_denies_functions(client, 
     connection.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_FUNCTION))
     with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
         write_blob_and_lose_write_lock(client, name, connection)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
+def test_close_raises_the_failed_commit_of_an_unfinished_plain_cursor(client, name, connection):
+    cursor = sqlite3.Cursor(connection).execute(INSERT)
+    client.open_database(name).open_writer()
+    try:
+        with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
+            connection.close()
+    finally:
+        del cursor  # The traceback would keep it until the cluster has stopped.
