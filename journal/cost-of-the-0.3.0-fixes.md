@@ -175,3 +175,48 @@ The second series had four runs each. Its cases also ran in the first series, wh
 
 Not measured: commits after 9c42fd7, the first table's cases after 072974e, the last 35 s of the reference load, reads from the local disk, peak rates,
 concurrent streams, overload, failovers and TLS.
+
+## Later fixes: 5beb0d6 to 92a6322
+
+The pauses of `read-only-failover` are longer, with ranges that do not overlap: by 0.4 s for the median database and by 0.5 s for the worst. The likeliest cause is
+[the refusal of late cold reads](cold-caches.md); no fix was timed by itself. The ranges are also disjoint for the reference load's read p99 and longest pause of a move,
+for the cold scan's p50 and read count, and, by 1%, for the p99 of `first_reads`. Three runs each also produce disjoint ranges by chance.
+
+Release builds ran alternately on an otherwise idle machine of the kind above, starting with 5beb0d6: three runs each, with no warm-up and with all objects on tmpfs.
+Each run consisted of `read-only-failover`, `reference-resident` for 25 s, `roofline/cold-reads` and `replicated-log/one-client`. None of these had a violation.
+Cells have the median and the range, in ms unless noted.
+
+| Figure | 5beb0d6 | 92a6322 | Ratio |
+|---|---|---|---|
+| Failover: median pause | 2567 (2488–2663) | 2984 (2920–3235) | 1.16 |
+| Failover: worst pause | 3646 (3275–3723) | 4143 (4106–4427) | 1.14 |
+| Reference: reads, p50 | 0.085 (0.085–0.087) | 0.089 (0.086–0.098) | 1.05 |
+| The same, p99 | 0.327 (0.317–0.342) | 0.417 (0.384–1.04) | 1.28 |
+| The same, p99.9 | 4.50 (0.844–32.0) | 32.0 (4.60–112) | 7.1 |
+| Reference: commits, p50 | 15.4 (15.3–15.6) | 15.6 (15.5–15.9) | 1.01 |
+| The same, p99 | 32.3 (30.0–33.9) | 33.2 (32.6–37.2) | 1.03 |
+| Reference: longest pause of a move | 16.8 (16.0–20.3) | 25.2 (22.1–34.5) | 1.50 |
+| Reference: server CPU per operation, µs | 33.1 (32.7–41.0) | 33.8 (33.3–35.8) | 1.02 |
+| Cold: `first_reads`, p99 | 86.3 (86.2–86.3) | 87.2 (86.5–87.2) | 1.01 |
+| Cold: scan, 16 pages, p50 | 0.099 (0.098–0.102) | 0.104 (0.104–0.117) | 1.05 |
+| The same, p99 | 0.182 (0.180–0.205) | 0.217 (0.204–0.222) | 1.19 |
+| The same, reads in 6 s | 31406 (30923–32326) | 29679 (28501–30099) | 0.95 |
+| One client, log servers, p50 | 0.690 (0.640–0.706) | 0.699 (0.693–0.709) | 1.01 |
+| The same, p99 | 0.972 (0.948–1.01) | 1.00 (0.981–1.02) | 1.03 |
+
+Every run of both commits missed the failover's limit of 1,600 ms. The reference load held all limits that had samples, except the p99 of `medium_commits` in the first run of 5beb0d6.
+
+Each run of 92a6322 ended with `refusals/reference-disk`, at its full rate for 60 s. **In the second run, the kernel killed `server-0` during the initial load, because it
+exceeded its 2,048 MiB.** The cause was not determined. The other two:
+
+| Figure | Run 1 | Run 3 |
+|---|---|---|
+| Timeouts and other violations | 0 | 0 |
+| Longest read, ms | 1273 | 2009 |
+| Longest commit, ms | 550 | 2472 |
+| Refused reads | 79,604 | 425,751 |
+| Refused commits | 30,542 | 115,333 |
+| Limits of 2,000 ms that held | 12 of 12 | 10 of 12 |
+
+Not measured: commits after 92a6322, including 02f17a7, which serves late cold reads again; a failover with log servers, and so the seal's additional PUT; start-up;
+the last 35 s of the reference load; the disk workload on 5beb0d6; SQLite and TLS.
