@@ -17,7 +17,16 @@ TIMEOUT_S = 600
 # A scenario may need a particular order of events, so the right behavior must hold in each of these runs.
 RUN_COUNT = 3
 # The output by which the scenario of each open issue fails.
-KNOWN_FAILURES = {"undelete_hold_after_rollback": "is above the held LSN"}
+KNOWN_FAILURES = {
+    "change_feed_refused_after_expiry": "read_changes below oldest_lsn got",
+    "damaged_displaced_database_blocks_fill": "has joined, the database counts are",
+    "log_server_activation_lost_at_takeover": "the activated log server is drained",
+    "restore_reverts_changes_of_its_import": "the revoked token has opened a writer",
+    "resumed_backup_keeps_damaged_file": "the resumed backup has succeeded, but does not verify",
+    "resumed_restore_recovers_default_retention": "expected null and 0",
+    "standby_with_removed_token_takes_over": "a lookup gets HTTP 401",
+    "undelete_hold_after_rollback": "is above the held LSN",
+}
 
 
 class KnownIssueError(Exception):
@@ -36,6 +45,6 @@ def test_scenario_shows_the_right_behavior(name, tmp_path):
     environment = os.environ | {"PYTHONPATH": str(DIRECTORY / "support"), "TMPDIR": str(tmp_path)}
     for _ in range(RUN_COUNT):
         result = subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=TIMEOUT_S)
-        if result.returncode != 0 and name in KNOWN_FAILURES and KNOWN_FAILURES[name] in result.stdout:
-            raise KnownIssueError(result.stdout)
+        if result.returncode != 0 and name in KNOWN_FAILURES and KNOWN_FAILURES[name] in result.stdout + result.stderr:
+            raise KnownIssueError(result.stdout + result.stderr)
         assert result.returncode == 0, result.stdout + result.stderr

@@ -1,10 +1,14 @@
-"""The HTTP client and the entry point of the scenarios."""
+"""Black-box harness, with a reference replay that shares no code with the product."""
 
+import base64
 import http.client
 import json
 import os
+import shutil
 import signal
+import subprocess
 import sys
+import tempfile
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -26,6 +30,14 @@ class ApiError(Exception):
         self.retryable = bool(error.get("retryable"))
 
 
+def is_running(pid: int) -> bool:
+    try:
+        is_zombie = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[0] == "Z"
+        return not is_zombie or len(list(Path(f"/proc/{pid}/task").iterdir())) > 1
+    except OSError:
+        return False
+
+
 def wait_until(condition: Callable[[], Any], timeout_s: float, description: str) -> float:
     start = time.monotonic()
     while not condition():
@@ -35,7 +47,66 @@ def wait_until(condition: Callable[[], Any], timeout_s: float, description: str)
 
 
 class Cluster:
-    """The HTTP API of a cluster. A subclass sets `url` and `token`."""
+    """`pagestore dev` in a temporary directory."""
+
+    def __init__(self, server_count: int = 3, latency_ms: int = 0, options: tuple[str, ...] = ()) -> None:
+        assert BINARY.exists(), "no release binary: run cargo build --release"
+        self.directory = Path(tempfile.mkdtemp(prefix="bar-"))
+        self.log = (self.directory / "output.log").open("ab")
+        command = [
+            str(BINARY),
+            "dev",
+            "--servers",
+            str(server_count),
+            "--data-dir",
+            str(self.directory / "data"),
+            "--port",
+            "0",
+            "--object-store-latency-ms",
+            str(latency_ms),
+            *options,
+        ]
+        self.processes = [subprocess.Popen(command, stdout=self.log, stderr=self.log)]
+        self.nodes: dict[str, dict[str, Any]] = {}
+
+    def __enter__(self) -> "Cluster":
+        path = self.directory / "data" / "cluster.json"
+        try:
+            wait_until(path.exists, 20, "cluster.json")
+        except AssertionError:
+            self.__exit__()
+            raise
+        description = json.loads(path.read_text())
+        self.url, self.token = description["controller_url"], description["admin_token"]
+        self.nodes = {node["id"]: node for node in description["nodes"]}
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        for node in self.nodes.values():
+            if is_running(node["pid"]):
+                os.kill(node["pid"], signal.SIGKILL)
+        for process in self.processes:
+            process.terminate()
+            try:
+                process.wait(5)
+            except subprocess.TimeoutExpired:
+                process.kill()
+        shutil.rmtree(self.directory, ignore_errors=True)
+
+    def send_signal(self, node_id: str, number: int) -> None:
+        os.kill(self.nodes[node_id]["pid"], number)
+
+    def stop_node(self, node_id: str, number: int = signal.SIGKILL, erase_disk: bool = False) -> float:
+        node = self.nodes[node_id]
+        self.send_signal(node_id, number)
+        elapsed_s = wait_until(lambda: not is_running(node["pid"]), 30, f"exit of {node_id}")
+        if erase_disk:
+            shutil.rmtree(node["data_dir"], ignore_errors=True)
+        return elapsed_s
+
+    def start_node(self, node_id: str) -> None:
+        self.processes.append(subprocess.Popen(self.nodes[node_id]["command"], stdout=self.log, stderr=self.log))
+        self.nodes[node_id]["pid"] = self.processes[-1].pid
 
     def send_request(self, method: str, path: str, body: Any = None, token: str | None = None) -> Any:
         """One attempt, following redirects. An empty `token` sends no Authorization header."""
@@ -79,6 +150,19 @@ class Cluster:
             assert error.code in codes, f"{method} {path}: expected {codes}, got {error}"
         else:
             raise AssertionError(f"{method} {path}: expected {codes}, got success")
+
+
+def apply_record(page: bytearray, record: dict[str, Any]) -> None:
+    offset = record.get("offset", 0)
+    if record["op"] in ("image", "write"):
+        data = base64.b64decode(record["data"])
+        page[offset : offset + len(data)] = data
+    elif record["op"] == "copy":
+        source, destination, length = record["source"], record["destination"], record["length"]
+        page[destination : destination + length] = page[source : source + length]
+    else:
+        value = (int.from_bytes(page[offset : offset + 8], "little") + record["value"]) % 2**64
+        page[offset : offset + 8] = value.to_bytes(8, "little")
 
 
 def run_bar(check: Callable[[], str]) -> None:

@@ -9,7 +9,6 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 HELLO, READ_PAGES, OPEN_WRITER, COMMIT_PART, COMMIT, GET_STATUS, SERVER_CONTROL, ERROR = 1, 3, 4, 5, 6, 7, 8, 128
-NO_HINT = 2**64 - 1
 
 
 class ProtocolError(Exception):
@@ -123,9 +122,6 @@ class DatabaseClient:
 
         return self.retry_operation(send_frames)
 
-    def encode_read(self, lsn: int, pages: Sequence[int], timeout_ms: int = 5000) -> bytes:
-        return self.encoded_id + struct.pack(f"<QQII{len(pages)}Q", lsn, NO_HINT, timeout_ms, len(pages), *pages)
-
     def encode_commit(self, previous_lsn: int, lsn: int, page_count: int, records: bytes, part_count: int = 0, is_pipelined: bool = False) -> bytes:
         return self.encoded_id + struct.pack("<QQQQII", self.epoch, previous_lsn, lsn, page_count, part_count, is_pipelined) + records
 
@@ -136,5 +132,8 @@ class DatabaseClient:
         self.send_request(COMMIT, self.encode_commit(self.lsn, self.lsn + lsn_step, page_count, records, len(parts)), parts)
         self.lsn += lsn_step
 
-    def read_pages(self, lsn: int, pages: Sequence[int]) -> bytes:
-        return self.send_request(READ_PAGES, self.encode_read(lsn, pages))[16:]
+    def get_status(self) -> dict[str, Any]:
+        return json.loads(self.send_request(GET_STATUS, self.encoded_id))
+
+    def send_control(self, **message: Any) -> Any:
+        return json.loads(self.send_request(SERVER_CONTROL, self.encoded_id + json.dumps(message).encode()))
