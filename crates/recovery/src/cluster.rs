@@ -8,7 +8,10 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_controller::{CatalogRecovery, CatalogRepair, ManifestSummary};
 use pagestore_manifest::{Manifest, Ownership, RESTORED_GENERATION, list_database_ids};
 use pagestore_platform::Environment;
-use pagestore_types::{ClusterId, DatabaseId, DatabaseName, Generation, LogId, Secret};
+use pagestore_types::{
+    ClusterId, DatabaseId, DatabaseName, Generation, LogId, RetentionCondition, Secret,
+    envelope::FormatLevel,
+};
 
 use crate::{
     Finding, Outcome, RecoveryError,
@@ -136,6 +139,9 @@ impl ClusterRecovery {
 
         let generate_log_id = || LogId(self.environment.generate_u64());
         if let Some(repair) = catalog.rebuild(&manifests.summaries, generate_log_id) {
+            if !repair.is_complete {
+                catalog.raise_default_retention_version(self.compute_min_retention_version());
+            }
             self.create_sealed_logs(&logs, catalog.list_logs()).await?;
             for key in catalog.list_replaced_keys() {
                 self.keep_copy(&key).await?;
@@ -232,6 +238,14 @@ impl ClusterRecovery {
             }
         }
         Ok(index)
+    }
+
+    /// Returns the replacement of a lost retention version, which no delayed call can expect.
+    pub(crate) fn compute_min_retention_version(&self) -> u64 {
+        match self.bucket.get_format_level() >= FormatLevel::V3 {
+            true => RetentionCondition::compute_recovered_version(self.environment.get_wall_time()),
+            false => 0,
+        }
     }
 
     pub(crate) async fn keep_copy(&self, key: &str) -> Result<(), RecoveryError> {

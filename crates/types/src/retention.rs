@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::ApiError;
+use crate::{ApiError, Timestamp};
+
+/// The low bits of a version, which count calls.
+const CALL_COUNT_BITS: u32 = 20;
 
 /// Keeps a delayed call from reverting a later one. Every call that sets a retention raises its version.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +18,17 @@ impl RetentionCondition {
     /// Returns the first version of the attachment or term `scope_number`, which counts from 1, for a format level
     /// that stores no version. Any earlier scope may have set the retention, so only the first begins at 0.
     pub fn compute_unstored_version(scope_number: u64) -> u64 {
-        scope_number.saturating_sub(1) << 20
+        scope_number.saturating_sub(1) << CALL_COUNT_BITS
+    }
+
+    /// Returns a version above all those that were reported before `now`, for a recovery that has lost the last one.
+    pub fn compute_recovered_version(now: Timestamp) -> u64 {
+        Self::compute_unstored_version(now.0 / 1_000_000)
+    }
+
+    /// Returns whether `version` proves that a call has set the retention.
+    pub fn is_raised_by_call(version: u64) -> bool {
+        version.trailing_zeros() < CALL_COUNT_BITS
     }
 
     /// Fails unless the retention `current_s` of `version` may become `new_s`.

@@ -195,7 +195,7 @@ impl DatabaseCopier {
     async fn copy_layer(&self, file: &LayerFile) -> Result<Location, ApiError> {
         if let Some((location, byte_count)) = self.reusable_layers.get(&file.identity.name.id)
             && *byte_count == file.descriptor.byte_count
-            && (*location == self.backup_id || self.is_intact(file, location).await)
+            && self.is_intact(file, location).await
         {
             self.job.update_progress(|progress| progress.reused_bytes += byte_count);
             return Ok(Some(location.clone()));
@@ -210,7 +210,7 @@ impl DatabaseCopier {
         Ok(Some(self.backup_id.clone()))
     }
 
-    /// Returns whether the earlier backup `location` has a readable, undamaged copy of `file`.
+    /// Returns whether the backup `location` has a readable, undamaged copy of `file`.
     async fn is_intact(&self, file: &LayerFile, location: &BackupId) -> bool {
         let key = file.get_backup_key(location);
         let result = file.read_uncounted_content(&self.store.bucket, &key, &self.job).await;

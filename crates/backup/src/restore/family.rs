@@ -9,10 +9,11 @@ use futures::{StreamExt, TryStreamExt};
 use pagestore_client::{DatabaseInfo, DatabaseState, DatabaseUpdate};
 use pagestore_manifest::{
     LayerCatalog, LayerDescriptor, LayerEdit, LayerList, LayerOrigin, Manifest, Ownership,
-    RESTORED_GENERATION, generate_first_epoch, read_existing_manifest,
+    RESTORED_GENERATION, generate_first_epoch, may_precede_restore, read_existing_manifest,
 };
 use pagestore_types::{
-    ApiError, BranchPoint, DatabaseId, DatabaseName, WriterEpochStart, envelope::StoredFormat,
+    ApiError, BranchPoint, DatabaseId, DatabaseName, Generation, RetentionCondition,
+    WriterEpochStart, envelope::StoredFormat,
 };
 use tokio::time::timeout;
 
@@ -73,10 +74,11 @@ impl Restorer {
         let BackedUpDatabase { name, id, .. } = &entry.database;
         let (source, page_size) = (format!("database {id}"), entry.manifest.page_size);
         if !self.keeps_history || entry.manifest.retention_s.is_none() {
-            return self.create_target(name, &source, page_size).await;
+            return self.create_target(name, &source, page_size, entry.manifest.retention_s).await;
         }
         // A call with the other option must not take this result for its own.
-        let result = self.create_target(name, &format!("all history of {source}"), page_size).await;
+        let result =
+            self.create_target(name, &format!("all history of {source}"), page_size, None).await;
         let conflict = format!("unfinished import of {source} in backup {}", self.backup_id);
         result.map_err(|error| match error.message.contains(&conflict) {
             true => ApiError::already_exists(format!(
@@ -136,19 +138,20 @@ impl Restorer {
 
     async fn restore_member(&self, member: &Member, family: &Family) -> Result<(), ApiError> {
         let Member { entry, target } = member;
-        if self.read_live_manifest(target.id).await?.manifest.generation < RESTORED_GENERATION {
-            let restored = self.upload_member(member, family).await?;
+        let mut restored = None;
+        if may_precede_restore(&self.read_live_manifest(target.id).await?.manifest) {
+            restored = Some(self.upload_member(member, family).await?);
             if let Some(origin_id) = family.origin_id {
                 self.read_live_manifest(origin_id).await?;
             }
-            let install_manifest = |manifest: &mut Manifest| {
-                if manifest.generation < RESTORED_GENERATION {
-                    let (version, ownership) = (manifest.version, manifest.ownership.clone());
-                    *manifest = Manifest { version, ownership, ..restored.clone() };
-                }
-            };
-            self.update_manifest(target, install_manifest).await?;
         }
+        let install_manifest = |manifest: &mut Manifest| {
+            if let Some(restored) = restored.as_ref().filter(|_| may_precede_restore(manifest)) {
+                *manifest = merge_manifests(restored, manifest);
+            }
+        };
+        // It also stores the copy, which an earlier call may not have reached.
+        self.update_manifest(target, install_manifest).await?;
         if let Some(defect) = self.find_defect(member).await?
             && self.cluster.client.get_database(target.id).await?.state == DatabaseState::Importing
         {
@@ -166,6 +169,11 @@ impl Restorer {
     async fn find_defect(&self, member: &Member) -> Result<Option<String>, ApiError> {
         let manifest = self.read_live_manifest(member.target.id).await?.manifest;
         let (lsn, expected_lsn) = (manifest.flushed.lsn, member.entry.database.lsn);
+        if manifest.generation < RESTORED_GENERATION {
+            return Ok(Some(format!(
+                "has received commits up to LSN {lsn}, which a restore does not replace"
+            )));
+        }
         if manifest.flushed != member.entry.manifest.flushed {
             return Ok(Some(format!(
                 "ends at LSN {lsn}, not with the backup's commit {expected_lsn}"
@@ -244,6 +252,36 @@ impl Restorer {
         manifest.settings.limits = source.settings.limits;
         manifest
     }
+}
+
+/// Returns `restored` with the changes that calls have made to the empty `import`.
+fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
+    let retention_s = if RetentionCondition::is_raised_by_call(import.retention_version) {
+        import.retention_s
+    } else if import.generation == Generation::ZERO {
+        restored.retention_s
+    } else {
+        // Format level 2 stores no version. A difference is then the result of a call, or the cluster
+        // default, which must not expire history.
+        import.retention_s.zip(restored.retention_s).map(|(left, right)| left.max(right))
+    };
+    let mut manifest = Manifest {
+        version: import.version,
+        ownership: import.ownership.clone(),
+        retention_s,
+        retention_version: import.retention_version,
+        name_version: import.name_version,
+        settings: import.settings,
+        version_holds: import.version_holds.clone(),
+        hold_token_generations: import.hold_token_generations.clone(),
+        hold_signing_key_ids: import.hold_signing_key_ids.clone(),
+        ..restored.clone()
+    };
+    manifest.settings.limits = import.settings.limits.with_defaults(restored.settings.limits);
+    manifest.retain_holds(|hold| hold.lsn >= restored.oldest_lsn);
+    let first_epoch = &mut manifest.writer_epochs[0].epoch;
+    first_epoch.0 = first_epoch.0.max(import.get_writer_epoch().0 + 1);
+    manifest
 }
 
 /// Returns the files that several members list, and the truncated ones, which only a branch can list.

@@ -30,7 +30,7 @@ impl Restorer {
         let identity = Vec::from_iter(ids.chain(shared_files.keys().cloned()));
         let hash = blake3::hash(identity.join(" ").as_bytes()).to_hex();
         let name = format!("{NAME_PREFIX}{hash:.16}").parse().expect("the name is valid");
-        let origin = self.create_target(&name, "shared layers", page_size).await?;
+        let origin = self.create_target(&name, "shared layers", page_size, None).await?;
         self.update_manifest(&origin, |manifest| manifest.branch_ids.extend(member_ids)).await?;
         Ok(origin.id)
     }

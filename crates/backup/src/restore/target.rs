@@ -11,12 +11,13 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::TryStreamExt;
 use pagestore_client::{CreateOptions, DatabaseInfo, DatabaseState, DatabaseUpdate};
-use pagestore_layers::{BlockAddress, rename_layer_file};
+use pagestore_layers::{BlockAddress, LayerIdentity, rename_layer_file};
 use pagestore_manifest::{
-    CasOutcome, Extent, LayerId, Manifest, ObjectName, Ownership, RESTORED_GENERATION,
-    StoredManifest, get_layer_prefix, read_manifest, replace_copies, replace_manifest,
+    CasOutcome, Extent, LayerDescriptor, LayerId, Manifest, ObjectName, Ownership,
+    RESTORED_GENERATION, StoredManifest, get_layer_prefix, read_manifest, replace_copies,
+    replace_manifest,
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, PageSize};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, LogId, PageSize};
 
 use crate::{
     BackupId, BackupStore, Cluster, Job,
@@ -63,13 +64,24 @@ impl Restorer {
         name: &DatabaseName,
         source: &str,
         page_size: PageSize,
+        retention_s: Option<u64>,
     ) -> Result<DatabaseInfo, ApiError> {
         let options = CreateOptions {
             page_size: Some(page_size),
             import_key: Some(format!("{source} in backup {}", self.backup_id)),
             ..CreateOptions::default()
         };
-        let target = self.cluster.client.create_database(name.clone(), options).await?;
+        let create_database = |retention_s| {
+            let options = CreateOptions { retention_s, ..options.clone() };
+            self.cluster.client.create_database(name.clone(), options)
+        };
+        let target = match create_database(retention_s).await {
+            // The database of an earlier call may have another retention.
+            Err(error) if error.code == ErrorCode::AlreadyExists && retention_s.is_some() => {
+                create_database(None).await?
+            }
+            result => result?,
+        };
         match target.state {
             DatabaseState::Deleting => Err(create_deletion_error(target.id)),
             _ => Ok(target),
@@ -198,10 +210,11 @@ impl LayerUpload {
             Ok::<_, ApiError>((UploadedLayer { name: self.name, summary, byte_count }, tail))
         };
         if let Some(byte_count) = existing_byte_count {
-            let _permit = job.reserve_transfer(address.extent.length.into()).await;
+            let permit = job.reserve_transfer(address.extent.length.into()).await;
             let (layer, _) =
                 create_tail(&store.bucket.get_range(source_key, range.clone()).await?)?;
-            if layer.byte_count == byte_count {
+            drop(permit);
+            if layer.byte_count == byte_count && self.is_intact(&layer, cluster, job).await {
                 job.update_progress(|progress| progress.reused_bytes += byte_count);
                 return Ok(layer);
             }
@@ -211,5 +224,16 @@ impl LayerUpload {
         let (layer, tail) = create_tail(&content[range.start as usize..range.end as usize])?;
         cluster.bucket.put(&self.key, vec![content.slice(..range.start as usize), tail]).await?;
         Ok(layer)
+    }
+
+    /// Returns whether the object that an earlier call has uploaded is a readable, undamaged `layer`.
+    async fn is_intact(&self, layer: &UploadedLayer, cluster: &Cluster, job: &Job) -> bool {
+        let UploadedLayer { name, summary, byte_count } = *layer;
+        let source = LayerDescriptor::clone(&self.file.descriptor);
+        let file = LayerFile {
+            descriptor: Arc::new(LayerDescriptor { name, summary, byte_count, ..source }),
+            identity: LayerIdentity { database_id: self.database_id, name, ..self.file.identity },
+        };
+        matches!(file.read_uncounted_content(&cluster.bucket, &self.key, job).await, Ok(Some(_)))
     }
 }

@@ -272,6 +272,11 @@ impl CatalogRecovery {
         }
     }
 
+    pub fn raise_default_retention_version(&mut self, min_version: u64) {
+        let version = self.state.default_retention_version.max(min_version);
+        self.state.apply(Change::SetDefaultRetentionVersion(version));
+    }
+
     /// Returns the logs that must have a header.
     pub fn list_logs(&self) -> BTreeSet<LogId> {
         let CatalogState { servers, retired_logs, trimmed_logs, .. } = &self.state;

@@ -12,8 +12,8 @@ use pagestore_commit_log::LogError;
 use pagestore_controller::CatalogRecovery;
 use pagestore_layers::{rebuild_descriptor, validate_descriptors};
 use pagestore_manifest::{
-    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, RESTORED_GENERATION,
-    StoredManifest, get_layer_prefix, get_manifest_key, parse_copy_version,
+    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, Ownership, RESTORED_GENERATION,
+    StoredManifest, get_layer_prefix, get_manifest_key, parse_copy_version, store_copy,
 };
 use pagestore_types::{
     DatabaseId, Lsn, PageSize,
@@ -104,7 +104,10 @@ impl DatabaseRecovery<'_> {
             check = self.check_manifest().await?;
         }
         let problem = match (check.problem, &check.stored) {
-            (None, Some(stored)) => return self.complete_manifest(stored.clone()).await,
+            (None, Some(stored)) => {
+                self.store_restored_copy(&stored.manifest).await?;
+                return self.complete_manifest(stored.clone()).await;
+            }
             (problem, _) => problem.unwrap_or_default(),
         };
         let current = check.stored.map(|stored| stored.manifest);
@@ -143,6 +146,18 @@ impl DatabaseRecovery<'_> {
             manifest.oldest_lsn
         );
         Ok((manifest, Outcome::PossibleLoss, detail, Some(lsn)))
+    }
+
+    /// A restore may have ended between `manifest` and its copy, and a rebuilt catalog publishes it.
+    async fn store_restored_copy(&self, manifest: &Manifest) -> Result<(), RecoveryError> {
+        if manifest.generation >= RESTORED_GENERATION
+            && manifest.ownership != Ownership::Deleted
+            && !self.catalog.is_published(self.id)
+            && find_copy_version(&self.list_objects().await?) < Some(manifest.version)
+        {
+            store_copy(&self.cluster.bucket, manifest).await?;
+        }
+        Ok(())
     }
 
     /// Adds what a usable manifest lacks: the ids of branches, and the flushes of a damaged log.

@@ -102,6 +102,10 @@ impl DatabaseRecovery<'_> {
             // An outdated retention could expire history.
             manifest.retention_s = latest.retention_s.filter(|_| has_current_retention);
         }
+        if !has_current_retention {
+            manifest.retention_version =
+                manifest.retention_version.max(self.cluster.compute_min_retention_version());
+        }
         // A copy is stored with each branch, and format level 1 has none.
         let are_branches_known =
             copy.is_some() || self.cluster.bucket.get_format_level() == FormatLevel::V1;

@@ -3,6 +3,7 @@
 mod creation;
 mod deletion;
 mod restore;
+mod resumption;
 
 use pagestore_backup::{BackupReport, BackupStore, Job};
 use pagestore_bucket::{Interception, InterceptionHandle, MemoryStore, RequestFilter, RequestKind};

@@ -24,7 +24,7 @@ impl Backups {
         self.store.restore_backup(&id, &cluster, &options, &Job::default()).await
     }
 
-    async fn restore_all(&self, cluster: &Cluster, client_name: &str) -> BackupReport {
+    pub(super) async fn restore_all(&self, cluster: &Cluster, client_name: &str) -> BackupReport {
         self.restore_databases(cluster, client_name, RestoreOptions::default()).await.unwrap()
     }
 }

@@ -13,7 +13,7 @@ mod mixed_cluster;
 mod pairs;
 mod partitions;
 mod settings;
-mod snapshot;
+pub mod snapshot;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -1,11 +1,11 @@
 //! A recovery takes back no acknowledged setting.
 
-use std::time::Duration;
+use std::{cmp::Ordering, time::Duration};
 
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_client::LimitsUpdate;
 use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
-use pagestore_protocol::control::DatabaseUpdate;
+use pagestore_protocol::control::{DatabaseUpdate, DefaultsUpdate};
 use pagestore_recovery::Outcome;
 use tokio::time::{sleep, timeout};
 
@@ -115,4 +115,28 @@ async fn a_backup_that_has_caught_up_is_restored_without_a_loss() {
     snapshot.objects.remove("catalog/head").unwrap();
     let findings = snapshot.run_recovery(false).await.unwrap();
     assert!(findings.iter().map(|it| it.outcome).eq([Outcome::Repaired]), "{findings:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_catalog_that_lacks_a_default_retention_does_not_repeat_its_version() {
+    for is_backup_stalled in [false, true] {
+        let cluster = Cluster::start(1).await;
+        cluster.create_counter("orders", 0).await;
+        sleep(Duration::from_secs(1)).await;
+        let filter = RequestFilter::new(RequestKind::Put, "catalog-backup/");
+        let _stall = is_backup_stalled
+            .then(|| cluster.store.intercept_requests(filter, Interception::Stall));
+        let update = DefaultsUpdate { retention_s: Some(None), ..DefaultsUpdate::default() };
+        cluster.client.update_defaults(update).await.unwrap();
+        let version = cluster.client.get_cluster().await.unwrap().default_retention_version;
+        let mut snapshot = Snapshot::default();
+        snapshot.capture_state(&cluster);
+        snapshot.objects.remove("catalog/head").unwrap();
+        snapshot.run_recovery(false).await.unwrap();
+        let mut cluster = snapshot.create_cluster();
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        let new_version = cluster.client.get_cluster().await.unwrap().default_retention_version;
+        let expected = if is_backup_stalled { Ordering::Greater } else { Ordering::Equal };
+        assert_eq!(new_version.cmp(&version), expected);
+    }
 }
