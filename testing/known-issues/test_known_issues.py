@@ -21,9 +21,6 @@ KNOWN_FAILURES = {
     "change_feed_refused_after_expiry": "read_changes below oldest_lsn got",
     "damaged_displaced_database_blocks_fill": "has joined, the database counts are",
     "log_server_activation_lost_at_takeover": "the activated log server is drained",
-    "restore_reverts_changes_of_its_import": "the revoked token has opened a writer",
-    "resumed_backup_keeps_damaged_file": "the resumed backup has succeeded, but does not verify",
-    "resumed_restore_recovers_default_retention": "expected null and 0",
     "standby_with_removed_token_takes_over": "a lookup gets HTTP 401",
     "undelete_hold_after_rollback": "is above the held LSN",
 }
