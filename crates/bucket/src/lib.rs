@@ -20,6 +20,7 @@ mod retry;
 mod routing;
 mod s3;
 mod sentinel;
+mod sentinel_file;
 mod statistics;
 mod store_check;
 mod upload_timeout;

@@ -1,6 +1,6 @@
 //! Lets a starting node learn from the running ones that a third-party store is an older copy.
 //!
-//! A new process has no sentinel, so the store's content cannot tell it. A node that misses its
+//! Without a sentinel file, the store's content cannot tell a new process. A node that misses its
 //! sentinel in a copy of its cluster's store therefore writes a refusal there every second, and no
 //! process creates its first sentinel while that object changes.
 
@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::{
     Bucket, BucketError, RequestKind, Result, backend::Precondition, routing::Endpoint,
-    sentinel::SENTINEL_PREFIX,
+    sentinel::SENTINEL_PREFIX, sentinel_file::RESTORE_ADVICE,
 };
 
 /// Only a change of its content has a meaning, so it is written without a condition.
@@ -25,9 +25,19 @@ impl Bucket {
     /// Stores a refusal if the store has the marker of `cluster_id` but not this process's sentinel.
     pub(crate) async fn refuse_older_copy(&self, endpoint: &Endpoint, cluster_id: ClusterId) {
         let Some(key) = endpoint.identity.sentinels.get_current_key() else { return };
-        if let Ok(false) = self.find_sentinel(endpoint, &key).await
-            && self.check_marker(endpoint, cluster_id).await.is_ok()
-        {
+        if let Ok(false) = self.find_sentinel(endpoint, &key).await {
+            self.store_refusal(endpoint, cluster_id, &key).await;
+        }
+    }
+
+    /// Stores a refusal that names the missing `key`, if the store has the marker of `cluster_id`.
+    pub(crate) async fn store_refusal(
+        &self,
+        endpoint: &Endpoint,
+        cluster_id: ClusterId,
+        key: &str,
+    ) {
+        if self.check_marker(endpoint, cluster_id).await.is_ok() {
             let content = format!("{key} is missing; {:016x}", rand::random::<u64>());
             let content = content.into_bytes().into();
             let upload = endpoint.backend.put(REFUSAL_KEY, &content, &Precondition::None);
@@ -47,8 +57,7 @@ impl Bucket {
             if let Some(refusal) = refusal.as_ref().filter(|_| refusal != first_refusal) {
                 let reason = format!(
                     "the store lacks the data of the cluster: a running node refuses it as an older \
-                     copy ({refusal}); start the store on the right disk or, after restoring a \
-                     backup, stop all nodes and then start them"
+                     copy ({refusal}); start the store on the right disk or, {RESTORE_ADVICE}"
                 );
                 let (kind, key) = (RequestKind::Get, REFUSAL_KEY.to_owned());
                 return Err(BucketError::Unavailable { kind, key, reason });

@@ -11,7 +11,11 @@
 
 use std::{
     collections::BTreeSet,
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    path::PathBuf,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -24,6 +28,7 @@ use crate::{
     Bucket, ListedObject, RequestKind, Result,
     backend::{Precondition, RequestError},
     routing::Endpoint,
+    sentinel_file::{SentinelFileWriter, SentinelRecord},
     store_check::{READ_HEDGE_DELAY, create_missing_data_error},
 };
 
@@ -34,6 +39,15 @@ const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 const RENEWALS_PER_SWEEP: u64 = 7 * 24 * 60 * 60;
 /// Separates the numbers of an imported sentinel's successors from those that are still being written.
 const IMPORT_NUMBER_GAP: u64 = 1 << 16;
+
+pub(crate) fn format_process_prefix(process_id: u64) -> String {
+    format!("{SENTINEL_PREFIX}{process_id:016x}/")
+}
+
+/// A tombstone shows a node that has been stopped for weeks that the store had its sentinel.
+pub(crate) fn format_tombstone_key(sentinel_key: &str) -> String {
+    format!("swept-{sentinel_key}")
+}
 
 /// The sentinels of this process in one store. They are numbered from 1.
 pub(crate) struct Sentinels {
@@ -49,6 +63,8 @@ pub(crate) struct Sentinels {
     pub prefers_listing: AtomicBool,
     /// The last GET of a sentinel has failed.
     pub has_read_failed: AtomicBool,
+    /// Unset in a process without a data directory.
+    pub file_path: OnceLock<PathBuf>,
 }
 
 impl Default for Sentinels {
@@ -61,13 +77,25 @@ impl Default for Sentinels {
             last_deleted_key: Mutex::default(),
             prefers_listing: false.into(),
             has_read_failed: false.into(),
+            file_path: OnceLock::new(),
         }
     }
 }
 
 impl Sentinels {
     pub fn get_prefix(&self) -> String {
-        format!("{SENTINEL_PREFIX}{:016x}/", self.process_id.load(SeqCst))
+        format_process_prefix(self.process_id.load(SeqCst))
+    }
+
+    /// No renewal may be in progress, because the record would count it as failed.
+    fn create_record(&self, cluster_id: ClusterId) -> Option<SentinelRecord> {
+        let current_number = self.current_number.load(SeqCst);
+        (current_number > 0).then(|| SentinelRecord {
+            cluster_id,
+            process_id: self.process_id.load(SeqCst),
+            current_number,
+            last_written_number: self.last_written_number.load(SeqCst),
+        })
     }
 
     pub fn get_current_key(&self) -> Option<String> {
@@ -118,7 +146,7 @@ impl Bucket {
     }
 
     /// Gives this process a sentinel in each third-party store in which it has none. Fails if a
-    /// running node refuses such a store.
+    /// running node refuses such a store, or if it is older than this node's sentinel file.
     pub(crate) async fn create_sentinels(
         &self,
         cluster_id: ClusterId,
@@ -130,7 +158,10 @@ impl Bucket {
                 return Ok(());
             }
             if !is_new_cluster {
+                store.check_sentinel_file(cluster_id).await?;
                 store.wait_for_running_nodes().await?;
+                // The store may have been exchanged during the wait.
+                store.check_sentinel_file(cluster_id).await?;
             }
             let attempt = || self.advance_sentinel(endpoint, cluster_id);
             let prefix = identity.sentinels.get_prefix();
@@ -150,7 +181,15 @@ impl Bucket {
     async fn run_renewals(self, renewals_per_sweep: u64) {
         let endpoint = &self.routes.get_backends()[0];
         let (mut renewal_count, mut swept_objects) = (0, BTreeSet::new());
+        let (sentinels, mut file_writer) =
+            (&endpoint.identity.sentinels, SentinelFileWriter::default());
         loop {
+            if let Some(path) = sentinels.file_path.get()
+                && let Some(record) =
+                    self.get_cluster_id().and_then(|id| sentinels.create_record(id))
+            {
+                file_writer.start_write(path.clone(), record);
+            }
             sleep(RENEWAL_INTERVAL).await;
             let cluster_id = self.get_cluster_id().filter(|_| endpoint.identity.needs_check());
             let Some(cluster_id) = cluster_id else { continue };
@@ -236,6 +275,9 @@ impl Bucket {
         let mut objects = BTreeSet::from_iter(self.list(SENTINEL_PREFIX).await?);
         objects.retain(|object| !object.key.starts_with(own_prefix));
         let keys: Vec<_> = objects.intersection(swept_objects).map(|it| it.key.clone()).collect();
+        for key in &keys {
+            self.put(&format_tombstone_key(key), "swept").await?;
+        }
         self.delete(&keys).await?;
         Ok(objects)
     }
@@ -243,6 +285,9 @@ impl Bucket {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+
+    use pagestore_types::envelope::StoredFormat;
     use tokio::time::Instant;
 
     use super::*;
@@ -256,6 +301,16 @@ mod tests {
         bucket.routes.get_backends()[0].identity.set_needs_check(true);
         bucket.create_sentinels(CLUSTER_ID, true).await.unwrap();
         bucket.bind_to_cluster(CLUSTER_ID);
+        bucket
+    }
+
+    /// Returns a starting node whose file in `directory` has the current sentinel of `predecessor`.
+    fn connect_successor(store: &MemoryStore, predecessor: &Bucket, directory: &Path) -> Bucket {
+        let record =
+            predecessor.routes.get_backends()[0].identity.sentinels.create_record(CLUSTER_ID);
+        std::fs::write(directory.join("store-sentinel-0"), record.unwrap().encode()).unwrap();
+        let bucket = MemoryStore::connect_to_all(std::slice::from_ref(store));
+        bucket.set_data_directory(directory);
         bucket
     }
 
@@ -279,6 +334,34 @@ mod tests {
         let mut expected = [&first, &second].map(get_current_key);
         expected.sort();
         assert_eq!(store.list_keys(SENTINEL_PREFIX), expected);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn outdated_sentinel_file_accepts_the_original_store_also_after_a_sweep() {
+        let (store, directory) = (MemoryStore::new(), tempfile::tempdir().unwrap());
+        let (ended, running) = (connect_node(&store).await, connect_node(&store).await);
+        let successor = connect_successor(&store, &ended, directory.path());
+        run_nodes(&[&ended], 3.5).await;
+        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+        run_nodes(&[&running], 11.5).await;
+        assert!(store.get_object(&get_current_key(&ended)).is_none());
+        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn failed_renewal_in_an_older_copy_does_not_satisfy_the_sentinel_file() {
+        let (store, directory) = (MemoryStore::new(), tempfile::tempdir().unwrap());
+        let ended = connect_node(&store).await;
+        store.remove_object(&get_current_key(&ended));
+        run_nodes(&[&ended], 1.5).await;
+        let successor = connect_successor(&store, &ended, directory.path());
+        let failed_key = ended.routes.get_backends()[0].identity.sentinels.format_key(2);
+        successor.put(&failed_key, "content").await.unwrap();
+        successor.check_sentinel_file(CLUSTER_ID).await.unwrap_err();
+
+        successor.check_sentinel_file(ClusterId(2)).await.unwrap();
+        std::fs::write(directory.path().join("store-sentinel-0"), "damaged").unwrap();
+        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,6 +11,7 @@ use crate::{
     Bucket, CLUSTER_KEY, ClusterMarker, RequestKind,
     backend::{ListCursor, ListPage, ListRequest, MAX_KEYS_PER_REQUEST, RequestError},
     routing::Endpoint,
+    sentinel_file::RESTORE_ADVICE,
 };
 
 /// How long before a request the check may have started. It is shorter than any restart.
@@ -33,8 +34,7 @@ pub(crate) fn create_missing_data_error(
     endpoint.identity.record_failure();
     RequestError::Transient(format!(
         "the store lacks the data of cluster {cluster_id}: it does not have that cluster's object \
-         {key:?}; start the store on the right disk or, after restoring a backup or losing a \
-         bucket, stop all nodes, including the log servers, and then start them"
+         {key:?}; start the store on the right disk or, {RESTORE_ADVICE}"
     ))
 }
 

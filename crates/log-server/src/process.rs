@@ -112,6 +112,7 @@ async fn start_server(config: LogServerConfig) -> Result<LogServer, LogServerErr
         journal_runtime: start_journal_thread()
             .map_err(LogServerError::wrap_system("start the journal thread"))?,
     };
+    services.bucket.set_data_directory(&config.data_dir);
     let settings = LogServerSettings {
         id: config.id,
         zone: config.zone,

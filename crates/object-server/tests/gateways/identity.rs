@@ -442,20 +442,38 @@ async fn node_that_restarts_itself_refuses_an_older_copy() {
     successor.put("key", "content").await.unwrap();
 }
 
-/// A known issue: without a running node, nothing shows whether a restore was deliberate.
 #[tokio::test]
-#[should_panic(expected = "the acknowledged write is lost")]
 async fn cluster_that_starts_on_an_older_copy_loses_no_write() {
-    let disk = TestServer::start().await;
+    let (disk, directory) = (TestServer::start().await, tempfile::tempdir().unwrap());
     let (store, config) = ThirdPartyStore::start(&disk).await;
-    let bucket = connect_node(&config).await;
+    let start_node = async || {
+        let bucket = Bucket::connect(&config).unwrap();
+        bucket.set_data_directory(directory.path());
+        verify_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
+    };
+    let bucket = start_node().await.unwrap();
     let copy = copy_disk(&disk).await;
     renew_sentinel(&bucket, &disk).await;
-    drop(bucket);
+    let path = directory.path().join("store-sentinel-0");
+    let read_file = || std::fs::read(&path).unwrap_or_default();
+    wait_until(async || !read_file().is_empty()).await;
+    let earlier_content = read_file();
+    tokio::select! {
+        () = bucket.maintain_sentinels() => unreachable!(),
+        () = wait_until(async || read_file() != earlier_content) => {}
+    }
+
     store.set_disk(Some(&copy));
-    let is_acknowledged = connect_node(&config).await.put("key", "content").await.is_ok();
-    let is_stored = disk.connect().get("key").await.unwrap().is_some();
-    assert!(is_stored || !is_acknowledged, "the acknowledged write is lost");
+    let error = start_node().await.expect_err("the node accepts the older copy");
+    assert!(error.to_string().contains("delete the files store-sentinel-*"), "{error}");
+    assert!(copy.connect().get("sentinel-refusal").await.unwrap().is_some());
+    store.set_disk(Some(&disk));
+    start_node().await.unwrap();
+
+    // A deliberate restore.
+    store.set_disk(Some(&copy));
+    std::fs::remove_file(&path).unwrap();
+    start_node().await.unwrap().put("key", "content").await.unwrap();
 }
 
 #[tokio::test]

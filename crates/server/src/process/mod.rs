@@ -51,6 +51,7 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
     let descriptor_limit =
         raise_descriptor_limit().map_err(ServerError::wrap_system("raise RLIMIT_NOFILE"))?;
     let bucket = Bucket::connect(&config.bucket)?;
+    bucket.set_data_directory(&config.data_dir);
     if let Some(cluster_id) = env::var(CLUSTER_ID_VARIABLE).ok().and_then(|id| id.parse().ok()) {
         bucket.bind_to_cluster(cluster_id);
         bucket.import_store_evidence(&env::var(STORE_EVIDENCE_VARIABLE).unwrap_or_default());

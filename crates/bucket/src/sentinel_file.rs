@@ -1,0 +1,131 @@
+//! Keeps a node's last sentinel of each third-party store in its data directory, so that its next
+//! process refuses an older copy even if no other node runs.
+//!
+//! A process deletes a sentinel only after a later one has become current, and a sweep leaves a
+//! tombstone. The original store therefore satisfies every file, also one from an old disk.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    thread::{self, JoinHandle},
+};
+
+use pagestore_types::{ClusterId, envelope::StoredFormat};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Bucket, BucketError, RequestKind, Result,
+    sentinel::{format_process_prefix, format_tombstone_key},
+};
+
+/// The index of the store follows it.
+const FILE_PREFIX: &str = "store-sentinel-";
+
+/// It has a fixed size below one sector, so it is overwritten in place, also on a full disk.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SentinelRecord {
+    pub cluster_id: ClusterId,
+    #[serde(with = "postcard::fixint::le")]
+    pub process_id: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub current_number: u64,
+    /// The renewals after `current_number` up to this one have failed, and may be in another store.
+    #[serde(with = "postcard::fixint::le")]
+    pub last_written_number: u64,
+}
+
+impl StoredFormat for SentinelRecord {
+    const MAGIC: [u8; 4] = *b"PSSN";
+    const FORMAT_VERSION: u32 = 1;
+}
+
+impl Bucket {
+    /// Makes the start-up check refuse a store that is older than the sentinel files in
+    /// `data_directory`, and [`Self::maintain_sentinels`] update them.
+    pub fn set_data_directory(&self, data_directory: &Path) {
+        for (index, endpoint) in self.routes.get_backends().iter().enumerate() {
+            let path = data_directory.join(format!("{FILE_PREFIX}{index}"));
+            endpoint.identity.sentinels.file_path.get_or_init(|| path);
+        }
+    }
+
+    /// Fails, and stores a refusal for other starting nodes, if the store has neither the sentinel
+    /// in this node's file nor a successor. `self` must be a handle of a single store.
+    pub(crate) async fn check_sentinel_file(&self, cluster_id: ClusterId) -> Result<()> {
+        let endpoint = &self.routes.get_backends()[0];
+        let Some(path) = endpoint.identity.sentinels.file_path.get() else { return Ok(()) };
+        let Some(record) = read_record(path).filter(|it| it.cluster_id == cluster_id) else {
+            return Ok(());
+        };
+        let is_proof = |key: &str| {
+            let number = key.rsplit('/').next().and_then(|it| u64::from_str_radix(it, 16).ok());
+            number.is_some_and(|it| it == record.current_number || it > record.last_written_number)
+        };
+        let key = format_process_prefix(record.process_id);
+        // A sweep stores the tombstone first, so this order finds one of the two.
+        for prefix in [&key, &format_tombstone_key(&key)] {
+            if self.list(prefix).await?.iter().any(|object| is_proof(&object.key)) {
+                return Ok(());
+            }
+        }
+        self.store_refusal(endpoint, cluster_id, &key).await;
+        let reason = format!(
+            "the store lacks the data of cluster {cluster_id}: it is older than {path:?} records; \
+             start the store on the right disk or, {RESTORE_ADVICE}"
+        );
+        Err(BucketError::Unavailable { kind: RequestKind::List, key, reason })
+    }
+}
+
+/// The end of each error about an older store.
+pub(crate) const RESTORE_ADVICE: &str = "after restoring a backup or losing a bucket, stop all \
+    nodes, including the log servers, delete the files store-sentinel-* in their data directories, \
+    and then start them";
+
+/// Writes on a thread of its own, so that a stuck disk delays no renewal.
+#[derive(Default)]
+pub(crate) struct SentinelFileWriter {
+    write: Option<io::Result<JoinHandle<io::Result<()>>>>,
+    has_failed: bool,
+}
+
+impl SentinelFileWriter {
+    /// Does nothing while the previous write is running.
+    pub fn start_write(&mut self, path: PathBuf, record: SentinelRecord) {
+        if matches!(&self.write, Some(Ok(thread)) if !thread.is_finished()) {
+            return;
+        }
+        if let Some(write) = self.write.take() {
+            let result = write.and_then(|thread| thread.join().expect("the write does not panic"));
+            if let (Err(error), false) = (&result, self.has_failed) {
+                tracing::warn!(?path, %error, "cannot write the sentinel file");
+            }
+            self.has_failed = result.is_err();
+        }
+        let builder = thread::Builder::new().name("sentinel-file".into());
+        self.write = Some(builder.spawn(move || write_record(&path, &record)));
+    }
+}
+
+fn write_record(path: &Path, record: &SentinelRecord) -> io::Result<()> {
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    let (content, previous_length) = (record.encode(), file.metadata()?.len());
+    file.write_all_at(&content, 0)?;
+    if previous_length != content.len() as u64 {
+        file.set_len(content.len() as u64)?;
+        File::open(path.with_file_name("."))?.sync_all()?;
+    }
+    file.sync_data()
+}
+
+/// A node may start with an empty disk, so an unreadable file counts as none.
+fn read_record(path: &Path) -> Option<SentinelRecord> {
+    let decode = |content: Vec<u8>| SentinelRecord::decode(&content).map_err(io::Error::other);
+    let result = fs::read(path).and_then(decode);
+    if let Some(error) = result.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound) {
+        tracing::warn!(?path, %error, "ignoring an unreadable sentinel file");
+    }
+    result.ok()
+}
