@@ -29,3 +29,11 @@ store that accepts it, unless the endpoint has TLS or is a loopback address.
 - **Cost:** one PUT at each start on a plaintext store without CRC-64. A cluster on a store that fails the probe needs TLS before its upgrade.
 - **Remains:** an alteration behind a proxy that ends TLS or listens on loopback. It gives `data_corrupt`, never a wrong page.
 - **Tests:** `store_without_digests_is_refused_unless_the_transport_is_protected`. `altered_upload_of_a_node_that_ends_does_not_stay` shows the remainder, and is expected to fail.
+
+## Every address alike
+
+The exception for TLS and loopback is removed, because a proxy can be at either. The probe also took any failure for a refusal of the digest, so one status 502 let
+such a store pass. Now a 4xx status is a refusal, and any other failure must occur four times, with a successful intact upload after each.
+
+- **Cost:** a store that verifies no digest cannot be used at all. One more PUT at each start on any store without CRC-64.
+- **Test:** `store_without_digests_is_refused_behind_a_loopback_proxy` replaces both tests of the previous section. The expected failure wrote without the start-up check, which no node does.

@@ -27,3 +27,16 @@ such as a confirmation option or emptying those directories. That is possible, a
 
 A tester, a model, found that `cluster recover` fails after a third-party log bucket was replaced by an empty one, because the running log servers miss their sentinels.
 They cannot tell that from a wrong disk. [Recovery](../docs/recovery.md#running-a-recovery) and the error now name the missing step, a restart of all log servers.
+
+## The sentinel file
+
+- **Fix:** page servers and log servers record their sentinel in their data directory every second. A start waits, and stores refusals for other starting nodes, while the store has
+  neither that sentinel nor a later one of the same process. A deliberate restore deletes the files.
+- **Rejected:** requiring the exact key, because a node with an old disk would refuse the right store. Accepting any higher number, because a failed renewal can land in the copy; the
+  file excludes those numbers. Trusting another node's renewal, because a controller has no data directory and may have accepted the copy.
+- **Sweep:** it now leaves a tombstone, or a node that was stopped for two weeks would refuse the right store.
+- **Cost:** one more step in a restore. On a third-party store, one `fdatasync` a second per node, two listings per start, and one small permanent object per ended process.
+- **Remains:** nodes that all start without the file, for which no evidence exists. The object server has no sentinels, and its write sequence is not in the file yet. That fix is
+  possible and was not tried, for lack of time; `stopped_cluster_refuses_an_older_copy_of_the_directory` is expected to fail.
+- **Tests:** `cluster_that_starts_on_an_older_copy_loses_no_write`, `outdated_sentinel_file_accepts_the_original_store_also_after_a_sweep`,
+  `failed_renewal_in_an_older_copy_does_not_satisfy_the_sentinel_file`.

@@ -77,6 +77,22 @@ async fn older_copy_of_the_directory_is_an_outage() {
     assert_eq!(bucket.get("key").await.unwrap().unwrap().content, "content");
 }
 
+/// A known issue: a node's data directory does not record the object server's write sequence.
+#[tokio::test]
+#[should_panic(expected = "the node accepts the older copy")]
+async fn stopped_cluster_refuses_an_older_copy_of_the_directory() {
+    let ((server, bucket), directory) = (start_with_copy().await, tempfile::tempdir().unwrap());
+    bucket.set_data_directory(directory.path());
+    bucket.put("key", "content").await.unwrap();
+    _ = tokio::time::timeout(Duration::from_secs(2), bucket.maintain_write_sequences()).await;
+    let server = switch_directory(server, "copy", |_| {}).await;
+    let successor = server.connect();
+    successor.set_data_directory(directory.path());
+    let is_accepted = verify_cluster(&successor, &Environment::system()).await.is_ok()
+        && successor.put("other", "content").await.is_ok();
+    assert!(!is_accepted, "the node accepts the older copy");
+}
+
 #[tokio::test]
 async fn marker_of_another_cluster_is_an_outage_without_a_restart() {
     let (server, other_server) = (TestServer::start().await, TestServer::start().await);
