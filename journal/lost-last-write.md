@@ -42,3 +42,10 @@ owner between the two.
 
 No promise covers A: [the guarantees](../docs/guarantees.md) "assume that the object store keeps what it has acknowledged". The expected failure removes only the segment. A watermark before each acknowledgement
 would report that case, at the cost in the table above, and is not built.
+
+### An attempt at the watermark before the acknowledgement
+
+With object storage counting as a destination only up to its highest stored watermark, the expected failure passes, and so do the log, simulation and process suites.
+Two controller tests fail in every run, so it is not merged. In `a_branch_with_a_flush_and_its_first_status_take_under_ten_round_trips`, one creation takes exactly its limit of 210 ms.
+In `a_server_that_slows_down_under_a_higher_load_keeps_its_databases`, the server is failed over. Neither cause is known. The second test only reads during its fault, so a shift
+against the detector's timers is suspected.
