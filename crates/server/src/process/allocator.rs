@@ -1,8 +1,14 @@
 //! The settings and counters of jemalloc that the server uses. See `journal/heap.md`.
 
-use std::{ffi::CStr, ptr};
+use std::{
+    ffi::{CStr, c_uint, c_void},
+    ptr,
+};
 
-use rustix::param::page_size;
+use rustix::{
+    mm::{Advice, madvise},
+    param::page_size,
+};
 use tikv_jemalloc_sys::{MALLOCX_ARENA, extent_hooks_t, free, mallctl, mallocx};
 
 /// One arena, so that any thread reuses what any other has freed, whatever the sizes. Pages have
@@ -14,6 +20,8 @@ pub const ALLOCATOR_OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,lg_extent_
     32-32:4|64-64:4|128-128:4|256-256:4|512-512:4|1024-1024:4|2048-2048:4|4096-4096:4|\
     48-48:6|96-96:6|192-192:6|384-384:6|768-768:6|1536-1536:6|3072-3072:6|6144-6144:6|\
     12288-12288:6";
+
+pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Returns the default value if `name` is unknown.
 ///
@@ -49,6 +57,7 @@ pub(super) fn map_permanent_range(byte_count: usize) -> Option<usize> {
     unsafe {
         let default_hooks = *read_value::<*mut extent_hooks_t>(HOOKS).as_ref()?;
         let hooks = extent_hooks_t { dalloc: None, destroy: None, decommit: None, ..default_hooks };
+        let hooks = extent_hooks_t { purge_forced: Some(purge_pages), ..hooks };
         let hooks = Box::into_raw(Box::new(hooks));
         write_value(HOOKS, hooks);
         (read_value::<*mut extent_hooks_t>(HOOKS) == hooks).then_some(())?;
@@ -59,6 +68,29 @@ pub(super) fn map_permanent_range(byte_count: usize) -> Option<usize> {
         let address = block.expose_provenance();
         free(block);
         (address != 0).then_some(address)
+    }
+}
+
+/// Returns free pages to the kernel, and `true` if that fails.
+///
+/// The default hook only unmaps them. A huge page that is partly in use then stays charged to the
+/// cgroup as a whole, and its unmapped part is charged a second time when it is used again.
+unsafe extern "C" fn purge_pages(
+    _hooks: *mut extent_hooks_t,
+    extent: *mut c_void,
+    _extent_size: usize,
+    offset: usize,
+    length: usize,
+    _arena_index: c_uint,
+) -> bool {
+    // SAFETY: the allocator passes a range of whole pages that holds no allocation.
+    unsafe {
+        let start = extent.byte_add(offset);
+        // This advice splits a huge page at once if it covers only a part.
+        for page in [start, start.byte_add(length - page_size())] {
+            let _ = madvise(page, page_size(), Advice::LinuxFree);
+        }
+        madvise(start, length, Advice::LinuxDontNeed).is_err()
     }
 }
 
@@ -76,4 +108,62 @@ pub(super) fn get_active_bytes() -> u64 {
         read_value(c"stats.arenas.0.pactive")
     };
     (page_count * page_size()) as u64
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use std::{fs::File, os::unix::fs::FileExt};
+
+    use parking_lot::Mutex;
+    use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous};
+
+    use super::*;
+
+    /// Held by each test that replaces the hooks, which the whole process shares.
+    pub static HOOK_LOCK: Mutex<()> = Mutex::new(());
+
+    /// Returns whether the physical page at `address` is part of a huge one. That needs root.
+    fn is_in_huge_page(address: usize) -> Option<bool> {
+        const FRAME_NUMBER_MASK: u64 = (1 << 55) - 1;
+        const KPF_THP: u64 = 1 << 22;
+        let read_entry = |path, index: u64| {
+            let mut entry = [0; 8];
+            File::open(path).ok()?.read_exact_at(&mut entry, 8 * index).ok()?;
+            Some(u64::from_ne_bytes(entry))
+        };
+        let entry = read_entry("/proc/self/pagemap", (address / page_size()) as u64)?;
+        Some(read_entry("/proc/kpageflags", entry & FRAME_NUMBER_MASK)? & KPF_THP != 0)
+    }
+
+    #[test]
+    fn a_purge_splits_the_huge_pages_that_stay_partly_in_use() {
+        const RANGE_COUNT: usize = 8;
+        let _guard = HOOK_LOCK.lock();
+        map_permanent_range(1).unwrap();
+        // SAFETY: the hooks are never freed, and all addresses are within a new mapping.
+        let results = [(); RANGE_COUNT].map(|()| unsafe {
+            let (size, protection) = (3 * HUGE_PAGE_BYTES, ProtFlags::READ | ProtFlags::WRITE);
+            let mapping = mmap_anonymous(ptr::null_mut(), size, protection, MapFlags::PRIVATE);
+            let start = mapping.unwrap().map_addr(|it| it.next_multiple_of(HUGE_PAGE_BYTES));
+            let size = 2 * HUGE_PAGE_BYTES;
+            let _ = madvise(start, size, Advice::LinuxHugepage);
+            start.write_bytes(1, size);
+            // The kernel must not merge the pages again.
+            let _ = madvise(start, size, Advice::LinuxNoHugepage);
+            let check_ends = || [start.addr(), start.addr() + size - 1].map(is_in_huge_page);
+            (check_ends() == [Some(true); 2]).then(|| {
+                let hooks = read_value::<*mut extent_hooks_t>(c"arena.0.extent_hooks");
+                let purge = (*hooks).purge_forced.unwrap();
+                assert!(!purge(hooks, start, size, size / 4, size / 2, 0));
+                let offsets = [size / 4 - 1, size / 4, size / 4 * 3 - 1, size / 4 * 3];
+                assert_eq!(offsets.map(|offset| *start.cast::<u8>().add(offset)), [1, 0, 0, 1]);
+                check_ends() == [Some(false); 2]
+            })
+        });
+        if results.contains(&None) {
+            return eprintln!("Skipped: this test needs root and transparent huge pages.");
+        }
+        // The kernel omits the split of a page that it has locked at that moment.
+        assert!(results.contains(&Some(true)), "no huge page was split");
+    }
 }

@@ -19,12 +19,11 @@ use pagestore_platform::{list_allowed_cpus, set_affinity, set_idle_thread_priori
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::allocator::map_permanent_range;
+use super::allocator::{HUGE_PAGE_BYTES, map_permanent_range};
 
 /// How often [`HeapPopulator::record_usage`] must be called.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const SAMPLES_PER_S: usize = (1000 / SAMPLE_INTERVAL.as_millis()) as usize;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// One thread faults in about 330 MB/s in a virtual machine, which a bulk load outruns.
 const THREAD_COUNT: usize = 6;
 /// All threads populate until this much, and the growth of this many seconds, is ready.
@@ -193,7 +192,9 @@ mod tests {
     use tikv_jemalloc_sys::extent_hooks_t;
 
     use super::*;
-    use crate::process::allocator::{read_value, set_purge_delay_ms, write_value};
+    use crate::process::allocator::{
+        read_value, set_purge_delay_ms, tests::HOOK_LOCK, write_value,
+    };
 
     /// Protects purged pages, as the allocator does with `vm.overcommit_memory=2`.
     unsafe extern "C" fn decommit_pages(
@@ -210,6 +211,7 @@ mod tests {
 
     #[test]
     fn heap_stays_writable_if_the_kernel_does_not_overcommit() {
+        let _guard = HOOK_LOCK.lock();
         // SAFETY: the setting is a pointer to hooks that are never freed.
         unsafe {
             let hooks = *read_value::<*mut extent_hooks_t>(c"arena.0.extent_hooks");
