@@ -69,7 +69,9 @@ impl Leader {
                 process_id,
                 location_checksum: config.store_location.as_deref().map(compute_location_checksum),
             },
-            rebalancer: config.rebalance.then(|| Rebalancer::new(term.clone(), fleet.clone())),
+            rebalancer: config
+                .rebalance
+                .then(|| Rebalancer::new(term.clone(), fleet.clone(), reconciler.clone())),
             listing_snapshots: ListingSnapshots::default(),
             change_sequencer: ChangeSequencer::new(term.environment.generate_u64()),
             term_ended: CancellationToken::new(),

@@ -14,6 +14,7 @@ use crate::{
     fleet::Fleet,
     operations::run_move,
     placement::Placement,
+    reconciler::Reconciler,
     term::Term,
 };
 
@@ -28,11 +29,12 @@ const COOLDOWN: Duration = Duration::from_secs(600);
 pub(crate) struct Rebalancer {
     term: Term,
     fleet: Arc<Fleet>,
+    reconciler: Arc<Reconciler>,
 }
 
 impl Rebalancer {
-    pub fn new(term: Term, fleet: Arc<Fleet>) -> Arc<Self> {
-        Arc::new(Self { term, fleet })
+    pub fn new(term: Term, fleet: Arc<Fleet>, reconciler: Arc<Reconciler>) -> Arc<Self> {
+        Arc::new(Self { term, fleet, reconciler })
     }
 
     pub async fn run_rounds(self: Arc<Self>) {
@@ -107,14 +109,11 @@ impl Rebalancer {
     fn is_cluster_stable(&self, state: &CatalogState) -> bool {
         let view = self.fleet.get_view();
         let placement = Placement { state, view: &view };
-        state.servers.values().all(|server| match server.is_schedulable() {
-            true => {
+        let mut servers = state.servers.values().filter(|server| server.is_schedulable());
+        !self.reconciler.has_migration(placement) && servers.all(|server| {
                 view.get_condition(&server.id).may_refill
-                    && placement.count_returning(&server.id) == 0
                     // Such a fill stays open for a server that may never return.
                     && (!state.filling_servers.contains(&server.id) || placement.has_temporary_database(&server.id))
-            }
-            false => state.hosted.count(&server.id) == 0,
         })
     }
 

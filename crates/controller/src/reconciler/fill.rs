@@ -10,6 +10,7 @@ use pagestore_types::{DatabaseId, ServerId};
 use super::{
     batch::{MoveBatch, PlannedMove},
     class::{Class, QueueId},
+    operation_table::OperationTable,
 };
 use crate::{
     catalog::{CatalogState, MoveReason, ProcessState},
@@ -33,7 +34,8 @@ pub(super) fn plan_fills(
             && !(condition.is_degraded && condition.is_unstable)
     };
     let new_servers: Vec<_> = state.filling_servers.iter().filter(is_fillable).collect();
-    if new_servers.is_empty() || state.is_rebalance_paused || has_migration(placement, batch) {
+    if new_servers.is_empty() || state.is_rebalance_paused || has_migration(placement, batch.table)
+    {
         return;
     }
     let mut counts = predict_counts(state, &new_servers, batch);
@@ -42,7 +44,8 @@ pub(super) fn plan_fills(
 
     for &destination in &new_servers {
         let queue_id = QueueId { class: Class::Refill, server: destination.clone() };
-        let mut is_finished = state.incoming.count(destination) == 0;
+        let mut is_finished =
+            state.incoming.iter(destination).all(|id| batch.table.find_damage(id).is_some());
         while counts.get(destination).is_some_and(|&count| count < mean_count) {
             if batch.get_capacity(&queue_id, new_servers.len()) == 0 {
                 is_finished = false;
@@ -68,13 +71,16 @@ pub(super) fn plan_fills(
     }
 }
 
-/// A drain, a failover and a refill are about to change the counts, so a fill waits for them. It does
-/// not wait for a database whose operation has failed, which may last until a repair.
-fn has_migration(placement: Placement, batch: &MoveBatch) -> bool {
-    let state = placement.state;
+/// A drain, a failover and a refill are about to change the counts, so a fill and the rebalancer wait for
+/// them. They do not wait for a database whose operation has failed, which may last until a repair.
+pub(super) fn has_migration(Placement { state, view }: Placement, table: &OperationTable) -> bool {
+    let is_awaited = |id| !table.has_failed_operation(id);
     state.servers.values().any(|server| match server.process_state {
-        ProcessState::Running if !server.is_drained => placement.count_returning(&server.id) > 0,
-        _ => state.hosted.iter(&server.id).any(|id| !batch.table.has_failed_operation(id)),
+        ProcessState::Running if !server.is_drained => {
+            let withheld_ids = &view.get_condition(&server.id).withheld_ids;
+            state.displaced.iter(&server.id).any(|id| is_awaited(id) && !withheld_ids.contains(&id))
+        }
+        _ => state.hosted.iter(&server.id).any(is_awaited),
     })
 }
 

@@ -134,6 +134,11 @@ impl Reconciler {
         self.table.lock().find_last_error(id)
     }
 
+    /// Returns whether a drain, a failover or a refill still has a database that it can move.
+    pub fn has_migration(&self, placement: Placement) -> bool {
+        fill::has_migration(placement, &self.table.lock())
+    }
+
     /// Returns the oldest operations.
     pub fn list_operations(&self) -> Vec<OperationInfo> {
         self.table.lock().list_operations()

@@ -7,7 +7,7 @@ use pagestore_protocol::control::{DatabaseUpdate, RebalanceState};
 use pagestore_types::Lsn;
 use tokio::time::{Instant, sleep};
 
-use crate::harness::*;
+use crate::{fill::displace_damaged_database, harness::*};
 
 /// Reads about 600 pages per second from each database.
 async fn read_for(counters: &[Counter], duration: Duration) {
@@ -105,4 +105,15 @@ async fn a_rebalanced_database_stays_across_a_restart_of_the_controller() {
     sleep(Duration::from_secs(600)).await;
     read_for(&counters[2..], Duration::from_secs(30)).await;
     cluster.assert_served_by(&counters[2], 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn load_evens_out_although_a_damaged_database_cannot_return_to_its_server() {
+    let mut cluster = Cluster::new();
+    cluster.is_rebalance_enabled = true;
+    let cluster = cluster.start_nodes(2).await;
+    displace_damaged_database(&cluster).await;
+    let counters = cluster.create_counters(4, 0).await;
+    read_for(&counters, Duration::from_secs(60)).await;
+    assert_eq!(cluster.list_database_counts().await, [2, 3]);
 }
