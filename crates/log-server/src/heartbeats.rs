@@ -106,11 +106,14 @@ impl Heartbeats {
     async fn send_heartbeat(&self) -> Result<LogServerHeartbeatReply, ApiError> {
         let node = &self.node;
         let headerless_logs = node.replicas.lock().list_headerless_logs();
+        let is_draining = node.is_draining.load(Relaxed);
+        let has_unstored_drain_state = *node.stored_drain_state.lock() != Some(is_draining);
         let heartbeat = LogServerHeartbeat {
             headerless_logs,
             member: node.member.clone(),
             zone: node.settings.zone.clone(),
-            is_draining: node.is_draining.load(Relaxed),
+            is_draining,
+            has_unstored_drain_state,
             may_be_member: node.may_be_member.load(Relaxed),
             is_stopping: self.is_stopping.load(Relaxed),
             failure: node.get_failure(),

@@ -64,6 +64,8 @@ pub(crate) struct Node {
     pub replicas: Mutex<Replicas>,
     pub metrics: Metrics,
     pub is_draining: AtomicBool,
+    /// The `is_draining` that a restart would read. `None` during a write that changes it.
+    pub stored_drain_state: Mutex<Option<bool>>,
     /// False only during a drain, while no header of an unsealed log names this log server.
     pub may_be_member: AtomicBool,
     /// A version that both state files have reached.

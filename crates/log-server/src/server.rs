@@ -176,6 +176,7 @@ async fn recover_node(
         replicas: Mutex::new(replicas),
         metrics: Metrics::new(),
         is_draining: state.is_draining.into(),
+        stored_drain_state: Mutex::new(Some(state.is_draining)),
         may_be_member: true.into(),
         state_version: state.version.saturating_sub(1).into(),
         journal_wakeup: Notify::new(),

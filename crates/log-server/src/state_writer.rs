@@ -36,9 +36,10 @@ impl StateWriter {
                 ..self.state.clone()
             }
         };
+        node.stored_drain_state.lock().take_if(|it| *it != state.is_draining);
         if state.writable_files.keys().ne(self.state.writable_files.keys()) {
             self.outdated_file_count = STATE_FILE_NAMES.len();
-        } else if state != self.state {
+        } else if state != self.state || node.stored_drain_state.lock().is_none() {
             self.outdated_file_count = self.outdated_file_count.max(1);
         }
         while !self.is_current() {
@@ -53,6 +54,7 @@ impl StateWriter {
             self.state = state.clone();
             self.outdated_file_count -= 1;
         }
+        *node.stored_drain_state.lock() = Some(state.is_draining);
         let mut replicas = node.replicas.lock();
         replicas.files.confirm_reservations();
         replicas.clear_failure(FailureKind::StateWrite);

@@ -58,9 +58,9 @@ impl LogServers {
             LogServerRequest::Drain { server } => {
                 Response::encode_json(&self.drain_server(&server, fence).await?)
             }
-            LogServerRequest::Activate { server } => Response::encode_json(
-                &self.begin_change(&server, fence)?.set_draining(&server, false)?,
-            ),
+            LogServerRequest::Activate { server } => {
+                Response::encode_json(&self.activate_server(&server, fence).await?)
+            }
             LogServerRequest::Remove { server } => {
                 Response::encode_json(&self.begin_change(&server, fence)?.remove_server(&server)?)
             }
@@ -92,6 +92,35 @@ impl LogServers {
         let registry = self.registry.lock();
         registry.ensure_reported(id)?;
         fence.record_change(Setting::LogServerState(id)).map(|()| registry)
+    }
+
+    /// Returns once the log server has stored the activation, since no controller stores it.
+    async fn activate_server(
+        &self,
+        id: &ServerId,
+        fence: &Fence,
+    ) -> Result<LogServerInfo, ApiError> {
+        self.begin_change(id, fence)?.set_draining(id, false)?;
+        loop {
+            let (info, is_stored) = {
+                let registry = self.registry.lock();
+                (registry.describe_server(id)?, registry.is_drain_state_stored(id))
+            };
+            match info.state {
+                LogServerState::Draining | LogServerState::Drained => {
+                    let message =
+                        format!("the activation cannot finish: log server {id} was drained");
+                    return Err(ApiError::invalid_argument(message));
+                }
+                _ if is_stored => return Ok(info),
+                LogServerState::Down => {
+                    let message =
+                        format!("log server {id} is down, and cannot store its activation");
+                    return Err(ApiError::unavailable(message));
+                }
+                _ => sleep(DRAIN_POLL_INTERVAL).await,
+            }
+        }
     }
 
     async fn drain_server(&self, id: &ServerId, fence: &Fence) -> Result<LogServerInfo, ApiError> {

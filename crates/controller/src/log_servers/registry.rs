@@ -27,6 +27,8 @@ struct RegisteredServer {
     heartbeat: LogServerHeartbeat,
     heartbeat_time: Instant,
     is_draining: bool,
+    /// Whether the log server has stored `is_draining`, and will report it to the next leader.
+    is_drain_state_stored: bool,
     suspicion_time: Option<Instant>,
 }
 
@@ -90,7 +92,16 @@ impl Registry {
         }
         let suspicion_time = same_process.and_then(|server| server.suspicion_time);
         let heartbeat_time = Instant::now();
-        let server = RegisteredServer { heartbeat, heartbeat_time, is_draining, suspicion_time };
+        // A log server with a failed disk can keep the state only in memory.
+        let is_drain_state_stored = heartbeat.is_draining == is_draining
+            && (!heartbeat.has_unstored_drain_state || heartbeat.failure.is_some());
+        let server = RegisteredServer {
+            heartbeat,
+            heartbeat_time,
+            is_draining,
+            is_drain_state_stored,
+            suspicion_time,
+        };
         self.servers.insert(id.clone(), server);
         let leaving_log_count = (self.list_assignments())
             .filter(|log| has_server(&log.request.current, &id) && !has_server(&log.advised, &id))
@@ -199,8 +210,13 @@ impl Registry {
         is_draining: bool,
     ) -> Result<LogServerInfo, ApiError> {
         let server = self.servers.get_mut(id).ok_or_else(|| create_unknown_server_error(id))?;
+        server.is_drain_state_stored &= server.is_draining == is_draining;
         server.is_draining = is_draining;
         self.describe_server(id)
+    }
+
+    pub fn is_drain_state_stored(&self, id: &ServerId) -> bool {
+        self.servers.get(id).is_some_and(|server| server.is_drain_state_stored)
     }
 
     pub fn remove_server(&mut self, id: &ServerId) -> Result<(), ApiError> {
@@ -214,7 +230,7 @@ impl Registry {
 
     pub fn describe_server(&self, id: &ServerId) -> Result<LogServerInfo, ApiError> {
         let server = self.servers.get(id).ok_or_else(|| create_unknown_server_error(id))?;
-        let LogServerHeartbeat { member, zone, is_draining, is_stopping, failure, load, .. } =
+        let LogServerHeartbeat { member, zone, is_stopping, failure, load, .. } =
             server.heartbeat.clone();
         let state = if server.is_down() {
             LogServerState::Down
@@ -222,7 +238,7 @@ impl Registry {
             LogServerState::Stopping
         } else if server.is_draining {
             // The assignments omit the logs of owners that have failed or cannot ask.
-            let is_drained = is_draining
+            let is_drained = server.is_drain_state_stored
                 && !server.heartbeat.may_be_member
                 && load.stored_log_count == 0
                 && self.start_time.elapsed() >= STARTUP_PERIOD

@@ -20,6 +20,7 @@ fn create_heartbeat(id: &str) -> LogServerHeartbeat {
         },
         zone: Some(id[..1].parse().unwrap()),
         is_draining: false,
+        has_unstored_drain_state: false,
         may_be_member: false,
         is_stopping: false,
         failure: None,

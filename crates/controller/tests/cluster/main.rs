@@ -25,6 +25,7 @@ mod http_streams;
 mod http_updates;
 mod imports;
 mod limits;
+mod log_servers;
 mod outdated_manifests;
 mod overlap;
 mod progress;

@@ -39,6 +39,9 @@ pub struct LogServerHeartbeat {
     pub zone: Option<Zone>,
     /// The value in the last reply, which the log server keeps on its disk for later controllers.
     pub is_draining: bool,
+    /// Whether the state on the disk may still differ from `is_draining`.
+    #[serde(default)]
+    pub has_unstored_drain_state: bool,
     /// False only if a draining log server has found no unsealed log whose header names it.
     #[serde(default)]
     pub may_be_member: bool,
