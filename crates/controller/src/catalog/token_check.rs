@@ -1,4 +1,5 @@
-//! Keeps the controller of a second deployment, with another admin token, from taking over.
+//! Keeps a controller with another admin token from taking over: that of a second deployment, or a
+//! standby that has missed a rotation. A rotation can end any acceptance, so none is cached.
 //!
 //! Only the refusal of a node that is seen writing to this store counts as evidence. The addresses in a copy
 //! of a bucket belong to the original cluster, whose token may rightly differ.
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{CatalogError, CatalogState, format::LeaderIdentity};
 
-/// It is at most the interval between two polls of the head, so a check delays no takeover.
+/// It is at most the interval between two polls of the head, so a check delays no poll.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(250);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A server that no controller accepts stores several heartbeats within this time.
@@ -23,7 +24,6 @@ const STORED_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) struct TokenCheck {
     environment: Environment,
     token: SharedSecret,
-    accepting_leader: Option<LeaderIdentity>,
     /// The token that the latest leader to answer has refused.
     refused_token: Option<Secret>,
     next_check_time: Instant,
@@ -32,7 +32,7 @@ pub(crate) struct TokenCheck {
 impl TokenCheck {
     pub fn new(environment: Environment, token: SharedSecret) -> Self {
         let next_check_time = Instant::now();
-        Self { environment, token, accepting_leader: None, refused_token: None, next_check_time }
+        Self { environment, token, refused_token: None, next_check_time }
     }
 
     /// Returns whether the node at `address` accepts `token`, or `None` if it does not say.
@@ -46,15 +46,13 @@ impl TokenCheck {
 
     /// Presents the token to a `leader` that has just written the head.
     pub(super) async fn check_leader(&mut self, leader: &LeaderIdentity) {
-        if self.accepting_leader.as_ref() == Some(leader) || Instant::now() < self.next_check_time {
+        if Instant::now() < self.next_check_time {
             return;
         }
         self.next_check_time = Instant::now() + CHECK_INTERVAL;
         let token = self.token.get_secret();
         match self.present_token(&leader.address, &token).await {
-            Some(true) => {
-                (self.accepting_leader, self.refused_token) = (Some(leader.clone()), None)
-            }
+            Some(true) => self.refused_token = None,
             Some(false) if self.refused_token.as_ref() != Some(&token) => {
                 tracing::error!(
                     leader = leader.address,
@@ -75,9 +73,6 @@ impl TokenCheck {
     ) -> Result<bool, CatalogError> {
         let token = &self.token.get_secret();
         let is_refused_by_leader = self.refused_token.as_ref() == Some(token);
-        if !is_refused_by_leader && self.accepting_leader.is_some() {
-            return Ok(true);
-        }
         let mut checks =
             FuturesUnordered::from_iter(state.servers.values().map(|server| async move {
                 (self.present_token(&server.address, token).await, server.log_id)

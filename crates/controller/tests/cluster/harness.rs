@@ -85,6 +85,8 @@ pub struct ServerOptions {
     pub settings: ServerSettings,
     /// `None` gives each start an empty disk.
     pub disk: Option<MemoryDisk>,
+    /// `None` gives each start a new one with `ADMIN_TOKEN`.
+    pub authenticator: Option<Authenticator>,
 }
 
 pub struct Cluster {
@@ -147,6 +149,15 @@ impl Cluster {
         host: &'static str,
         admin_token: &str,
     ) -> Result<(), ControllerError> {
+        self.start_controller_with_authenticator(host, Authenticator::parse(admin_token).unwrap())
+            .await
+    }
+
+    pub async fn start_controller_with_authenticator(
+        &mut self,
+        host: &'static str,
+        authenticator: Authenticator,
+    ) -> Result<(), ControllerError> {
         let environment = Environment::simulated(&self.network, host);
         let config = ControllerConfig {
             rebalance: self.is_rebalance_enabled,
@@ -158,7 +169,7 @@ impl Cluster {
             environment: environment.clone(),
             bucket: self.store.connect_as(host),
             catalog_bucket: self.store.connect_as(host),
-            authenticator: Authenticator::parse(admin_token).unwrap(),
+            authenticator,
         };
         let create_router = |context: RouterContext| {
             let client_config = create_client_config(&self.network, "");
@@ -231,6 +242,7 @@ impl Cluster {
             store: self.store.clone(),
             settings,
             disk: None,
+            authenticator: None,
         };
         edit(&mut options);
         let terminate = CancellationToken::new();
@@ -433,7 +445,7 @@ async fn run_server(
     terminate: CancellationToken,
     store_client_sender: watch::Sender<String>,
 ) {
-    let ServerOptions { host, store, settings, disk } = options;
+    let ServerOptions { host, store, settings, disk, authenticator } = options;
     let host = host.as_str();
     while !terminate.is_cancelled() {
         let environment = Environment::simulated(&network, host);
@@ -444,7 +456,9 @@ async fn run_server(
         let services = ServerServices {
             listener: environment.network.listen(&format!("{host}:1")).await.unwrap(),
             environment,
-            authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
+            authenticator: authenticator
+                .clone()
+                .unwrap_or_else(|| Authenticator::parse(ADMIN_TOKEN).unwrap()),
             reactors: vec![Handle::current()],
             storage: StorageResources {
                 log_runtime: Handle::current(),

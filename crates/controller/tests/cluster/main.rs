@@ -37,5 +37,6 @@ mod retries;
 mod route_repair;
 mod standby;
 mod store_faults;
+mod token_rotation;
 mod tokens;
 mod undelete;

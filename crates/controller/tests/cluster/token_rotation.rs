@@ -1,0 +1,72 @@
+//! A standby that misses a rotation of the admin token.
+
+use std::time::Duration;
+
+use pagestore_protocol::Authenticator;
+use tokio::time::{sleep, timeout};
+
+use crate::harness::*;
+
+const NEW_TOKEN: &str = "admin-token-after-the-rotation";
+
+fn replace_tokens(authenticator: &Authenticator, tokens: &[&str]) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, tokens.join("\n")).unwrap();
+    authenticator.reload(file.path()).unwrap();
+}
+
+/// Gives `tokens` to the leader and the server. Also returns the authenticator of the standby.
+async fn start_with_outdated_standby(tokens: &[&str]) -> (Cluster, Authenticator) {
+    let mut cluster = Cluster::new();
+    let [leader, server, standby] = [ADMIN_TOKEN; 3].map(|it| Authenticator::parse(it).unwrap());
+    cluster.start_controller_with_authenticator(CONTROLLER, leader.clone()).await.unwrap();
+    cluster.start_server_with(0, |options| options.authenticator = Some(server.clone()));
+    sleep(Duration::from_secs(5)).await;
+    cluster.start_controller_with_authenticator(STANDBY, standby.clone()).await.unwrap();
+    sleep(Duration::from_secs(5)).await;
+    for authenticator in [leader, server] {
+        replace_tokens(&authenticator, tokens);
+    }
+    (cluster, standby)
+}
+
+async fn check_standby_stays_inactive(cluster: &mut Cluster) {
+    cluster.terminate_controller(CONTROLLER).await;
+    sleep(Duration::from_secs(30)).await;
+    assert!(!cluster.get_controller(STANDBY).is_active(), "the outdated standby has taken over");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_whose_token_was_just_removed_takes_over_only_with_the_new_one() {
+    let (mut cluster, standby) = start_with_outdated_standby(&[NEW_TOKEN]).await;
+    check_standby_stays_inactive(&mut cluster).await;
+    replace_tokens(&standby, &[NEW_TOKEN]);
+    create_client(&cluster.network, NEW_TOKEN).get_cluster().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_with_a_removed_token_does_not_take_over_a_stopped_cluster() {
+    let (mut cluster, _) = start_with_outdated_standby(&[NEW_TOKEN]).await;
+    sleep(Duration::from_secs(5)).await;
+    cluster.kill_server(0).await;
+    check_standby_stays_inactive(&mut cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_gets_the_new_token_late_takes_over_at_once() {
+    let (mut cluster, standby) = start_with_outdated_standby(&[NEW_TOKEN]).await;
+    sleep(Duration::from_secs(5)).await;
+    replace_tokens(&standby, &[NEW_TOKEN]);
+    cluster.terminate_controller(CONTROLLER).await;
+    let takeover = cluster.get_controller(STANDBY).wait_until_active();
+    timeout(Duration::from_millis(500), takeover).await.unwrap();
+}
+
+/// The servers still accept the token of the standby, but it refuses theirs.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the outdated standby has taken over")]
+async fn a_standby_without_the_first_token_of_an_unfinished_rotation_does_not_take_over() {
+    let (mut cluster, _) = start_with_outdated_standby(&[NEW_TOKEN, ADMIN_TOKEN]).await;
+    sleep(Duration::from_secs(5)).await;
+    check_standby_stays_inactive(&mut cluster).await;
+}
