@@ -19,9 +19,6 @@ RUN_COUNT = 3
 # The output by which the scenario of each open issue fails.
 KNOWN_FAILURES = {
     "change_feed_refused_after_expiry": "read_changes below oldest_lsn got",
-    "damaged_displaced_database_blocks_fill": "has joined, the database counts are",
-    "log_server_activation_lost_at_takeover": "the activated log server is drained",
-    "standby_with_removed_token_takes_over": "a lookup gets HTTP 401",
     "undelete_hold_after_rollback": "is above the held LSN",
 }
 

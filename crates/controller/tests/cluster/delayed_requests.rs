@@ -299,3 +299,18 @@ async fn a_repeated_create_returns_its_own_database_after_the_reuse_of_its_name(
     cluster.restart_controller().await;
     assert!(id.is_string() && create(&cluster).await["id"] == id);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refused call has taken effect")]
+async fn a_delayed_attempt_of_a_refused_http_call_has_no_effect() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let other_id = cluster.create_counter("archive", 0).await.id;
+    let (uri, body) = ("/v1/databases/orders", r#"{"name": "archive", "request_id": 1}"#);
+    let reply = cluster.call_http_api(CONTROLLER, "PATCH", uri, body).await;
+    assert_eq!(reply["error"]["code"], "already_exists");
+    cluster.client.delete_database(other_id).await.unwrap();
+    cluster.call_http_api(CONTROLLER, "PATCH", uri, body).await;
+    let name = cluster.client.get_database(id).await.unwrap().name;
+    assert_eq!(name, parse_name("orders"), "the refused call has taken effect");
+}
