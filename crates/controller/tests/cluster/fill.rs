@@ -186,17 +186,3 @@ async fn a_fill_does_not_wait_for_the_return_of_a_damaged_database() {
     sleep(FILL_DURATION).await;
     assert_eq!(cluster.list_database_counts().await, [0, 80, 40]);
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_fill_that_has_selected_a_damaged_database_reverts_no_requested_move() {
-    let mut cluster = Cluster::start(1).await;
-    let mut counters = cluster.create_counters(128, 0).await;
-    counters.sort_by_key(|counter| counter.id);
-    cluster.store.remove_object(&format!("databases/{}/manifest", counters[0].id));
-    cluster.start_server(1);
-    sleep(FILL_DURATION).await;
-    assert_eq!(cluster.list_database_counts().await, [65, 63]);
-    cluster.client.move_database(counters[1].id, get_server_id(0)).await.unwrap();
-    sleep(FILL_DURATION).await;
-    assert_eq!(cluster.list_database_counts().await, [66, 62]);
-}

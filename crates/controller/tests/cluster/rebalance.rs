@@ -117,3 +117,18 @@ async fn load_evens_out_although_a_damaged_database_cannot_return_to_its_server(
     read_for(&counters, Duration::from_secs(60)).await;
     assert_eq!(cluster.list_database_counts().await, [2, 3]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn load_evens_out_although_a_fill_has_selected_a_damaged_database() {
+    let mut cluster = Cluster::new();
+    cluster.is_rebalance_enabled = true;
+    let mut cluster = cluster.start_nodes(1).await;
+    let mut counters = cluster.create_counters(128, 0).await;
+    counters.sort_by_key(|counter| counter.id);
+    cluster.store.remove_object(&format!("databases/{}/manifest", counters[0].id));
+    cluster.start_server(1);
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(cluster.list_database_counts().await, [65, 63]);
+    read_for(&counters[124..], Duration::from_secs(60)).await;
+    assert_eq!(cluster.list_database_counts().await, [63, 65]);
+}
