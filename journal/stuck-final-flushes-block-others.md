@@ -12,6 +12,8 @@
 - **Remains:** before that trim, or if the layers of the outage alone take more than a third of the shared memory, there may be no room to copy all at once. If the uploads of nearly all of them
   are stuck, a large flush waits. It could only take the memory of another upload, and until that one ends, nothing tells a stuck upload from a slow one.
   The expected failure `stuck_uploads_beyond_max_final_flush_bytes_do_not_delay_a_large_final_flush` reaches that state with a lower limit.
+- **Considered for that, not built:** returning what compression has saved once the files are built. It does nothing for incompressible pages, and admits more flushes in the state that
+  [has exceeded the memory limit](shutdown-after-outage-exceeds-memory.md). Building small files within the reserve has no bound, because a file has all the records of a page.
 - **Other resources:** a shutdown uses none of `file_buffer_bytes`, `compactions` and `replay_bytes`, and cancels its own tasks that wait for them. Stuck holders of these delay other
   databases' flushes, compactions and recoveries until their store requests time out.
 - **Cost:** a burst of large final flushes shrinks the cache, and each that borrows starts 100 ms later.

@@ -61,6 +61,11 @@ impl Attachment {
             manifest.retain_holds(|hold| !ended_ids.contains(&hold.id));
         }
         change(&mut manifest)?;
+        // The next attach trusts the retention version of such a manifest. A previous owner may have
+        // written it at format level 3, before this process has learned of the finalization.
+        if manifest.schema_rewind_lsn.0 > 0 {
+            manifest.retention_version = self.get_retention_version(&manifest);
+        }
         let edit = LayerEdit {
             added: added.iter().map(|layer| Arc::new(layer.descriptor.clone())).collect(),
             removed: removed.iter().map(|layer| layer.get_id()).collect(),
