@@ -20,6 +20,8 @@ pub const WAL_VERSION_OFFSET: usize = 18;
 const CHANGE_COUNTER_OFFSET: usize = 24;
 const PAGE_COUNT_OFFSET: usize = 28;
 const SCHEMA_COOKIE_OFFSET: usize = 40;
+/// The start of a leaf page of a table without rows: its type, first free block and cell count.
+const EMPTY_LEAF_HEADER: &[u8] = b"\x0d\0\0\0\0";
 /// The bytes that SQLite compares after a `SHARED` lock to validate its page cache.
 const CACHE_VALIDATION_RANGE: Range<u64> = 24..40;
 const MAX_SCHEMA_COOKIE_STEP: u64 = 1 << 24;
@@ -45,7 +47,8 @@ pub fn get_database_size(header: &[u8]) -> u64 {
 pub fn create_empty_file() -> Vec<u8> {
     let mut file = b"SQLite format 3\0\x10\0\x01\x01\0\x40\x20\x20\0\0\0\0\0\0\0\x01".to_vec();
     file.resize(HEADER_BYTES, 0);
-    file.extend(b"\x0d\0\0\0\0\x10");
+    file.extend(EMPTY_LEAF_HEADER);
+    file.extend((DEFAULT_PAGE_SIZE as u16).to_be_bytes());
     file.resize(DEFAULT_PAGE_SIZE as usize, 0);
     file
 }
@@ -70,6 +73,8 @@ pub struct HeaderAdapter {
     pub is_page_cache_stale: bool,
     has_been_read: bool,
     schema_version: Option<SchemaVersion>,
+    /// Whether the last version had no page, for which SQLite assumes the schema cookie 0.
+    was_empty: bool,
     /// SQLite sees the stored schema cookie plus this.
     cookie_offset: u32,
 }
@@ -82,23 +87,30 @@ impl HeaderAdapter {
     /// Is called with the first page of each version before SQLite sees it.
     pub fn record_version(&mut self, snapshot: Snapshot, schema: HashedSchema) {
         let (cookie, hash) = (read_field(&schema.first_page, SCHEMA_COOKIE_OFFSET), schema.hash);
+        let repeats_empty_cookie = std::mem::take(&mut self.was_empty)
+            && cookie.wrapping_add(self.cookie_offset) == 0
+            && !schema.first_page[HEADER_BYTES..].starts_with(EMPTY_LEAF_HEADER);
         let version = SchemaVersion { snapshot, cookie, schema: Some(schema) };
-        let Some(previous) = self.schema_version.replace(version) else { return };
+        let previous = self.schema_version.replace(version);
+        let previous_cookie = previous.as_ref().map_or(0, |previous| previous.cookie);
         // SQLite may not look at a lower cookie before it has risen again.
-        if previous.snapshot.history != snapshot.history
-            || previous.cookie > cookie
-            || (previous.cookie == cookie && previous.schema.is_none_or(|it| it.hash != hash))
-        {
+        let may_repeat_cookie = previous.is_some_and(|previous| {
+            previous.snapshot.history != snapshot.history
+                || previous.cookie > cookie
+                || (previous.cookie == cookie && previous.schema.is_none_or(|it| it.hash != hash))
+        });
+        if repeats_empty_cookie || may_repeat_cookie {
             // Stored cookies are arbitrary, so the step applies to the visible cookie. It is random
             // because SQLite may have parsed an earlier one, to which a fixed step could return.
             let step = 1 + RandomState::new().hash_one(()) % MAX_SCHEMA_COOKIE_STEP;
-            let visible_cookie = previous.cookie.wrapping_add(self.cookie_offset);
+            let visible_cookie = previous_cookie.wrapping_add(self.cookie_offset);
             self.cookie_offset = visible_cookie.wrapping_add(step as u32).wrapping_sub(cookie);
         }
     }
 
     /// Is called for a version without pages, after which SQLite counts its cookie from zero.
     pub fn record_empty_version(&mut self) {
+        self.was_empty = true;
         if let Some(version) = &mut self.schema_version {
             version.schema = None;
         }
@@ -120,6 +132,7 @@ impl HeaderAdapter {
         hash_schema: impl FnOnce() -> Option<HashedSchema>,
     ) {
         let cookie = read_field(first_page, SCHEMA_COOKIE_OFFSET);
+        self.was_empty = false;
         // `PRAGMA writable_schema` and FTS5 change hashed pages without changing the cookie.
         let schema = (self.schema_version.take())
             .filter(|previous| previous.cookie == cookie && !has_written_schema_page)

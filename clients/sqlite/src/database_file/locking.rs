@@ -98,6 +98,8 @@ impl DatabaseFile {
                     self.header.record_empty_version();
                 }
             }
+        } else {
+            self.header.record_empty_version();
         }
         Ok(())
     }

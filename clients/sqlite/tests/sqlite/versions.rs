@@ -210,6 +210,52 @@ fn an_idle_connection_sees_a_schema_with_any_assigned_cookie() {
 }
 
 #[test]
+fn a_connection_that_has_read_an_empty_database_sees_a_schema_with_cookie_zero() {
+    let cluster = TestCluster::start(1);
+    let creation = cluster.client.create_database("empty".parse().unwrap(), Default::default());
+    cluster.runtime.block_on(creation).unwrap();
+    for name in ["empty", "absent"] {
+        let [writer, idle] = [(); 2].map(|()| cluster.open_connection(name, ""));
+        assert_eq!(query_value::<i64>(&idle, "SELECT count(*) FROM sqlite_schema"), 0);
+        writer.execute_batch("CREATE TABLE items(value); PRAGMA schema_version = 0").unwrap();
+        idle.execute_batch("CREATE TABLE IF NOT EXISTS items(value)").unwrap();
+        let reader = cluster.open_connection(name, "");
+        assert_eq!(query_value::<i64>(&reader, "SELECT count(*) FROM sqlite_schema"), 1);
+        assert_eq!(query_value::<i64>(&reader, "PRAGMA schema_version"), 0);
+    }
+}
+
+#[test]
+fn a_first_commit_without_a_table_keeps_cookie_zero_visible() {
+    let cluster = TestCluster::start(1);
+    let [writer, idle] = [(); 2].map(|()| cluster.open_connection("items", ""));
+    assert_eq!(query_value::<i64>(&idle, "SELECT count(*) FROM sqlite_schema"), 0);
+    writer.execute_batch("PRAGMA user_version = 1").unwrap();
+    assert_eq!(query_value::<i64>(&idle, "PRAGMA schema_version"), 0);
+}
+
+#[test]
+fn an_idle_connection_sees_each_schema_while_its_visible_cookie_wraps_around() {
+    let cluster = TestCluster::start(1);
+    for start_cookie in [i32::MAX, -1] {
+        let name = &format!("shop{start_cookie}");
+        let [writer, idle] = [(); 2].map(|()| cluster.open_connection(name, ""));
+        for value in 0..4 {
+            // The second schema has the same cookie, so the visible one passes `start_cookie`.
+            let sql = format!(
+                "DROP VIEW IF EXISTS items; CREATE VIEW items AS SELECT {value};
+                 PRAGMA schema_version = {}",
+                start_cookie.wrapping_add(value / 2)
+            );
+            writer.execute_batch(&sql).unwrap();
+            assert_eq!(query_value::<i32>(&idle, "SELECT * FROM items"), value);
+        }
+        idle.execute_batch("DROP VIEW items; CREATE VIEW items AS SELECT 4").unwrap();
+        assert_eq!(query_value::<i32>(&writer, "SELECT * FROM items"), 4);
+    }
+}
+
+#[test]
 fn a_connection_drops_its_own_schema_edit_that_a_rewind_has_undone() {
     let cluster = TestCluster::start(1);
     // The edit changes only the first page, another leaf page, or an overflow page.
