@@ -32,4 +32,15 @@ is not affected, so the test is in Python: `test_a_failed_commit_with_a_super_jo
 A tester, a model, found that this failed for a repeated `COMMIT`, whose super-journal has another name, and with a local main database, whose rollback deletes the real file. When its first commit phase fails,
 the VFS now invalidates that record in the journals of temporary databases. It cannot intercept the write, since such a journal can be in memory (`test_a_repeated_or_refused_commit_rolls_back_a_large_temporary_table`).
 
-**Open.** SQLite refuses that restore while a query of the connection is unfinished, so the first tables remain then (`..._beside_an_unfinished_query`, expected to fail).
+**An unfinished query.** SQLite refuses that restore while a query of the connection is unfinished, since every database of the transaction then keeps a read transaction. The tables remained for good.
+The restore now runs when SQLite unlocks the pagestore file, which follows the end of the last query and of the earlier databases' transactions (`..._beside_an_unfinished_query`).
+
+**Open.** Until that query ends, a statement that needs the schema gets the error of the commit, because SQLite reloads all schemas. A pragma such as `user_version` needs none, and
+shows the header of the failed transaction (`..._before_a_query_ends`, expected to fail). These designs were rejected by SQLite's source:
+
+| Design | Reason |
+|---|---|
+| `DROP TABLE` after the failure. | `OP_Destroy` is refused beside a running query too. |
+| Reset the application's query. | Its next step would start again at the first row. |
+| Refuse the commit in the first phase if the database has tables. | Every statement that tells, also under `EXPLAIN`, is a reader, whose end starts the commit again. A backup from a database in a write transaction gets `SQLITE_BUSY`. |
+| Refuse it whether or not it has tables. | That is the regression above, for every connection with an unfinished query. |

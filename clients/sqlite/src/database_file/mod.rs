@@ -25,7 +25,7 @@ use crate::{
     connection_state::{ConnectionState, ReadRegistration},
     error::{Error, Result},
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
-    interface::Connection,
+    interface::{Connection, NewDatabase},
     options::OpenOptions,
     prefetch::SnapshotReader,
     process::DatabaseLocator,
@@ -90,6 +90,8 @@ pub struct DatabaseFile {
     /// Each keeps the hold of a replaced token for a while.
     replaced_holds: Vec<BackgroundTask>,
     write_state: WriteState,
+    /// The temporary databases that were empty before a failed commit, and have kept its changes.
+    databases_to_clear: Vec<NewDatabase>,
 }
 
 impl DatabaseFile {
@@ -288,9 +290,7 @@ impl VirtualFile for DatabaseFile {
         match &mut self.write_state {
             WriteState::Writing(transaction) if transaction.has_changes() => {
                 let databases = std::mem::take(&mut transaction.new_temporary_databases);
-                self.send_commit().inspect_err(|_| {
-                    databases.iter().for_each(|database| self.connection.clear_database(database));
-                })
+                self.send_commit().inspect_err(|_| self.databases_to_clear = databases)
             }
             // Nothing may fail here, since another database may have stored the transaction.
             _ => Ok(()),
@@ -317,6 +317,10 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn end_read(&mut self) {
+        // An unfinished query keeps every database of the transaction locked, and these precede this one.
+        for database in std::mem::take(&mut self.databases_to_clear) {
+            self.connection.clear_database(&database);
+        }
         self.is_header_read = false;
         self.snapshot_copy = None;
         if !self.options.is_immutable {

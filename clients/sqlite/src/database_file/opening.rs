@@ -61,6 +61,7 @@ impl DatabaseFile {
             read_transaction: None,
             replaced_holds: Vec::new(),
             write_state: Default::default(),
+            databases_to_clear: Vec::new(),
         };
         match file.locator.find_known_handle() {
             Some(database) if file.options.has_fixed_version() => file.set_database(database),

@@ -379,21 +379,45 @@ fn a_failed_commit_keeps_what_another_connection_has_written_to_a_shared_databas
     assert_eq!(query_value::<i64>(&other, "SELECT count(*) FROM sqlite_schema"), 1);
 }
 
-/// A known issue: SQLite refuses to empty a database while a statement of its connection is reading.
-#[test]
-#[should_panic(expected = "the new table has committed")]
-fn a_failed_commit_keeps_no_first_table_of_a_temporary_database_beside_an_unfinished_query() {
+/// Fails a commit that has created the first table of `main_uri`, while a query of `queried_table` is
+/// unfinished. `check_state` runs before the end of that query.
+fn fail_commit_beside_query(main_uri: &str, queried_table: &str, check_state: fn(&Connection)) {
     let cluster = TestCluster::start(1);
-    let connection = open_with_empty_main_database(&cluster, ":memory:");
-    let sql =
-        "BEGIN IMMEDIATE; CREATE TABLE main.staging(value); INSERT INTO other.items VALUES (1)";
+    let connection = open_with_empty_main_database(&cluster, main_uri);
+    let sql = "BEGIN IMMEDIATE; CREATE TABLE main.staging AS SELECT 1; PRAGMA user_version = 1;
+         INSERT INTO items VALUES (1)";
     connection.execute_batch(sql).unwrap();
-    let mut query = connection.prepare("SELECT * FROM other.items").unwrap();
+    let mut query = connection.prepare(&format!("SELECT * FROM {queried_table}")).unwrap();
     let mut rows = query.query([]).unwrap();
-    rows.next().unwrap();
+    rows.next().unwrap().unwrap();
     cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
-    connection.execute_batch("COMMIT").unwrap_err();
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
+    check_state(&connection);
     drop(rows);
     let table_count: i64 = query_value(&connection, "SELECT count(*) FROM main.sqlite_schema");
     assert_eq!(table_count, 0, "the new table has committed");
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    connection.execute_batch(&format!("{}; COMMIT", sql.replace(" IMMEDIATE", ""))).unwrap();
+    assert_integrity(&connection);
+}
+
+#[test]
+fn a_failed_commit_keeps_no_first_table_of_a_temporary_database_beside_an_unfinished_query() {
+    for main_uri in [":memory:", ""] {
+        for table in ["other.items", "main.staging", "local.sqlite_schema"] {
+            fail_commit_beside_query(main_uri, table, |connection| {
+                assert_failure(connection, "SELECT * FROM main.staging", SQLITE_IOERR_LOCK);
+            });
+        }
+    }
+}
+
+/// A known issue: SQLite refuses to empty a database while a statement of its connection is reading.
+#[test]
+#[should_panic(expected = "user_version has committed")]
+fn a_failed_commit_restores_the_header_of_a_new_temporary_database_before_a_query_ends() {
+    fail_commit_beside_query(":memory:", "other.items", |connection| {
+        let version = connection.query_row("PRAGMA user_version", [], |row| row.get::<_, i64>(0));
+        assert!(!matches!(version, Ok(1)), "user_version has committed");
+    });
 }
