@@ -24,5 +24,11 @@ which no authorizer sees. A `SELECT` was rejected, because it can be denied too,
 for the second phase, whose errors SQLite ignores with a super-journal. It is now sent when SQLite deletes the super-journal: all first phases have passed by then, and an error still rolls back.
 The tests are `unchanged_local_databases_do_not_get_a_commit_refused_if_the_authorizer_denies_pragmas` and the one after it.
 
-**Open.** A local main database has its super-journal in its own VFS, and the rollback of a temporary file deletes it too, so the refusal stays in those cases. Until the later file's first phase,
-an unchanged one makes the same calls as one with `journal_mode=OFF` whose first page has changed. `an_unchanged_local_main_database_gets_no_commit_refused_...` is expected to fail.
+**A local main database, or a temporary file.** The refusal had stayed for both: the former has its super-journal in its own VFS, and the rollback of the latter deletes it too. But the extension
+already replaces the default VFS by a copy, which now reports the deletion. The journals of temporary databases lose their record of the super-journal before the commit starts to wait, so no
+rollback deletes it while the pagestore file is locked. A commit waits for one exact name. The tests are `an_unchanged_local_main_database_gets_no_commit_refused_...`,
+`the_rollback_of_a_temporary_table_does_not_send_a_refused_commit` and, for an older SQLite, `test_a_commit_beside_a_large_temporary_table_is_atomic_...`.
+
+**Open.** A main database that names another VFS, or was opened before the extension was loaded, does not use that copy. Until the later file's first phase, an unchanged one makes the same calls as
+one with `journal_mode=OFF` whose first page has changed. Overwriting `xDelete` in SQLite's own `unix` VFS was rejected, since other threads may be using it.
+`a_main_database_of_another_vfs_gets_no_commit_refused_...` is expected to fail.

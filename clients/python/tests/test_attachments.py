@@ -1,7 +1,7 @@
 """Transactions over several databases, in a SQLite older than the one of the Rust tests."""
 
 import sqlite3
-from contextlib import closing
+from contextlib import closing, nullcontext
 from pathlib import Path
 
 import pytest
@@ -64,3 +64,40 @@ def test_a_repeated_or_refused_commit_rolls_back_a_large_temporary_table(
         totals = connection.execute("SELECT count(*), sum(value) FROM staging").fetchall()
         assert totals == [(1500, 0)]
         assert connection.execute("PRAGMA temp.integrity_check").fetchall() == [("ok",)]
+
+
+@pytest.mark.parametrize("has_local_main", [False, True])
+@pytest.mark.parametrize("failure", [None, "fence", "local change"])
+def test_a_commit_beside_a_large_temporary_table_is_atomic_if_the_authorizer_denies_pragmas(
+    client: Client, name: str, tmp_path: Path, has_local_main: bool, failure: str | None
+) -> None:
+    pagestore.sqlite.load_extension()
+    with closing(sqlite3.connect(tmp_path / "later.db")) as connection:
+        connection.execute("CREATE TABLE outbox(value)")
+    main_uri = f"file:{tmp_path}/main.db" if has_local_main else f"file:{name}?vfs=pagestore"
+    with closing(sqlite3.connect(main_uri, uri=True, isolation_level=None)) as connection:
+        connection.executescript(f"""
+            PRAGMA temp_store = FILE; CREATE TABLE items(value);
+            ATTACH 'file:{name}-events?vfs=pagestore' AS other; CREATE TABLE other.events(value);
+            CREATE TEMP TABLE staging AS
+                WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM numbers LIMIT 1500)
+                SELECT 0 AS value, zeroblob(3000) FROM numbers;
+            ATTACH 'file:{tmp_path}/later.db?vfs=unix' AS later; PRAGMA later.journal_mode = OFF;
+        """)
+        connection.set_authorizer(
+            lambda action, *_: sqlite3.SQLITE_DENY if action == sqlite3.SQLITE_PRAGMA else 0
+        )
+        connection.executescript(
+            "BEGIN IMMEDIATE; INSERT INTO events VALUES (1); UPDATE staging SET value = 1"
+        )
+        if failure == "fence":
+            client.open_database(f"{name}-events").open_writer()
+        elif failure:
+            connection.execute("INSERT INTO outbox VALUES (1)")
+        with pytest.raises(sqlite3.OperationalError) if failure else nullcontext():
+            connection.commit()
+        totals = connection.execute("""
+            SELECT (SELECT count(*) FROM events), (SELECT count(*) FROM outbox), sum(value)
+            FROM staging
+        """).fetchall()
+        assert totals == [(0, 0, 0) if failure else (1, 0, 1500)]

@@ -29,6 +29,8 @@ struct Entry {
     state: Weak<ConnectionState>,
     /// The main database, if that is a pagestore database, and its path.
     main_file: Option<(Connection, String)>,
+    /// The file whose commit waits for the deletion of a super-journal, and the path of that.
+    awaited_super_journal: Option<(Connection, String)>,
 }
 
 /// The phase of SQLite's commit in which a transaction is sent.
@@ -184,7 +186,11 @@ impl ConnectionState {
 
     /// Sends the commit that waits for the deletion of the super-journal `path`, if there is one.
     pub fn delete_super_journal(path: &str) -> Result<()> {
-        let Some((connection, _)) = Self::find_by_super_journal(path) else { return Ok(()) };
+        let connection = STATES.lock().values().find_map(|entry| {
+            let (connection, awaited_path) = entry.awaited_super_journal.as_ref()?;
+            (awaited_path == path).then_some(*connection)
+        });
+        let Some(connection) = connection else { return Ok(()) };
         connection.use_write_locked_files(|file| {
             file.commit_at_super_journal_deletion()
                 .inspect_err(|error| file.record_failure(error, ffi::SQLITE_IOERR_WRITE, false))
@@ -209,13 +215,21 @@ impl ConnectionState {
 }
 
 impl WriteRegistration {
+    fn set_awaited_super_journal(&self, super_journal: Option<(Connection, String)>) {
+        if let Some(entry) = STATES.lock().get_mut(&self.state.connection_id) {
+            entry.awaited_super_journal = super_journal;
+        }
+    }
+
     /// Is called in the first commit phase of a changed database. It fails if another durable
     /// database has changed too.
     pub fn choose_commit_phase(
         &mut self,
         connection: Connection,
-        has_super_journal: bool,
+        super_journal_path: Option<&str>,
     ) -> Result<CommitPhase> {
+        let has_super_journal = super_journal_path.is_some();
+        let is_deletion_reported = has_super_journal && connection.reports_super_journal_deletion();
         self.state.observe_local_files(connection);
         let others = connection.list_write_locked_databases();
         let is_main = connection.is_main_database();
@@ -230,13 +244,10 @@ impl WriteRegistration {
             }
             OtherDatabase::Changed | OtherDatabase::Wal => true,
         };
-        // A local file whose mode is unknown is refused in its own first phase if it has changed. Only
-        // a main database in pagestore has its super-journal in this VFS, and the rollback of a
-        // temporary database deletes that too.
-        let can_await_deletion = inner.credentials.is_some()
+        // A local file whose mode is unknown is refused in its own first phase if it has changed.
+        let can_await_deletion = is_deletion_reported
             && others.iter().all(|entry @ &(other, _)| match other {
                 OtherDatabase::UnknownJournalMode => true,
-                OtherDatabase::Temporary => false,
                 _ => !may_have_changed(entry),
             });
         let is_undecided = has_super_journal && others.iter().any(may_have_changed);
@@ -250,6 +261,10 @@ impl WriteRegistration {
         if is_undecided {
             self.awaits_super_journal_deletion = true;
             inner.prepared_commit = Arc::downgrade(self.prepared_commit.get_or_insert_default());
+            drop(inner);
+            self.set_awaited_super_journal(
+                super_journal_path.map(|it| (connection, it.to_owned())),
+            );
             return Ok(CommitPhase::SuperJournalDeletion);
         }
         // Nothing precedes the main database, so it can wait for a temporary one at no cost.
@@ -314,6 +329,9 @@ impl Drop for ReadRegistration {
 
 impl Drop for WriteRegistration {
     fn drop(&mut self) {
+        if self.awaits_super_journal_deletion {
+            self.set_awaited_super_journal(None);
+        }
         let journals = &mut self.state.inner.lock().write_journals;
         if let Some(index) = journals.iter().position(|journal| *journal == self.journal) {
             journals.swap_remove(index);

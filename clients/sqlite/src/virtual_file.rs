@@ -36,7 +36,7 @@ pub trait VirtualFile {
     }
 
     /// The first commit phase. A rollback that restores pages calls it too.
-    fn prepare_commit(&mut self, _has_super_journal: bool) -> Result<()> {
+    fn prepare_commit(&mut self, _super_journal_path: Option<&str>) -> Result<()> {
         Ok(())
     }
 

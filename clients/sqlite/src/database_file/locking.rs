@@ -195,7 +195,10 @@ impl DatabaseFile {
         WriteLock::lock_snapshot(&reader.database, reader.snapshot, connection)
     }
 
-    pub(super) fn run_first_commit_phase(&mut self, has_super_journal: bool) -> Result<()> {
+    pub(super) fn run_first_commit_phase(
+        &mut self,
+        super_journal_path: Option<&str>,
+    ) -> Result<()> {
         if !self.get_transaction().is_ok_and(|transaction| transaction.has_written_page(0)) {
             return Ok(());
         }
@@ -216,7 +219,7 @@ impl DatabaseFile {
         }
         let connection = self.connection;
         let transaction = self.get_transaction()?;
-        let phase = transaction.registration.choose_commit_phase(connection, has_super_journal)?;
+        let phase = transaction.registration.choose_commit_phase(connection, super_journal_path)?;
         if phase == CommitPhase::Second {
             transaction.new_temporary_databases = connection.list_earlier_new_temporary_databases();
             return Ok(());
@@ -229,6 +232,8 @@ impl DatabaseFile {
             self.truncate(new_size).map_err(Error::require_rollback)?;
         }
         if phase == CommitPhase::SuperJournalDeletion {
+            // The rollback of a journal that names the super-journal would delete it too.
+            self.connection.erase_super_journal_records();
             return Ok(());
         }
         self.send_commit()

@@ -271,16 +271,17 @@ impl VirtualFile for DatabaseFile {
         }
     }
 
-    fn prepare_commit(&mut self, has_super_journal: bool) -> Result<()> {
+    fn prepare_commit(&mut self, super_journal_path: Option<&str>) -> Result<()> {
         self.expire_prepared_pragmas();
-        self.run_first_commit_phase(has_super_journal)
-            .inspect_err(|_| self.connection.erase_earlier_super_journal_records())
+        self.run_first_commit_phase(super_journal_path)
+            .inspect_err(|_| self.connection.erase_super_journal_records())
     }
 
     fn commit_at_super_journal_deletion(&mut self) -> Result<()> {
         match &self.write_state {
             WriteState::Writing(it) if it.registration.awaits_super_journal_deletion => {
-                self.send_commit().map_err(Error::require_rollback)
+                let result = self.send_commit().map_err(Error::require_rollback);
+                result.inspect_err(|_| self.connection.erase_super_journal_records())
             }
             _ => Ok(()),
         }

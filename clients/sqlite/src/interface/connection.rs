@@ -18,6 +18,7 @@ use std::{
 use super::{
     authorizer::take_pragma_observation,
     call_stack::has_caller,
+    default_vfs::GUARDED_VFS_NAME,
     ffi,
     host::{Host, copy_string, create_c_string},
     io_methods::OpenFile,
@@ -209,10 +210,19 @@ impl Connection {
         self.use_file(c"main", |_| Ok(())).unwrap_or(Ok(()))
     }
 
-    pub(super) fn has_pagestore_vfs(self) -> bool {
+    fn has_main_vfs(self, name: &CStr) -> bool {
         // SAFETY: the name is NUL-terminated.
-        let vfs = unsafe { self.host.api.vfs_find()(VFS_NAME.as_ptr()) };
+        let vfs = unsafe { self.host.api.vfs_find()(name.as_ptr()) };
         self.get_pointer(c"main", ffi::SQLITE_FCNTL_VFS_POINTER) == vfs
+    }
+
+    pub(super) fn has_pagestore_vfs(self) -> bool {
+        self.has_main_vfs(VFS_NAME)
+    }
+
+    /// Returns whether SQLite deletes the connection's super-journals through this library.
+    pub fn reports_super_journal_deletion(self) -> bool {
+        self.has_pagestore_vfs() || self.has_main_vfs(GUARDED_VFS_NAME)
     }
 
     /// Returns `None` unless `schema` names a file of this VFS.
@@ -324,16 +334,19 @@ impl Connection {
             .any(|(_, other)| other == file)
     }
 
+    /// Lets SQLite roll the temporary databases back after their first commit phase, also without the
+    /// super-journal.
+    pub fn erase_super_journal_records(self) {
+        for (schema, _) in self.list_databases().filter(|(schema, _)| self.is_temporary(schema)) {
+            JournalHandle(self.get_journal_file(schema)).erase_super_journal_record();
+        }
+    }
+
     /// Returns the temporary databases, and those in memory, that commit before this file.
     fn list_earlier_temporary_databases(&self) -> impl Iterator<Item = (&CStr, JournalHandle)> {
         (self.list_databases().take_while(|&(_, file)| !ptr::eq(file, self.file)))
             .filter(|(schema, _)| self.is_temporary(schema))
             .map(|(schema, _)| (schema, JournalHandle(self.get_journal_file(schema))))
-    }
-
-    /// Lets SQLite roll those back after their first commit phase, also without the super-journal.
-    pub fn erase_earlier_super_journal_records(self) {
-        self.list_earlier_temporary_databases().for_each(|(_, it)| it.erase_super_journal_record());
     }
 
     /// Returns whether one of those has changed, and was not empty.

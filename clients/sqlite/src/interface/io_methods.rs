@@ -266,7 +266,7 @@ unsafe extern "C" fn control_file(
             // The argument is the name of a super-journal, or null.
             ffi::SQLITE_FCNTL_SYNC => {
                 return run_write_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
-                    file.prepare_commit(!argument.is_null())
+                    file.prepare_commit(copy_string(argument.cast()).as_deref())
                 });
             }
             ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {

@@ -157,13 +157,17 @@ unsafe extern "C" fn delete_file(
 ) -> c_int {
     // SAFETY: `application_data` is the leaked `Host`, and `path` is NUL-terminated.
     let (host, path) = unsafe { (&*(*vfs).application_data.cast::<Host>(), CStr::from_ptr(path)) };
+    report_deletion(host, path)
+}
+
+/// Sends the commit that waits for the deletion of `path`, if there is one. Returns its result code.
+pub(super) fn report_deletion(host: &Host, path: &CStr) -> c_int {
+    let path = path.to_string_lossy();
+    if !path.contains("-mj") || path.ends_with("-journal") {
+        return ffi::SQLITE_OK;
+    }
     host.run_callback(ffi::SQLITE_IOERR_WRITE, || {
-        if let Some(path) =
-            path.to_str().ok().filter(|path| path.contains("-mj") && !path.ends_with("-journal"))
-        {
-            ConnectionState::delete_super_journal(path)?;
-        }
-        Ok(ffi::SQLITE_OK)
+        ConnectionState::delete_super_journal(&path).map(|()| ffi::SQLITE_OK)
     })
 }
 

@@ -272,22 +272,88 @@ fn a_local_database_without_a_journal_does_not_commit_with_another_if_the_author
     }
 }
 
-/// A known issue: the super-journal of a local main database does not pass through the VFS.
+/// Opens `main_uri` with the pagestore database `other`, the local files `later` and `last`, and a
+/// temporary table that exceeds the cache. It denies pragmas before the VFS has seen the local files.
+fn open_with_later_files(cluster: &TestCluster, main_uri: &str, journal_mode: &str) -> Connection {
+    drop(open_with_unchanged_attachment(cluster));
+    let connection = Connection::open(main_uri).unwrap();
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    let mut sql = format!(
+        "CREATE TABLE notes(text); PRAGMA temp_store = FILE;
+         CREATE TEMP TABLE staging AS SELECT zeroblob(5000000); ATTACH '{}' AS other;",
+        cluster.create_uri("items", "")
+    );
+    for name in ["later", "last"] {
+        let path = cluster.directory.path().join(name);
+        Connection::open(&path).unwrap().execute_batch("CREATE TABLE outbox(value)").unwrap();
+        sql += &format!("ATTACH 'file:{}?vfs=unix' AS {name};", path.display());
+    }
+    connection.execute_batch(&format!("{sql} PRAGMA last.journal_mode = {journal_mode}")).unwrap();
+    set_pragma_denial(&connection);
+    connection
+}
+
+fn create_main_uri(cluster: &TestCluster, is_local: bool) -> String {
+    match is_local {
+        true => format!("file:{}/main", cluster.directory.path().display()),
+        false => cluster.create_uri("notes", ""),
+    }
+}
+
+const INSERT_WITH_STAGING: &str =
+    "BEGIN IMMEDIATE; INSERT INTO items VALUES (1); INSERT INTO staging VALUES (zeroblob(5000000))";
+
+#[track_caller]
+fn assert_commit_count(cluster: &TestCluster, connection: &Connection, expected_count: i64) {
+    assert_eq!(query_value::<i64>(connection, "SELECT count(*) - 1 FROM staging"), expected_count);
+    for connection in [connection, &cluster.open_isolated_connection("items", "")] {
+        assert_eq!(query_value::<i64>(connection, COUNT_ITEMS), expected_count);
+    }
+}
+
+#[test]
+fn an_unchanged_local_main_database_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
+    for is_local in [true, false] {
+        let cluster = TestCluster::start(1);
+        let connection =
+            open_with_later_files(&cluster, &create_main_uri(&cluster, is_local), "DELETE");
+        connection.execute_batch(INSERT_WITH_STAGING).unwrap();
+        connection.execute_batch("COMMIT").expect("the commit is refused");
+        connection.execute_batch(INSERT_WITH_STAGING).unwrap();
+        cluster.runtime.block_on(cluster.open_database("items").open_writer()).unwrap();
+        assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
+        assert_commit_count(&cluster, &connection, 1);
+        connection.execute_batch(&format!("{INSERT_WITH_STAGING}; COMMIT")).unwrap();
+        assert_commit_count(&cluster, &connection, 2);
+        for entry in fs::read_dir(cluster.directory.path()).unwrap() {
+            let name = entry.unwrap().file_name();
+            assert!(!name.to_str().unwrap().contains("-mj"), "the super-journal {name:?} remains");
+        }
+    }
+}
+
+#[test]
+fn the_rollback_of_a_temporary_table_does_not_send_a_refused_commit() {
+    for is_local in [true, false] {
+        let cluster = TestCluster::start(1);
+        let connection =
+            open_with_later_files(&cluster, &create_main_uri(&cluster, is_local), "OFF");
+        let sql = format!("{INSERT_WITH_STAGING}; INSERT INTO last.outbox VALUES (1)");
+        connection.execute_batch(&sql).unwrap();
+        assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
+        assert_commit_count(&cluster, &connection, 0);
+        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM last.outbox"), 0);
+    }
+}
+
+/// A known issue: the super-journal of that main database does not pass through the extension.
 #[test]
 #[should_panic(expected = "the commit is refused")]
-fn an_unchanged_local_main_database_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
+fn a_main_database_of_another_vfs_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
     let cluster = TestCluster::start(1);
-    drop(open_with_unchanged_attachment(&cluster));
-    let [main_path, later_path] = ["main", "later"].map(|name| cluster.directory.path().join(name));
-    for path in [&main_path, &later_path] {
-        Connection::open(path).unwrap().execute_batch("CREATE TABLE outbox(value)").unwrap();
-    }
-    let connection = Connection::open(main_path).unwrap();
-    let uri = cluster.create_uri("items", "");
-    let sql = format!("ATTACH '{uri}' AS other; ATTACH '{}' AS later", later_path.display());
-    connection.execute_batch(&sql).unwrap();
-    set_pragma_denial(&connection);
-    connection.execute_batch("BEGIN IMMEDIATE; INSERT INTO items VALUES (1)").unwrap();
+    let main_uri = create_main_uri(&cluster, true) + "?vfs=unix";
+    let connection = open_with_later_files(&cluster, &main_uri, "DELETE");
+    connection.execute_batch(INSERT_WITH_STAGING).unwrap();
     connection.execute_batch("COMMIT").expect("the commit is refused");
 }
 
