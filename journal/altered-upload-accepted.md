@@ -37,3 +37,5 @@ such a store pass. Now a 4xx status is a refusal, and any other failure must occ
 
 - **Cost:** a store that verifies no digest cannot be used at all. One more PUT at each start on any store without CRC-64.
 - **Test:** `store_without_digests_is_refused_behind_a_loopback_proxy` replaces both tests of the previous section. The expected failure wrote without the start-up check, which no node does.
+
+**The refusal at any address was reverted.** It stopped clusters of 0.2.0 on such a store from upgrading, even with the store itself on loopback, as two upgrade scenarios showed. The known issue stays open.

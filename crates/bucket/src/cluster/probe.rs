@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::{future::join_all, join, try_join};
 use pagestore_platform::Environment;
+use tokio::time::timeout;
 
 use crate::{Bucket, BucketError, RetryPolicy, WriteOutcome, s3::RangeIgnored};
 
@@ -18,8 +19,6 @@ const KEY_SUFFIX: &str = "/pagestore-probe";
 /// How many writes with one condition compete.
 const CONTENDER_COUNT: usize = 8;
 const MAX_DELETION_COUNT: usize = 3;
-/// A store that fails this many altered uploads between intact ones refuses them, whatever the status.
-const MAX_ALTERED_UPLOAD_COUNT: usize = 4;
 /// Older objects belong to a probe that was interrupted. It is far above any usable clock error.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -47,8 +46,7 @@ pub enum StoreDefect {
     NonAtomicCondition(&'static str, usize),
     #[error(
         "it has accepted an upload that does not match its CRC-64, SHA-256 and MD5, so data that is \
-         altered in transit could stay; use a store that verifies a digest, and let any proxy \
-         forward the Content-MD5 header"
+         altered in transit could stay; use an https:// endpoint, or a store that verifies a digest"
     )]
     DigestIgnored,
     #[error(
@@ -233,16 +231,10 @@ async fn probe_contention(store: &Bucket, key: &str) -> Result<(), ProbeError> {
 }
 
 /// Only the sender of an altered upload can replace it, and that process may end first.
-/// The endpoint's address proves nothing, because a proxy may end TLS or listen on loopback.
 async fn probe_digests(store: &Bucket, key: &str) -> Result<(), ProbeError> {
-    let (backend, policy) = (&store.routes.get_backends()[0].backend, &store.retry_policy);
-    for _ in 0..MAX_ALTERED_UPLOAD_COUNT {
-        match policy.run_with_timeout(backend.probe_altered_upload(key)).await {
-            Ok(is_accepted) => return check_condition(!is_accepted, StoreDefect::DigestIgnored),
-            Err(_) => store.put(key, "intact").await?,
-        }
-    }
-    Ok(())
+    let upload = store.routes.get_backends()[0].backend.probe_altered_upload(key);
+    let is_accepted = timeout(store.retry_policy.request_timeout, upload).await == Ok(true);
+    check_condition(!is_accepted, StoreDefect::DigestIgnored)
 }
 
 async fn list_keys(store: &Bucket, prefix: &str) -> Result<Vec<String>, BucketError> {

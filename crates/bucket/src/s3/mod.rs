@@ -31,7 +31,9 @@ use self::{
     credentials::{RenewableCredentials, create_credential_provider},
     errors::{classify_error, classify_list_error, find_error_response},
     integrity::ContentDigest,
-    transport::{AlteredBody, ChecksumConfirmed, ListingRequest, ListingStatus, SharedTransport},
+    transport::{
+        AlteredBody, ChecksumConfirmed, ListingRequest, ListingStatus, SharedTransport, is_loopback,
+    },
 };
 use crate::{
     Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
@@ -140,6 +142,7 @@ fn create_backend(
         payload_signing_client: builder.build()?,
         bucket_name: bucket_name.to_owned(),
         is_directory_bucket,
+        has_protected_transport: url.scheme() == "https" || is_loopback(&url),
         request_permits: Semaphore::new(max_connection_count),
         allows_versioning: config.s3_allow_versioning,
         verifies_crc: AtomicBool::new(false),
@@ -153,6 +156,8 @@ struct S3Backend {
     payload_signing_client: AmazonS3,
     bucket_name: String,
     is_directory_bucket: bool,
+    /// Requests use TLS, or do not leave the machine.
+    has_protected_transport: bool,
     request_permits: Semaphore,
     allows_versioning: bool,
     /// The response to the last upload has confirmed its CRC-64.
@@ -322,20 +327,14 @@ impl Backend for S3Backend {
         Ok(page)
     }
 
-    async fn probe_altered_upload(&self, key: &str) -> Result<bool, RequestError> {
-        if !self.may_store_altered_uploads() {
-            return Ok(false);
+    async fn probe_altered_upload(&self, key: &str) -> bool {
+        if self.has_protected_transport || !self.may_store_altered_uploads() {
+            return false;
         }
         let (content, mut options) = ("original", PutOptions::default());
         options.extensions.insert(ContentDigest::from_payload(&content.into()));
         options.extensions.insert(AlteredBody("modified"));
-        match self.payload_signing_client.put_opts(&key.into(), content.into(), options).await {
-            Ok(_) => Ok(true),
-            Err(error) => match find_error_response(&error) {
-                Some((status @ 400..500, _)) if !matches!(status, 404 | 408 | 429) => Ok(false),
-                _ => Err(classify_error(error)),
-            },
-        }
+        self.payload_signing_client.put_opts(&key.into(), content.into(), options).await.is_ok()
     }
 
     fn get_request_permits(&self) -> Option<&Semaphore> {

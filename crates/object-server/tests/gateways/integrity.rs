@@ -137,32 +137,28 @@ async fn upload_with_many_altered_bytes_and_a_lost_response_is_replaced() {
     create_with_lost_response("----------------------------").await;
 }
 
-/// Only the sender of an altered upload could replace it, and that node may end first.
 #[tokio::test]
-async fn store_without_digests_is_refused_behind_a_loopback_proxy() {
-    for (verifies_md5, failure_count) in [(false, 0), (false, 1), (true, 0), (true, usize::MAX)] {
-        let (server, probe_count) = (TestServer::start().await, AtomicUsize::new(0));
-        let config = start_gateway(&server, move |mut exchange| {
+async fn store_without_digests_is_refused_unless_the_transport_is_protected() {
+    for (verifies_md5, is_loopback) in [(false, false), (true, false), (false, true)] {
+        let server = TestServer::start().await;
+        let mut config = start_gateway(&server, move |mut exchange| async move {
             let digest = STANDARD.encode(Md5::digest(exchange.request.body()));
             let sent_digest = exchange.request.headers().get("content-md5");
-            let is_altered = sent_digest.is_some_and(|sent| *sent != digest);
-            let is_failing = is_altered && probe_count.fetch_add(1, SeqCst) < failure_count;
-            async move {
-                if is_failing {
-                    return create_response(502, "");
-                }
-                if verifies_md5 && is_altered {
-                    return create_response(400, "<Error><Code>BadDigest</Code></Error>");
-                }
-                exchange.remove_signed_header(CRC_HEADER);
-                let mut response = exchange.forward_request().await;
-                response.headers_mut().remove(CRC_HEADER);
-                response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
-                response
+            if verifies_md5 && sent_digest.is_some_and(|sent| *sent != digest) {
+                return create_response(400, "<Error><Code>BadDigest</Code></Error>");
             }
+            exchange.remove_signed_header(CRC_HEADER);
+            let mut response = exchange.forward_request().await;
+            response.headers_mut().remove(CRC_HEADER);
+            response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
+            response
         })
         .await;
-        if verifies_md5 {
+        if !is_loopback {
+            // Linux connects this address to the local machine.
+            config.s3_endpoints[0] = config.s3_endpoints[0].replace("127.0.0.1", "0.0.0.0");
+        }
+        if verifies_md5 || is_loopback {
             let bucket = Bucket::connect(&config).unwrap();
             verify_cluster(&bucket, &Environment::system()).await.unwrap();
         } else {
@@ -170,6 +166,34 @@ async fn store_without_digests_is_refused_behind_a_loopback_proxy() {
         }
         assert_eq!(server.connect().list("probes/").await.unwrap(), []);
     }
+}
+
+/// A known issue: only the node that has sent an upload knows its content.
+#[tokio::test]
+#[should_panic(expected = "the altered upload stays")]
+async fn altered_upload_of_a_node_that_ends_does_not_stay() {
+    let (server, stored_signal) = (TestServer::start().await, Arc::new(tokio::sync::Notify::new()));
+    let gateway_signal = stored_signal.clone();
+    let config = start_gateway(&server, move |mut exchange| {
+        *exchange.request.body_mut() = "PSXX content wath a checksum".into();
+        exchange.remove_signed_header(CRC_HEADER);
+        let stored_signal = gateway_signal.clone();
+        async move {
+            exchange.forward_request().await;
+            stored_signal.notify_one();
+            std::future::pending().await
+        }
+    });
+    let bucket = Bucket::connect(&config.await).unwrap();
+    tokio::select! {
+        _ = bucket.create("key", "PSXX content with a checksum") => unreachable!(),
+        () = stored_signal.notified() => {}
+    }
+    let object = server.connect().get("key").await.unwrap();
+    assert!(
+        object.is_none_or(|it| it.content == "PSXX content with a checksum"),
+        "the altered upload stays"
+    );
 }
 
 #[tokio::test]
