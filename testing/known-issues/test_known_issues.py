@@ -19,7 +19,6 @@ RUN_COUNT = 3
 # The output by which the scenario of each open issue fails.
 KNOWN_FAILURES = {
     "delayed_retention_on_previous_server": "the delayed call has set retention_s to 1",
-    "change_feed_refused_after_expiry": "read_changes below oldest_lsn got",
     "undelete_hold_after_rollback": "is above the held LSN",
 }
 

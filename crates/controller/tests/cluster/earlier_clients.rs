@@ -199,6 +199,60 @@ async fn feed_of_release_0_1_0_passes_a_changed_fts5_setting_after_a_move() {
     );
 }
 
+async fn commit_empty_version(database: &Database) {
+    let writer = database.open_writer().await.unwrap();
+    writer.submit(writer.get_durable_lsn().next(), 0, Vec::new()).unwrap().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_passes_from_below_the_first_version_to_an_empty_one() {
+    let (cluster, parent) = start_database(FormatLevel::LATEST).await;
+    commit_schema(&parent, 1, 1).await;
+    let branch = cluster.client.create_branch(parent.get_id(), parse_name("b"), None).await;
+    let branch = cluster.client.open_database(branch.unwrap().id).await.unwrap();
+    for (database, after_lsn) in [(branch, 1), (parent, 0)] {
+        commit_empty_version(&database).await;
+        database.expire_versions(Lsn(3)).await.unwrap();
+        assert_eq!(get_feed_error(&cluster, &database, after_lsn).await, None, "{after_lsn}");
+    }
+}
+
+/// LSN 1 and LSN 2 have a page that is not SQLite's, and LSN 3 has no page.
+async fn check_feed_to_empty_version(oldest_lsn: u64) {
+    let (cluster, database) = start_database(FormatLevel::V2).await;
+    let records = create_records(Operation::Add { offset: 0, value: 1 });
+    database.open_writer().await.unwrap().submit(Lsn(2), 1, records).unwrap().await.unwrap();
+    commit_empty_version(&database).await;
+    cluster.client.move_database(database.get_id(), get_server_id(1)).await.unwrap();
+    database.expire_versions(Lsn(oldest_lsn)).await.unwrap();
+    assert_eq!(get_feed_error(&cluster, &database, 1).await, None, "the feed is refused");
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_passes_to_an_empty_version_if_the_oldest_is_not_sqlite() {
+    check_feed_to_empty_version(2).await;
+}
+
+/// A known issue: below format level 3, nothing tells this from a SQLite database that was rewound to LSN 0.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the feed is refused")]
+async fn feed_of_release_0_1_0_passes_to_an_empty_version_that_is_the_oldest() {
+    check_feed_to_empty_version(3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_ends_at_a_rewind_of_sqlite_to_an_empty_version() {
+    let (cluster, database) = start_database(FormatLevel::V2).await;
+    commit_schema(&database, 1, 1).await;
+    commit_schema(&database, 1, 1).await;
+    rewind_to_lsn(&database, 0).await;
+    cluster.client.move_database(database.get_id(), get_server_id(1)).await.unwrap();
+    for oldest_lsn in [3, 4] {
+        database.expire_versions(Lsn(oldest_lsn)).await.unwrap();
+        assert_eq!(get_feed_error(&cluster, &database, 2).await, Some(ErrorCode::InvalidArgument));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn feed_of_release_0_1_0_passes_other_rewinds() {
     let cluster = Cluster::start(1).await;

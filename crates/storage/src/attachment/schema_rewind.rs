@@ -127,11 +127,21 @@ impl Attachment {
         if excludes_rewind(&durable.writer_epochs, after_lsn, upper_bound_lsn, durable.commit.lsn) {
             return Ok(());
         }
+        // LSN 0 has no page, and no connection to a branch knows a version below its branch point.
+        let known_schema = match after_lsn < self.load_map()?.branch_lsn.max(Lsn(1)) {
+            true => Schema::Empty,
+            false => self.read_schema(after_lsn).await?,
+        };
         // A concurrent request may have taken the process to a version between the two.
         let is_safe = after_lsn.0 >= rewinds.last_replacement_lsn.load(SeqCst)
-            && match (self.read_schema(after_lsn).await?, self.read_schema(lsn).await?) {
+            && match (known_schema, self.read_schema(lsn).await?) {
                 (Schema::Empty | Schema::OtherFormat, _)
                 | (Schema::Unknown, Schema::OtherFormat) => true,
+                // The cookie of a SQLite database starts again after a rewind to an empty version.
+                (Schema::Unknown, Schema::Empty) => {
+                    let oldest_lsn = self.load_map()?.oldest_lsn;
+                    self.read_schema(oldest_lsn.max(after_lsn)).await? == Schema::OtherFormat
+                }
                 (
                     old @ Schema::Sqlite { cookie: old_cookie, .. },
                     new @ Schema::Sqlite { cookie, .. },
