@@ -169,8 +169,11 @@ impl Layer {
                     // A later owner may have compacted the layer away, and the origin of an
                     // inherited layer does not wait for the readers of other databases.
                     let stored = read_existing_manifest(bucket, store.database_id).await?;
-                    if (self.descriptor.origin.is_some()
-                        || !stored.manifest.is_owned_in(store.generation))
+                    // Competing attaches have the same generation, and the winner sweeps the others' layers.
+                    let is_owner = stored.manifest.generation == store.generation
+                        && matches!(stored.manifest.ownership,
+                            Ownership::Owned { log_id, .. } if log_id == store.process.log_id);
+                    if (self.descriptor.origin.is_some() || !is_owner)
                         && !self.is_listed_in(bucket, &stored.manifest).await
                     {
                         return Err(store.create_refusal());

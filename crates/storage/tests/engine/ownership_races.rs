@@ -5,6 +5,7 @@ use std::time::Duration;
 use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_manifest::{Ownership, purge_objects};
 use pagestore_platform::MemoryDisk;
+use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::{AttachMode, StorageConfig};
 use pagestore_types::{ErrorCode, Lsn, WriterToken};
 use tokio::time::sleep;
@@ -335,4 +336,32 @@ async fn a_long_replay_does_not_time_out_the_listing_of_its_attach() {
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_secs(2)));
     database.attachment = b.engine.attach(database.id, AttachMode::Ordered).await.unwrap();
     database.verify(&[0, 1, 2, 3]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_that_has_lost_its_generation_does_not_report_its_swept_layers_as_corrupt() {
+    let (mut cluster, a, b, mut database) =
+        start_cluster(StorageConfig::new(1 << 30, 1 << 30)).await;
+    let create_record =
+        |page| Record { page, operation: Operation::Image { data: vec![1; PAGE_BYTES] } };
+    let records = (0..4096).map(create_record).collect();
+    database.commit(Commit { lsn: 1, page_count: 4096, records }).await;
+    // This server replays the commit through temporary layers, which it reads from the store.
+    cluster.config = StorageConfig::new(4 << 20, 0);
+    cluster.config.is_compression_enabled = false;
+    cluster.config.compaction.target_layer_bytes = 64 << 10;
+    let loser = cluster.start_server("c", MemoryDisk::new()).await;
+    cluster.seal_log(&a).await;
+    let pause = loser.pause_at("download.before_request", &database);
+    let (engine, id) = (loser.engine.clone(), database.id);
+    let attach = tokio::spawn(async move { engine.attach(id, AttachMode::Ordered).await });
+    expect_timely(pause.wait_until_reached()).await;
+    let temporary_keys = cluster.list_layer_keys(&database);
+    cluster.fail_over(&mut database, &a, &b).await;
+    database.attachment.compact().await.unwrap();
+    assert!(cluster.store.get_object(&temporary_keys[0]).is_none());
+    pause.release();
+    assert_eq!(attach.await.unwrap().err().unwrap().code, ErrorCode::Unavailable);
+    assert_eq!(loser.engine.get_statistics().corrupt_objects, 0);
+    cluster.verify_after_crash(&b, &mut database).await;
 }
