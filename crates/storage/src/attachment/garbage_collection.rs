@@ -287,13 +287,17 @@ impl Attachment {
         // `oldest_lsn` is never above the flushed LSN.
         self.flush().await?;
         let now = self.store.process.environment.get_cluster_time().earliest;
+        let attachment = self.clone();
         self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
             if let Some(hold) = find_undelete_hold(manifest) {
                 hold.lsn = hold.lsn.max(lsn);
             }
-            let mut holds = manifest.version_holds.iter();
-            if let Some(hold) = holds.find(|hold| hold.expiration_time > now && hold.lsn < lsn) {
-                let message = format!("lsn {lsn} is above the held LSN {}", hold.lsn);
+            let held_lsn = (manifest.version_holds.iter())
+                .filter(|hold| hold.expiration_time > now)
+                .map(|hold| hold.lsn)
+                .fold(attachment.get_lowest_requested_lsn(manifest, now), Lsn::min);
+            if held_lsn < lsn {
+                let message = format!("lsn {lsn} is above the held LSN {held_lsn}");
                 return Err(ApiError::invalid_argument(message));
             }
             manifest.oldest_lsn = manifest.oldest_lsn.max(lsn);

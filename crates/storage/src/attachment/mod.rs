@@ -163,7 +163,10 @@ impl Attachment {
             ingest: store.scope.create_child(),
             flush: store.scope.create_child(),
         };
-        let unstored_retention_version = match store.get_format_level() < FormatLevel::V3 {
+        // The level may have risen since the attach, which sets `schema_rewind_lsn` at level 3.
+        let is_version_unstored =
+            store.get_format_level() < FormatLevel::V3 || manifest.schema_rewind_lsn.0 == 0;
+        let unstored_retention_version = match is_version_unstored {
             true => RetentionCondition::compute_unstored_version(store.generation.0),
             false => 0,
         };

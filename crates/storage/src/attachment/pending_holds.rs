@@ -15,6 +15,8 @@ use tokio::time::{Instant, sleep_until};
 use super::{Attachment, TokenValidity, garbage_collection::get_max_hold_count};
 
 const HOLD_RESEND_PERIOD: Duration = Duration::from_secs(10);
+/// The resolution of the store's clock, by which the cluster time of a server can shift.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 
 /// The union of the unfinished requests of one token for one hold id. The order of their arrival does
 /// not tell which one is outdated, so none replaces another.
@@ -36,6 +38,8 @@ struct State {
 pub(super) struct PendingHolds {
     state: Mutex<State>,
     resend_deadline: OnceLock<Instant>,
+    /// By this time, the hold that continues the previous attachment's suspension has ended.
+    stored_deadline: OnceLock<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -114,6 +118,11 @@ impl Attachment {
         if self.pending_holds.resend_deadline.get().is_some_and(|&end| Instant::now() < end) {
             return manifest.oldest_lsn;
         }
+        self.get_lowest_requested_lsn(manifest, now)
+    }
+
+    /// Returns the lowest LSN of the pending holds that this attachment has received, or `Lsn::MAX`.
+    pub(super) fn get_lowest_requested_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
         let state = self.pending_holds.state.lock();
         let entries = state.holds.iter().filter(|it| self.is_hold_acceptable(manifest, it, now));
         entries.map(|entry| entry.hold.lsn).min().unwrap_or(Lsn::MAX)
@@ -160,11 +169,26 @@ impl Attachment {
         self.pending_holds.resend_deadline.get_or_init(|| Instant::now() + HOLD_RESEND_PERIOD);
     }
 
-    /// Waits for the end of that suspension, if the database has a retention.
+    /// Records the end of a suspension that the previous attachment has stored.
+    pub(crate) fn load_resend_period(&self) {
+        let manifest = &self.manifest.load().stored.manifest;
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        // A longer hold with this id is that of an undelete.
+        let duration = (manifest.version_holds.iter())
+            .find(|hold| hold.id == manifest.get_undelete_hold_id() && hold.expiration_time > now)
+            .map(|hold| Duration::from_micros(hold.expiration_time.0 - now.0))
+            .filter(|&duration| duration <= HOLD_RESEND_PERIOD + 2 * MAX_CLOCK_ERROR);
+        if let Some(duration) = duration {
+            _ = self.pending_holds.stored_deadline.set(Instant::now() + duration + MAX_CLOCK_ERROR);
+        }
+    }
+
+    /// Waits for the end of either suspension, if the database has a retention.
     pub(super) async fn wait_for_resent_holds(&self) {
         let has_retention = self.manifest.load().stored.manifest.retention_s.is_some();
-        if let Some(&deadline) = self.pending_holds.resend_deadline.get().filter(|_| has_retention)
-        {
+        let PendingHolds { resend_deadline, stored_deadline, .. } = &self.pending_holds;
+        let deadline = resend_deadline.get().max(stored_deadline.get());
+        if let Some(&deadline) = deadline.filter(|_| has_retention) {
             sleep_until(deadline).await;
         }
     }

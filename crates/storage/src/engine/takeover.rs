@@ -299,9 +299,10 @@ impl Takeover {
             store.store_manifest_copy(priority, previous).await?;
         }
         (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
-        digests.store_digests(&mut manifest, store.get_format_level());
-        start_retention_versions(&mut manifest, previous, store.get_format_level());
-        start_rewind_records(&mut manifest, store.get_format_level());
+        let format_level = store.get_format_level();
+        digests.store_digests(&mut manifest, format_level);
+        start_retention_versions(&mut manifest, previous, format_level);
+        start_rewind_records(&mut manifest, format_level);
         // Only a release stores the holds that were waiting for the store.
         let may_have_lost_holds = matches!(previous.ownership, Ownership::Owned { .. });
         if !may_have_lost_holds {
@@ -353,6 +354,7 @@ impl Takeover {
         if may_have_lost_holds {
             attachment.start_hold_resend_period();
         }
+        attachment.load_resend_period();
         attachment.start_generation_copy();
         Ok(attachment)
     }

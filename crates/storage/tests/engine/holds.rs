@@ -87,13 +87,15 @@ async fn a_move_does_not_end_the_period_for_resending_a_hold() {
         let a = cluster.crash_and_restart(&a, true).await;
         database.attach(&a).await;
         database.move_between(&a, &b).await;
+        let compaction = database.start_compaction();
         sleep(8 * SECOND).await;
-        assert_eq!(compute_oldest_lsn(&database).await, 0);
+        assert_eq!(database.attachment.get_status().await.unwrap().oldest_lsn, Lsn(0));
         if is_resent {
             database.attachment.hold_version(1, Lsn(1), HOLD_DURATION, None).await.unwrap();
         }
-        sleep(4 * SECOND).await;
-        assert_eq!(compute_oldest_lsn(&database).await, if is_resent { 1 } else { 3 });
+        timeout(4 * SECOND, compaction).await.unwrap().unwrap().unwrap();
+        let oldest_lsn = database.attachment.get_status().await.unwrap().oldest_lsn;
+        assert_eq!(oldest_lsn.0, if is_resent { 1 } else { 3 });
     }
 }
 
@@ -167,4 +169,19 @@ async fn the_removal_of_a_signing_key_ends_only_the_holds_of_its_tokens() {
         wait_for_background_work().await;
         assert_eq!(cluster.read_manifest(&database).await.oldest_lsn, Lsn(2));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_hold_refuses_expire_versions_above_it_until_its_release() {
+    let (cluster, a, b, mut database) = start_with_history().await;
+    // The period for resending holds refuses nothing.
+    cluster.fail_over(&mut database, &a, &b).await;
+    send_pending_hold(&database, 1, 1, None).await;
+    let attachment = &database.attachment;
+    attachment.expire_versions(Lsn(1)).await.unwrap();
+    let error = attachment.expire_versions(Lsn(2)).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::InvalidArgument);
+    attachment.read_page(0, Lsn(1)).await.unwrap();
+    attachment.hold_version(1, Lsn(1), Duration::ZERO, None).await.unwrap();
+    attachment.expire_versions(Lsn(2)).await.unwrap();
 }

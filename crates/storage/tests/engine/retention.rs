@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
-use pagestore_platform::{ClockReading, ClockSource};
+use pagestore_platform::{ClockReading, ClockSource, MemoryDisk};
 use pagestore_reference as reference;
 use pagestore_storage::StorageConfig;
-use pagestore_types::{ErrorCode, Lsn, VersionQuery};
+use pagestore_types::{ErrorCode, Lsn, VersionQuery, envelope::FormatLevel};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::{
-    Database, Server, create_manual_config, start_cluster, wait_for_background_work,
+    Cluster, Database, Server, create_manual_config, start_cluster, wait_for_background_work,
 };
 
 const SECRET: &[u8] = b"a deleted row";
@@ -192,4 +192,28 @@ async fn a_hold_protects_its_version_from_its_arrival_in_an_outage() {
         sleep(Duration::from_secs(if ending == "release" { 0 } else { 60 })).await;
         assert_eq!(compute_oldest_lsn().await, if ending == "retry" { 1 } else { 2 }, "{ending}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_that_overlaps_the_finalization_does_not_lower_the_retention_version() {
+    let mut cluster = Cluster::new(create_manual_config());
+    cluster.format_level = FormatLevel::V2;
+    let server = cluster.start_server("a", MemoryDisk::new()).await;
+    let mut database = cluster.create_database(&server).await;
+    let (sender, receiver) = std::sync::mpsc::channel();
+    let report_version = move |_, version| {
+        sender.send(version).unwrap();
+        Ok(())
+    };
+    database.attachment.set_retention_if(None, report_version.clone()).await.unwrap();
+    server.start_release(&database, &server).await.unwrap().unwrap();
+    let pause = server.pause_at("attach.before_manifest", &database);
+    tokio::join!(database.attach(&server), async {
+        pause.wait_until_reached().await;
+        server.bucket.raise_format_level(FormatLevel::V3);
+        pause.release();
+    });
+    database.attachment.set_retention_if(None, report_version).await.unwrap();
+    let versions = Vec::from_iter(receiver.try_iter());
+    assert!(versions[0] < versions[1], "{versions:?}");
 }
