@@ -53,7 +53,7 @@ impl Attachment {
         self.end_replacement_file(&mut output, uploader).await
     }
 
-    /// Writes what the retained versions need of `layer`. Returns `false`, and writes
+    /// Writes what the retained versions need of the expired `layer`. Returns `false`, and writes
     /// nothing, if that is all of it.
     pub(super) async fn prune_layer(
         &self,
@@ -82,15 +82,11 @@ impl Attachment {
             }
             let edit = find_page_edit(map, &mut provider, layer, page).await?;
             if let PageEdit::Replace(data) = &edit {
-                output.file.push(
-                    page,
-                    input.end_lsn.min(map.oldest_lsn),
-                    Operation::Image { data },
-                );
+                output.file.push(page, input.end_lsn, Operation::Image { data });
             }
             while let Some(chunk) = next_chunk.take_if(|chunk| chunk.page == page) {
-                for (lsn, operation) in chunk.iter_operations() {
-                    if lsn > map.oldest_lsn || matches!(edit, PageEdit::Keep) {
+                if let PageEdit::Keep = edit {
+                    for (lsn, operation) in chunk.iter_operations() {
                         output.file.push(page, lsn, operation);
                     }
                 }
@@ -174,7 +170,9 @@ async fn find_page_edit(
         Some(match map.find_page_use(source, layer, page)? {
             PageUse::Needed => PageEdit::Keep,
             PageUse::Unused => PageEdit::Remove,
-            PageUse::Replaceable(data) => PageEdit::Replace(data),
+            PageUse::Replaceable => {
+                PageEdit::Replace(map.reconstruct_page(source, page, map.oldest_lsn)?)
+            }
         })
     });
     match search.await {
