@@ -8,7 +8,7 @@ use std::{
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
 use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion};
 use pagestore_types::{
-    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress,
+    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, RetentionCondition, ServerAddress,
     envelope::{FormatLevel, StoredFormat},
 };
 use tokio::time::sleep;
@@ -415,6 +415,9 @@ impl CatalogRecovery {
         for key in backups.iter().map(|object| &object.key).chain(&self.chunk_keys) {
             term = term.max(ChunkName::parse(key).map_or(0, |name| name.term));
             version = version.max(parse_backup_version(key).unwrap_or(0));
+        }
+        if bucket.get_format_level() < FormatLevel::V3 {
+            term += RetentionCondition::SKIPPED_SCOPE_COUNT;
         }
         let (term, version) = (term + 1, version + VERSION_INCREMENT);
         let cluster_id = get_stored_cluster_id(&self.reader, &self.state);

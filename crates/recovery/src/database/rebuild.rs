@@ -6,7 +6,9 @@ use pagestore_manifest::{
     LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, may_precede_restore,
     read_manifest_copy,
 };
-use pagestore_types::{Generation, Lsn, PageSize, ServerAddress, envelope::FormatLevel};
+use pagestore_types::{
+    Generation, Lsn, PageSize, RetentionCondition, ServerAddress, envelope::FormatLevel,
+};
 
 use super::{
     DatabaseRecovery, Failure, find_copy_version, is_provisional, is_restored, is_superseded,
@@ -21,6 +23,15 @@ use crate::{
 /// Has an object for each database whose manifest was unusable while a log was damaged. A later
 /// recovery needs it, because it finds the salvaged log intact.
 const LOG_DAMAGE_PREFIX: &str = "log-damage/";
+
+/// Attachments after `generation` may have left no object, and their retention versions must not be repeated.
+fn skip_lost_generations(generation: Generation) -> Generation {
+    let new_generation = Generation(generation.0 + RetentionCondition::SKIPPED_SCOPE_COUNT);
+    // A database that was not restored stays far below the generation that would prove a restore.
+    let is_near_restored =
+        generation < RESTORED_GENERATION && new_generation.0 > RESTORED_GENERATION.0 / 2;
+    if generation == Generation::ZERO || is_near_restored { generation } else { new_generation }
+}
 
 impl DatabaseRecovery<'_> {
     /// Returns whether the database's own objects are provably its whole history.
@@ -133,6 +144,9 @@ impl DatabaseRecovery<'_> {
                 .chain(stream.map(|(generation, _)| generation))
                 .chain(current.map(|manifest| manifest.generation))
                 .fold(manifest.generation, Generation::max);
+            if !has_current_retention && self.cluster.bucket.get_format_level() < FormatLevel::V3 {
+                manifest.generation = skip_lost_generations(manifest.generation);
+            }
         }
         // The next owner deletes them, and only a lost copy would show that they are a whole commit.
         for key in self.list_unlisted_objects(&manifest).await?.keys() {

@@ -5,7 +5,10 @@ use std::time::Duration;
 use pagestore_backup::BackupId;
 use pagestore_bucket::create_cluster_at_level;
 use pagestore_client::{Database, LimitsUpdate, Lsn};
-use pagestore_manifest::{RESTORED_GENERATION, get_copy_key, get_manifest_key, read_latest_copy};
+use pagestore_manifest::{
+    Manifest, RESTORED_GENERATION, get_copy_key, get_manifest_key, read_latest_copy, read_manifest,
+    replace_manifest,
+};
 use pagestore_types::{WriterToken, envelope::FormatLevel};
 use tokio::time::sleep;
 
@@ -119,6 +122,31 @@ async fn a_restore_keeps_a_retention_that_was_set_on_its_import() {
 #[should_panic(expected = "the restored retention_s differs")]
 async fn a_restore_at_format_level_2_keeps_a_shorter_retention_of_its_import() {
     check_restored_retention(FormatLevel::V2, Some(Some(60))).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the restored retention_s differs")]
+async fn a_restore_replaces_the_default_retention_of_an_attached_import() {
+    let (backups, cluster, import) = interrupt_restore(FormatLevel::V2, ".delta").await;
+    // Release 0.2.0 creates the import with the cluster default.
+    let stored = read_manifest(&cluster.bucket, import.get_id()).await.unwrap().unwrap();
+    let manifest = Manifest { retention_s: None, ..stored.manifest.clone() };
+    replace_manifest(&cluster.bucket, &stored, manifest).await.unwrap();
+    assert_eq!(import.get_status().await.unwrap().retention_s, None);
+    assert_eq!(backups.restore_all(&cluster, "next").await.failures, []);
+    let retention_s = import.get_status().await.unwrap().retention_s;
+    assert_eq!(retention_s, BACKUP_RETENTION_S, "the restored retention_s differs");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the cleared max_size_bytes has returned")]
+async fn a_restore_keeps_a_limit_cleared_that_was_cleared_on_its_import() {
+    let (backups, cluster, import) = interrupt_restore(FormatLevel::LATEST, ".delta").await;
+    let update = LimitsUpdate { max_size_bytes: Some(None), ..LimitsUpdate::default() };
+    import.update_limits(update).await.unwrap();
+    assert_eq!(backups.restore_all(&cluster, "next").await.failures, []);
+    let limits = cluster.get_manifest(import.get_id()).await.settings.limits;
+    assert_eq!(limits.max_size_bytes, None, "the cleared max_size_bytes has returned");
 }
 
 #[tokio::test(start_paused = true)]

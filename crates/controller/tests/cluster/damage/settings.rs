@@ -2,11 +2,15 @@
 
 use std::{cmp::Ordering, time::Duration};
 
-use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_bucket::{
+    Interception, MemoryStore, RequestFilter, RequestKind, create_cluster_at_level,
+};
 use pagestore_client::LimitsUpdate;
 use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
+use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::control::{DatabaseUpdate, DefaultsUpdate};
 use pagestore_recovery::Outcome;
+use pagestore_types::envelope::FormatLevel;
 use tokio::time::{sleep, timeout};
 
 use super::snapshot::*;
@@ -139,4 +143,48 @@ async fn a_catalog_that_lacks_a_default_retention_does_not_repeat_its_version() 
         let expected = if is_backup_stalled { Ordering::Greater } else { Ordering::Equal };
         assert_eq!(new_version.cmp(&version), expected);
     }
+}
+
+/// Loses the manifests and the catalog at format level 2, `recovery_count` times without a commit between.
+async fn check_unstored_retention_versions(recovery_count: usize) {
+    let cluster = Cluster::with_parts(SimulatedNetwork::new(20), MemoryStore::new());
+    let environment = Environment::simulated(&cluster.network, "creator");
+    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V2).await.unwrap();
+    let mut cluster = cluster.start_nodes(1).await;
+    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+    database.detach().await.unwrap();
+    let get_versions = async |cluster: &Cluster| {
+        let status = cluster.client.open_database(id).await.unwrap().get_status().await.unwrap();
+        let info = cluster.client.get_cluster().await.unwrap();
+        [status.retention_version, info.default_retention_version]
+    };
+    for _ in 0..recovery_count {
+        let update = DefaultsUpdate { retention_s: Some(None), ..DefaultsUpdate::default() };
+        cluster.client.update_defaults(update).await.unwrap();
+        let versions = get_versions(&cluster).await;
+        let mut snapshot = Snapshot::default();
+        snapshot.capture_state(&cluster);
+        for lost_key_part in ["manifest", "catalog"] {
+            snapshot.objects.retain(|key, _| !key.contains(lost_key_part));
+            snapshot.run_recovery(false).await.unwrap();
+        }
+        cluster = snapshot.create_cluster();
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        let new_versions = get_versions(&cluster).await;
+        assert!(
+            new_versions[0] > versions[0] && new_versions[1] > versions[1],
+            "the retention versions went from {versions:?} to {new_versions:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_at_format_level_2_repeats_no_retention_version() {
+    check_unstored_retention_versions(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the retention versions went from")]
+async fn a_second_recovery_at_format_level_2_repeats_no_retention_version() {
+    check_unstored_retention_versions(2).await;
 }
