@@ -20,4 +20,4 @@
   unchanged retention.
 - **Tests:** `retention_versions.rs`, `the_next_leader_answers_a_repeated_idempotency_key_without_a_change`, `a_delayed_http_call_with_an_idempotency_key_has_no_effect_on_the_next_leader`.
 - **Open, with expected failures, and no fix tried:** an owner of release 0.2.0 ignores the condition (`delayed_retention_on_previous_server`). A message type that it cannot parse would refuse a shortening atomically.
-  A refusal is not recorded (`a_delayed_attempt_of_a_refused_http_call_has_no_effect`). The catalog would have to store its error, and a key could no longer be reused once the cause has ended.
+- **Fixed later:** [a refusal was not recorded](refused-call-takes-effect.md).

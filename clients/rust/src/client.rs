@@ -65,7 +65,7 @@ impl Client {
     }
 
     /// Returns a clone whose calls to the controller have `call_id` instead of a random one. A leader that
-    /// has completed the same request with that id does not run it again.
+    /// has completed or refused the same request with that id does not run it again.
     #[must_use]
     pub fn with_call_id(&self, call_id: u64) -> Self {
         Self(self.0.clone(), Some(call_id))
@@ -268,12 +268,9 @@ impl Client {
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<DatabaseInfo, ApiError> {
-        self.call_controller(ControllerRequest::GetDatabase {
-            database: database.into(),
-            unreachable_server: None,
-            is_catalog_only: true,
-        })
-        .await
+        // With a `call_id`, the controller would repeat its first answer.
+        let client = Self(self.0.clone(), None);
+        client.call_controller(ControllerRequest::create_catalog_lookup(database)).await
     }
 
     /// A name is resolved to an id first, so that a retry cannot change a later database of that name.

@@ -5,18 +5,19 @@
 //! has no result yet, and repeats the call.
 
 use pagestore_protocol::{
-    CallHeader, Response,
+    CallHeader, Response, compute_call_digest,
     control::{ControllerRequest, DatabaseInfo, LogServerRequest},
 };
 use pagestore_types::{ApiError, DatabaseId, envelope::FormatLevel};
 
 use crate::{catalog::Change, leader::Leader};
 
-/// Returns `None` for a call that is not recorded. An update has a `request_id` instead, and a deletion an id.
+/// Returns `None` for a call that is not recorded. An update has a `request_id` instead, and a deletion an
+/// id, whose lookup is recorded.
 pub(crate) fn find_call_digest(header: CallHeader, request: &ControllerRequest) -> Option<u128> {
     use ControllerRequest::*;
     (header.is_idempotency_key && !matches!(request, UpdateDatabase { .. } | DeleteDatabase { .. }))
-        .then(|| header.compute_digest(request))
+        .then(|| compute_call_digest(header.call_id, request))
 }
 
 impl Leader {
@@ -45,7 +46,11 @@ impl Leader {
         use ControllerRequest::*;
         self.term.check_lease().await?;
         if let Some(id) = database_id {
-            return Ok(Response::encode_json(&self.get_database(&id.into(), None).await?));
+            let info = match request {
+                GetDatabase { .. } => self.get_catalog_entry(&id.into()).await,
+                _ => self.get_database(&id.into(), None).await,
+            };
+            return Ok(Response::encode_json(&info?));
         }
         Ok(match request {
             DrainServer { server } | ActivateServer { server } => {

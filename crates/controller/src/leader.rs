@@ -12,6 +12,7 @@ use pagestore_bucket::Bucket;
 use pagestore_node::ProcessMarker;
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, ChangeSequencer, compute_location_checksum};
+use pagestore_types::DatabaseName;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -20,6 +21,7 @@ use crate::{
     catalog::{Catalog, CatalogError, CatalogStore},
     cleanup::{ImportCleaner, LogCleaner, OrphanScanner, Purger, RetentionScanner},
     fleet::Fleet,
+    keyed_locks::KeyedLocks,
     listing::ListingSnapshots,
     log_servers::LogServers,
     rebalance::Rebalancer,
@@ -41,6 +43,9 @@ pub(crate) struct Leader {
     pub servers: ServerAdministration,
     pub listing_snapshots: ListingSnapshots,
     pub change_sequencer: Arc<ChangeSequencer>,
+    pub name_locks: KeyedLocks<DatabaseName>,
+    /// By the digest of the call.
+    pub call_locks: KeyedLocks<u128>,
     pub term_ended: CancellationToken,
     pub deletion_grace_period: std::time::Duration,
     budget: Arc<StoreBudget>,
@@ -74,6 +79,8 @@ impl Leader {
                 .then(|| Rebalancer::new(term.clone(), fleet.clone(), reconciler.clone())),
             listing_snapshots: ListingSnapshots::default(),
             change_sequencer: ChangeSequencer::new(term.environment.generate_u64()),
+            name_locks: KeyedLocks::default(),
+            call_locks: KeyedLocks::default(),
             term_ended: CancellationToken::new(),
             deletion_grace_period: config.deletion_grace_period,
             term,

@@ -41,8 +41,10 @@ impl Leader {
             self.term.ensure_finalized("a limit")?;
         }
         let (renames, has_reservation) = (&self.routes.renames, settings != Default::default());
+        // A refusal would leave the order of the attempts that reserve `new_name` to the callers'
+        // backoff, in which one can starve.
         let _name_guard = match has_reservation {
-            true => Some(renames.lock_name(new_name).await),
+            true => Some(self.name_locks.lock_key(new_name.clone()).await),
             false => None,
         };
         // It precedes the first change, and from there on no other call can make the attempt fail.

@@ -4,18 +4,11 @@
 //! requests from taking the new name and from renaming or deleting the database, so nothing refuses the
 //! rename once a setting has changed. It outlasts a failed attempt, so that this holds for the retry too.
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
-use pagestore_types::{DatabaseId, DatabaseName};
+use pagestore_types::DatabaseId;
 use parking_lot::Mutex;
-use tokio::{
-    sync::{Mutex as AsyncMutex, OwnedMutexGuard},
-    time::Instant,
-};
+use tokio::time::Instant;
 
 use crate::catalog::{CatalogState, Transaction};
 
@@ -26,7 +19,6 @@ pub(crate) struct RenameTable(Mutex<Renames>);
 
 #[derive(Default)]
 struct Renames {
-    name_locks: BTreeMap<DatabaseName, Weak<AsyncMutex<()>>>,
     attempt_counts: BTreeMap<DatabaseId, usize>,
     /// When each reservation ends, or `None` while an attempt uses it.
     reservation_end_times: BTreeMap<DatabaseId, Option<Instant>>,
@@ -48,19 +40,6 @@ impl RenameTable {
         let end_time = Some(Instant::now() + RESERVATION_TIMEOUT);
         let reservation_end_times = state.reserved_names.keys().map(|&id| (id, end_time)).collect();
         Self(Mutex::new(Renames { reservation_end_times, ..Renames::default() }))
-    }
-
-    /// Waits for the earlier attempts that reserve `name`. A refusal would leave their order to the
-    /// callers' backoff, in which one can starve.
-    pub async fn lock_name(&self, name: &DatabaseName) -> OwnedMutexGuard<()> {
-        let lock = {
-            let locks = &mut self.0.lock().name_locks;
-            locks.retain(|_, lock| lock.strong_count() > 0);
-            let lock = locks.get(name).and_then(Weak::upgrade).unwrap_or_default();
-            locks.insert(name.clone(), Arc::downgrade(&lock));
-            lock
-        };
-        lock.lock_owned().await
     }
 
     pub fn begin_attempt(&self, id: DatabaseId, has_reservation: bool) -> RenameGuard<'_> {

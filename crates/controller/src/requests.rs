@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_protocol::{
-    CallKey, Fence, Principal, Request, Response,
+    CallHeader, CallKey, Fence, Principal, Request, Response,
     control::{ControllerRequest, DatabaseSelector, DeletionMode},
 };
 use pagestore_types::{ApiError, ErrorCode};
@@ -75,9 +75,8 @@ impl Node {
             return Ok(response);
         }
         let leader = self.get_leader()?;
-        let digest = header.and_then(|header| find_call_digest(header, &request));
         let execute = |fence| {
-            self.execute_request(&leader, principal, lookup_permits, *request, fence, digest)
+            self.execute_request(&leader, principal, lookup_permits, *request, fence, header)
         };
         let result = leader.change_sequencer.run_change(0, header, execute).await;
         key.inspect(|&key| self.completed_calls.record_result(key, &result));
@@ -91,10 +90,12 @@ impl Node {
         lookup_permits: &LookupPermits,
         request: ControllerRequest,
         fence: Fence,
-        call_digest: Option<u128>,
+        header: Option<CallHeader>,
     ) -> Result<Response, ApiError> {
         let mut record = RequestRecord::new(&self.metrics, principal, &request);
-        let dispatch = timeout(REQUEST_TIMEOUT, async {
+        let call_digest = header.and_then(|header| find_call_digest(header, &request));
+        let refusal_digest = leader.find_refusal_digest(header, &request);
+        let attempt = Box::pin(async {
             let find_call = |digest| {
                 leader.catalog.get_state().completed_calls.iter().find(|it| it.0 == digest).copied()
             };
@@ -102,8 +103,12 @@ impl Node {
                 return leader.answer_completed_call(request, database_id).await;
             }
             let needs_backup = changes_catalog_setting(&request);
-            let response =
-                self.dispatch_request(leader, principal, lookup_permits, request, &fence).await?;
+            let dispatch =
+                self.dispatch_request(leader, principal, lookup_permits, request, &fence);
+            let response = dispatch.await.or_else(|error| match error.code {
+                ErrorCode::DatabaseNotFound => leader.check_cluster_established().and(Err(error)),
+                _ => Err(error),
+            })?;
             if let Some(digest) = call_digest {
                 leader.record_completed_call(digest, &response).await?;
             }
@@ -112,10 +117,9 @@ impl Node {
             }
             Ok::<_, ApiError>(response)
         });
-        let result = match leader.term_ended.run_until_cancelled(Box::pin(dispatch)).await {
-            Some(Ok(Err(error))) if error.code == ErrorCode::DatabaseNotFound => {
-                leader.check_cluster_established().and(Err(error))
-            }
+        let execution =
+            timeout(REQUEST_TIMEOUT, leader.run_unless_refused(refusal_digest, attempt));
+        let result = match leader.term_ended.run_until_cancelled(Box::pin(execution)).await {
             Some(Ok(result)) => result,
             Some(Err(_)) => Err(ApiError::unavailable(format!(
                 "the request has not finished within {REQUEST_TIMEOUT:?}"

@@ -46,7 +46,7 @@ pub struct CallHeader {
     pub call_id: u64,
     pub fencing_number: Option<FencingNumber>,
     /// A delayed caller can send `call_id` again and obtain a new fencing number, so the controller
-    /// stores that the call has succeeded.
+    /// stores the outcome of the call.
     pub is_idempotency_key: bool,
 }
 
@@ -59,15 +59,10 @@ impl CallHeader {
         }
     }
 
-    /// Like [`CallKey`], but from the JSON of `request`, which later releases keep.
-    pub fn compute_digest(&self, request: &ControllerRequest) -> u128 {
-        let hash = blake3::hash(&[&self.call_id.to_le_bytes()[..], &encode_json(request)].concat());
-        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-    }
-
-    /// Adds the header to `request` if that changes a setting.
+    /// Adds the header to `request` if that changes a setting, or selects the database of a call with an
+    /// idempotency key.
     pub fn create_attempt(self, request: Request) -> Request {
-        match request.needs_call_id() {
+        match request.needs_call_id() || self.is_idempotency_key && request.is_catalog_lookup() {
             true => Request::Call { header: self, request: Box::new(request) },
             false => request,
         }
@@ -90,6 +85,11 @@ impl CallHeader {
 }
 
 impl Request {
+    fn is_catalog_lookup(&self) -> bool {
+        let Self::Controller(request) = self else { return false };
+        matches!(**request, ControllerRequest::GetDatabase { is_catalog_only: true, .. })
+    }
+
     /// Returns whether this request could undo a later one if it arrived late.
     fn needs_call_id(&self) -> bool {
         use ControllerRequest::*;
@@ -125,7 +125,7 @@ impl Request {
 
     /// Adds the header that `json`, the encoding of this control message, may have.
     pub(crate) fn decode_call_header(self, json: &[u8]) -> Result<Self, ApiError> {
-        if self.needs_call_id()
+        if (self.needs_call_id() || self.is_catalog_lookup())
             && let CallMessage {
                 call_id: Some(call_id),
                 fencing_number,
@@ -173,6 +173,12 @@ impl FrameWriter {
             _ => self.push_request(request_id, request),
         }
     }
+}
+
+/// Like [`CallKey`], but from the JSON of `request`, which later releases keep.
+pub fn compute_call_digest(call_id: u64, request: &ControllerRequest) -> u128 {
+    let hash = blake3::hash(&[&call_id.to_le_bytes()[..], &encode_json(request)].concat());
+    u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 /// Identifies a call by its id and its content, so that a reused id cannot suppress another request.

@@ -25,7 +25,7 @@ mod store_locations;
 mod token;
 
 pub use access::{Access, DatabaseGrant, MAX_TOKEN_GENERATION, Permission, Principal};
-pub use calls::{CallHeader, CallKey, CompletedCalls};
+pub use calls::{CallHeader, CallKey, CompletedCalls, compute_call_digest};
 pub use connection::{Connection, PendingResponse, is_silence_error};
 pub use controller_link::{CallFailure, ControllerLink};
 pub use detection::{DetectedProtocol, detect_protocol};

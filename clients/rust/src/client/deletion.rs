@@ -36,7 +36,8 @@ impl Client {
         let (mut database, controller) = (database.into(), &self.0.controller);
         // A purge by id may mean a deleted database, which no lookup finds.
         if database.id.is_none() || mode == DeletionMode::Recoverable {
-            database.id = Some(self.get_catalog_entry(database.clone()).await?.id);
+            let lookup = ControllerRequest::create_catalog_lookup(database.clone());
+            database.id = Some(self.call_controller::<DatabaseInfo>(lookup).await?.id);
         }
         let create_request = |is_retry| ControllerRequest::DeleteDatabase {
             database: database.clone(),

@@ -238,7 +238,17 @@ pub(crate) enum Change {
     SetDefaultRetentionVersion(u64),
     /// Since format level 3. The digest of a call with an idempotency key that has succeeded, and the
     /// database that it has returned.
-    PutCompletedCall(u128, Option<DatabaseId>),
+    PutCompletedCall(#[serde(serialize_with = "serialize_digest")] u128, Option<DatabaseId>),
+    /// Since format level 3. The digest of a call with a `request_id` or an idempotency key, and its error.
+    PutRefusedCall(#[serde(serialize_with = "serialize_digest")] u128, ErrorCode, String),
+}
+
+/// A JSON value has no 128-bit integers.
+fn serialize_digest<S: Serializer>(digest: &u128, serializer: S) -> Result<S::Ok, S::Error> {
+    match serializer.is_human_readable() {
+        true => serializer.collect_str(&format_args!("{digest:032x}")),
+        false => serializer.serialize_u128(*digest),
+    }
 }
 
 /// No database has this id.

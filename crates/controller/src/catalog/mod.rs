@@ -162,6 +162,11 @@ impl Catalog {
         self.committed.borrow().clone()
     }
 
+    /// A crash can undo this state, so a reply that rests on it needs a transaction first.
+    pub fn get_staged_state(&self) -> CatalogState {
+        self.staged.lock().state.clone()
+    }
+
     pub fn subscribe(&self) -> watch::Receiver<Arc<CatalogState>> {
         self.committed.subscribe()
     }

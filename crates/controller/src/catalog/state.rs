@@ -24,6 +24,7 @@ const MAX_TRIMMED_LOG_COUNT: usize = 256;
 const MAX_CREATION_ERROR_COUNT: usize = 1024;
 /// Two chunks of a snapshot.
 const MAX_COMPLETED_CALL_COUNT: usize = 16_384;
+const MAX_REFUSED_CALL_COUNT: usize = 16_384;
 /// More than the moves with a prefetch that can run at once.
 const MAX_CANCELLED_MOVE_COUNT: usize = 4096;
 
@@ -45,6 +46,9 @@ pub(crate) struct CatalogState {
     pub default_retention_version: u64,
     /// The latest calls with an idempotency key that have succeeded, oldest first. Empty below format level 3.
     pub completed_calls: Vector<(u128, Option<DatabaseId>)>,
+    /// The latest refusals of calls with a `request_id` or an idempotency key, oldest first. Below format
+    /// level 3 they last for one term.
+    pub refused_calls: Vector<(u128, ApiError)>,
     /// The latest moves that have ended without reaching their destination, oldest first. That server may
     /// still be prefetching.
     pub cancelled_moves: Vector<(DatabaseId, ServerId)>,
@@ -110,6 +114,10 @@ impl CatalogState {
             Change::SetDefaultRetentionVersion(version) => self.default_retention_version = version,
             Change::PutCompletedCall(digest, id) => {
                 push_bounded(&mut self.completed_calls, (digest, id), MAX_COMPLETED_CALL_COUNT)
+            }
+            Change::PutRefusedCall(digest, code, message) => {
+                let entry = (digest, ApiError::new(code, message));
+                push_bounded(&mut self.refused_calls, entry, MAX_REFUSED_CALL_COUNT);
             }
             Change::PutUndeletedId(id, new_id) => _ = self.undeleted_ids.insert(id, new_id),
             Change::FinishPurge(id) => {
@@ -196,6 +204,9 @@ impl CatalogState {
                     .iter()
                     .map(|&(digest, id)| Change::PutCompletedCall(digest, id)),
             )
+            .chain(self.refused_calls.iter().map(|(digest, error)| {
+                Change::PutRefusedCall(*digest, error.code, error.message.clone())
+            }))
             .chain(retention_version.map(Change::SetDefaultRetentionVersion))
             .filter(|_| self.required_level >= FormatLevel::V3);
         let reservations = self.reserved_names.iter().filter_map(|(&id, name)| {

@@ -7,7 +7,7 @@ use pagestore_bucket::{
     Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind, wait_for_cluster,
 };
 use pagestore_platform::{Environment, SimulatedNetwork};
-use pagestore_types::{LogId, PageSize, envelope::StoredFormat};
+use pagestore_types::{ErrorCode, LogId, PageSize, envelope::StoredFormat};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -253,5 +253,28 @@ async fn only_a_successor_on_the_same_host_takes_over_without_waiting_for_the_le
         let mut candidate = create_candidate(&store, "controller").await.with_host_id(host_id);
         candidate.wait_for_leadership().await.unwrap();
         assert_eq!(catalog.has_lease(), host_id == 0);
+    }
+}
+
+#[test]
+fn a_head_with_a_call_digest_can_be_described() {
+    let tail = vec![Change::PutCompletedCall(u128::MAX, None)];
+    let head = format::Head { tail, ..Default::default() };
+    let description = describe_catalog_object(&head.encode_compatibly()).unwrap().unwrap();
+    assert_eq!(description["tail"][0]["PutCompletedCall"][0], "f".repeat(32));
+}
+
+#[test]
+fn a_snapshot_has_the_latest_refusals_and_they_evict_no_completed_call() {
+    let mut state = CatalogState::default();
+    state.apply(Change::PutCompletedCall(0, None));
+    for digest in 1..=20_000 {
+        state.apply(Change::PutRefusedCall(digest, ErrorCode::AlreadyExists, "message".into()));
+    }
+    for (level, expected_counts) in [(FormatLevel::V2, [0, 0]), (FormatLevel::V3, [1, 16_384])] {
+        state.apply(Change::RequireFormatLevel(level));
+        let mut restored = CatalogState::default();
+        state.iter_snapshot().for_each(|change| restored.apply(change));
+        assert_eq!([restored.completed_calls.len(), restored.refused_calls.len()], expected_counts);
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_protocol::{
-    CallHeader, Request,
+    Access, CallHeader, Request,
     control::{
         ControllerRequest, CreateOptions, DatabaseUpdate, DefaultsUpdate, ServerRequest,
         ServerState,
@@ -301,7 +301,6 @@ async fn a_repeated_create_returns_its_own_database_after_the_reuse_of_its_name(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the refused call has taken effect")]
 async fn a_delayed_attempt_of_a_refused_http_call_has_no_effect() {
     let cluster = Cluster::start(1).await;
     let id = cluster.create_counter("orders", 0).await.id;
@@ -313,4 +312,121 @@ async fn a_delayed_attempt_of_a_refused_http_call_has_no_effect() {
     cluster.call_http_api(CONTROLLER, "PATCH", uri, body).await;
     let name = cluster.client.get_database(id).await.unwrap().name;
     assert_eq!(name, parse_name("orders"), "the refused call has taken effect");
+}
+
+/// Returns the error code, or `ok`.
+async fn send_keyed_call(cluster: &Cluster, key: &str, call: (&str, &str, &str)) -> String {
+    let (method, uri, body) = call;
+    let request = axum::http::Request::builder().method(method).uri(uri);
+    let request = request.header("Idempotency-Key", key);
+    let reply = cluster.send_http_request(CONTROLLER, request, body).await;
+    reply["error"]["code"].as_str().unwrap_or("ok").to_owned()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_leader_repeats_a_refusal_whose_cause_has_ended() {
+    let mut cluster = Cluster::start(1).await;
+    let mut ids = Vec::new();
+    for name in ["orders", "taken", "deleted", "renamed"] {
+        ids.push(cluster.create_counter(name, 0).await.id);
+    }
+    cluster.client.update_database(ids[0], create_protection_update(true)).await.unwrap();
+    cluster.client.delete_database(ids[2]).await.unwrap();
+    let delete_uri = format!("/v1/databases/absent?id={}", ids[3]);
+    let purge_uri = format!("{delete_uri}&purge=true");
+    let naming_body = r#"{"name": "taken", "request_id": 1}"#;
+    let calls = [
+        (("POST", "/v1/databases/orders/branches", naming_body), "already_exists"),
+        (("POST", "/v1/databases/deleted/undelete", naming_body), "already_exists"),
+        (("POST", "/v1/databases/orders/branches", r#"{"name": "taken"}"#), "already_exists"),
+        (("POST", "/v1/databases/deleted/undelete", r#"{"name": "taken"}"#), "already_exists"),
+        (("PATCH", "/v1/databases/orders", r#"{"name": "taken"}"#), "already_exists"),
+        (("PUT", "/v1/databases/taken", r#"{"is_protected": true}"#), "already_exists"),
+        (("POST", "/v1/databases/orders/move", r#"{"server": "server-1"}"#), "invalid_argument"),
+        (("POST", "/v1/servers/server-0/drain", ""), "invalid_argument"),
+        (("DELETE", "/v1/databases/orders", ""), "permission_denied"),
+        (("DELETE", &delete_uri, ""), "database_not_found"),
+        (("DELETE", &purge_uri, ""), "database_not_found"),
+    ];
+    let check_refusals = async |cluster: &Cluster| {
+        for (call, expected_code) in calls {
+            assert_eq!(send_keyed_call(cluster, "first", call).await, expected_code, "{call:?}");
+        }
+    };
+    check_refusals(&cluster).await;
+    cluster.client.update_database(ids[0], create_protection_update(false)).await.unwrap();
+    cluster.client.delete_database(ids[1]).await.unwrap();
+    cluster.client.rename_database(ids[3], parse_name("absent")).await.unwrap();
+    cluster.start_server(1);
+    cluster.restart_controller().await;
+    sleep(Duration::from_secs(5)).await;
+    // After a retryable error, the client repeats a purge with `is_retry`.
+    cluster.store.set_disconnected(CONTROLLER, true);
+    sleep(Duration::from_secs(3)).await;
+    let reconnect = async {
+        sleep(Duration::from_secs(5)).await;
+        cluster.store.set_disconnected(CONTROLLER, false);
+    };
+    let purge = send_keyed_call(&cluster, "first", ("DELETE", &purge_uri, ""));
+    assert_eq!(tokio::join!(purge, reconnect).0, "database_not_found");
+    check_refusals(&cluster).await;
+    assert_eq!(send_keyed_call(&cluster, "second", ("DELETE", &purge_uri, "")).await, "ok");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_delete_with_an_idempotency_key_keeps_a_later_database_of_the_name() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    let call = ("DELETE", "/v1/databases/orders", "");
+    assert_eq!(send_keyed_call(&cluster, "key", call).await, "ok");
+    let id = cluster.create_counter("orders", 0).await.id;
+    assert_eq!(send_keyed_call(&cluster, "key", call).await, "ok");
+    cluster.restart_controller().await;
+    assert_eq!(send_keyed_call(&cluster, "key", call).await, "database_not_found");
+    cluster.client.get_database(id).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn retryable_errors_damage_and_unauthorized_calls_are_not_recorded() {
+    let cluster = Cluster::start(2).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let call = ("POST", "/v1/databases/orders/branches", r#"{"name": "branch", "lsn": 2}"#);
+    assert_eq!(send_keyed_call(&cluster, "key", call).await, "lsn_not_durable");
+    counter.verify().await;
+    assert_eq!(send_keyed_call(&cluster, "key", call).await, "ok");
+
+    let token = cluster.client.issue_token(counter.id, Access::Write, Duration::from_secs(60));
+    let tenant = create_client(&cluster.network, token.await.unwrap().token.expose());
+    for (client, is_authorized) in [(&tenant, false), (&cluster.client, true)] {
+        let branch = client.create_branch_once(counter.id, parse_name("other"), None, Some(1));
+        assert_eq!(branch.await.is_ok(), is_authorized);
+    }
+
+    let key = format!("databases/{}/manifest", counter.id);
+    let manifest = cluster.store.get_object(&key).unwrap();
+    cluster.store.remove_object(&key);
+    let call = ("PUT", "/v1/databases/orders", r#"{"retention_s": null}"#);
+    assert_eq!(send_keyed_call(&cluster, "key", call).await, "data_corrupt");
+    cluster.store.set_object(&key, manifest);
+    assert_eq!(send_keyed_call(&cluster, "key", call).await, "ok");
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_attempts_of_a_call_have_one_outcome() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    cluster.client.update_database(id, create_protection_update(true)).await.unwrap();
+    cluster.store.set_extra_latency(CONTROLLER, Duration::from_millis(300));
+    let uri = format!("/v1/databases/orders?id={id}&purge=true");
+    let send_attempt = async |delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        send_keyed_call(&cluster, "key", ("DELETE", &uri, "")).await
+    };
+    let end_protection = async {
+        sleep(Duration::from_millis(100)).await;
+        cluster.client.update_database(id, create_protection_update(false)).await.unwrap();
+    };
+    let (first_code, second_code, ()) =
+        tokio::join!(send_attempt(0), send_attempt(200), end_protection);
+    assert_eq!([first_code, second_code], ["permission_denied"; 2]);
 }

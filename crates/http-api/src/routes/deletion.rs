@@ -63,14 +63,14 @@ pub(super) struct UndeleteRequest {
     responses((status = OK, description = "The database", body = DatabaseDetails))
 )]
 pub(super) async fn undelete_database(
-    Caller { client, .. }: Caller,
+    Caller { client, call_id, .. }: Caller,
     mut parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<UndeleteRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
     let name = parameters.take_required::<String>("name")?.parse()?;
     parameters.refuse_remaining()?;
-    let info =
-        client.undelete_database_once(name, request.id, request.name, request.request_id).await?;
+    let request_id = request.request_id.or(call_id);
+    let info = client.undelete_database_once(name, request.id, request.name, request_id).await?;
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
 

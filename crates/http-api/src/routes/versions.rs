@@ -42,13 +42,13 @@ pub(super) struct BranchRequest {
     responses((status = OK, description = "The branch", body = DatabaseDetails))
 )]
 pub(super) async fn create_branch(
-    Caller { client, .. }: Caller,
+    Caller { client, call_id, .. }: Caller,
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<BranchRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
     let version = parse_version(request.lsn, request.time.as_deref())?;
-    let parent = parameters.into_database()?;
-    let info = client.create_branch_once(parent, request.name, version, request.request_id).await?;
+    let (parent, request_id) = (parameters.into_database()?, request.request_id.or(call_id));
+    let info = client.create_branch_once(parent, request.name, version, request_id).await?;
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
 

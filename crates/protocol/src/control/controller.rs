@@ -118,6 +118,11 @@ impl ControllerRequest {
         Self::GetDatabase { database, unreachable_server: None, is_catalog_only: false }
     }
 
+    pub fn create_catalog_lookup(database: impl Into<DatabaseSelector>) -> Self {
+        let database = database.into();
+        Self::GetDatabase { database, unreachable_server: None, is_catalog_only: true }
+    }
+
     pub fn create_deletion(id: DatabaseId, mode: Option<DeletionMode>) -> Self {
         Self::DeleteDatabase { database: id.into(), mode, is_retry: false }
     }

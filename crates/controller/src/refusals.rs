@@ -1,0 +1,71 @@
+//! Keeps the refusal of a call with a `request_id` or an idempotency key in the catalog, so that a delayed
+//! attempt cannot take effect once the cause of the refusal has ended.
+
+use pagestore_protocol::{CallHeader, compute_call_digest, control::ControllerRequest};
+use pagestore_types::{ApiError, ErrorCode};
+
+use crate::{catalog::Change, leader::Leader};
+
+/// Returns whether `error` is the final result of its call. An operation that reports damage continues, and
+/// `unauthenticated` is a server's answer to this controller's token.
+fn is_refusal(error: &ApiError) -> bool {
+    !error.is_retryable()
+        && !matches!(error.code, ErrorCode::DataCorrupt | ErrorCode::Unauthenticated)
+}
+
+impl Leader {
+    /// Returns `None` for a call whose refusal is not recorded.
+    pub fn find_refusal_digest(
+        &self,
+        header: Option<CallHeader>,
+        request: &ControllerRequest,
+    ) -> Option<u128> {
+        use ControllerRequest::*;
+        let request_id = match request {
+            CreateBranch { request_id, .. } | UndeleteDatabase { request_id, .. } => {
+                Some(*request_id)
+            }
+            UpdateDatabase { update, .. } => update.request_id.filter(|_| !update.is_dry_run),
+            DeleteDatabase { database, mode, is_retry: true } => {
+                // It follows a `database_not_found` of the same call, and replaces that only for a purged id.
+                let state = self.catalog.get_state();
+                database.id.filter(|&id| {
+                    state.databases.contains_key(&id) || state.deleted.get_record(id).is_some()
+                })?;
+                let request =
+                    DeleteDatabase { database: database.clone(), mode: *mode, is_retry: false };
+                return self.find_refusal_digest(header, &request);
+            }
+            _ => None,
+        };
+        let key = header.filter(|header| header.is_idempotency_key).map(|header| header.call_id);
+        request_id.or(key).map(|call_id| compute_call_digest(call_id, request))
+    }
+
+    /// Runs `attempt` unless the call with `digest` has been refused. A refusal is durable before it is returned.
+    pub async fn run_unless_refused<T>(
+        &self,
+        digest: Option<u128>,
+        attempt: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        let Some(digest) = digest else { return attempt.await };
+        // Otherwise a concurrent attempt could take effect between a refusal and its record.
+        let _guard = self.call_locks.lock_key(digest).await;
+        // The record of an attempt whose client has disconnected may not be committed yet.
+        let calls = self.catalog.get_staged_state().refused_calls;
+        if let Some((_, error)) = calls.iter().find(|(other_digest, _)| *other_digest == digest) {
+            return self.catalog.transact(|_| Err(error.clone())).await;
+        }
+        match attempt.await {
+            Err(error) if is_refusal(&error) => {
+                let change = Change::PutRefusedCall(digest, error.code, error.message.clone());
+                let record = self.catalog.transact(|transaction| {
+                    transaction.push_level_3_change(change);
+                    Err(error)
+                });
+                record.await
+            }
+            result => result,
+        }
+    }
+}
