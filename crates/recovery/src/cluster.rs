@@ -18,6 +18,7 @@ use crate::{
     branch_index::BranchIndex,
     database::{DatabaseRecovery, DatabaseRepair},
     logs::LogIndex,
+    skipped_scopes::SKIPPED_SCOPE_COUNT,
 };
 
 pub(crate) const DATABASE_CONCURRENCY: usize = 64;
@@ -148,7 +149,11 @@ impl ClusterRecovery {
             }
             let catalog_findings = describe_catalog_repair(&repair);
             self.store_findings(&catalog_findings).await?;
-            catalog.store().await?;
+            let (mut term, version) = catalog.find_last_term_and_version().await?;
+            if self.bucket.get_format_level() < FormatLevel::V3 {
+                term = self.skip_scopes("term", term, |_| SKIPPED_SCOPE_COUNT).await?;
+            }
+            catalog.store(term, version).await?;
             findings.extend(catalog_findings);
         }
         let subjects: BTreeSet<_> =

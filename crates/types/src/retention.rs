@@ -15,10 +15,6 @@ pub struct RetentionCondition {
 }
 
 impl RetentionCondition {
-    /// How many attachments or terms a recovery skips if it may have lost the last ones, at a format level that
-    /// derives the version from them.
-    pub const SKIPPED_SCOPE_COUNT: u64 = 10_000;
-
     /// Returns the first version of the attachment or term `scope_number`, which counts from 1, for a format level
     /// that stores no version. Any earlier scope may have set the retention, so only the first begins at 0.
     pub fn compute_unstored_version(scope_number: u64) -> u64 {

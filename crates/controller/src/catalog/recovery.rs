@@ -8,7 +8,7 @@ use std::{
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
 use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion};
 use pagestore_types::{
-    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, RetentionCondition, ServerAddress,
+    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress,
     envelope::{FormatLevel, StoredFormat},
 };
 use tokio::time::sleep;
@@ -407,19 +407,22 @@ impl CatalogRecovery {
         }
     }
 
-    /// Stores the rebuilt catalog in new chunks. Fails if the head has changed since it was loaded.
-    pub async fn store(&self) -> Result<(), CatalogError> {
-        let bucket = &self.reader.bucket;
+    /// Returns the highest term and the highest version of the head that any object shows.
+    pub async fn find_last_term_and_version(&self) -> Result<(u64, u64), CatalogError> {
         let Head { mut term, mut version, .. } = self.base.clone().unwrap_or_default();
-        let backups = bucket.list(BACKUP_PREFIX).await?;
+        let backups = self.reader.bucket.list(BACKUP_PREFIX).await?;
         for key in backups.iter().map(|object| &object.key).chain(&self.chunk_keys) {
             term = term.max(ChunkName::parse(key).map_or(0, |name| name.term));
             version = version.max(parse_backup_version(key).unwrap_or(0));
         }
-        if bucket.get_format_level() < FormatLevel::V3 {
-            term += RetentionCondition::SKIPPED_SCOPE_COUNT;
-        }
-        let (term, version) = (term + 1, version + VERSION_INCREMENT);
+        Ok((term, version))
+    }
+
+    /// Stores the rebuilt catalog in new chunks. Fails if the head has changed since it was loaded.
+    /// The arguments are at least the result of [`Self::find_last_term_and_version`].
+    pub async fn store(&self, last_term: u64, last_version: u64) -> Result<(), CatalogError> {
+        let bucket = &self.reader.bucket;
+        let (term, version) = (last_term + 1, last_version + VERSION_INCREMENT);
         let cluster_id = get_stored_cluster_id(&self.reader, &self.state);
         let required_level = self.state.required_level;
         let mut head = Head { cluster_id, term, version, required_level, ..Head::default() };

@@ -138,6 +138,7 @@ impl DatabaseRecovery<'_> {
             return Ok((tombstone, Outcome::Repaired, detail.to_owned(), None));
         }
         let (mut manifest, lsn) = self.restore_deletion(self.rebuild_manifest(current).await?)?;
+        self.skip_lost_generations(&mut manifest).await?;
         self.catalog.raise_counters(&mut manifest);
         let detail = format!(
             "the manifest is rebuilt with LSNs {} to {lsn}, which is the last commit unless a layer \

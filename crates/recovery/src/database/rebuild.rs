@@ -6,9 +6,7 @@ use pagestore_manifest::{
     LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, may_precede_restore,
     read_manifest_copy,
 };
-use pagestore_types::{
-    Generation, Lsn, PageSize, RetentionCondition, ServerAddress, envelope::FormatLevel,
-};
+use pagestore_types::{Generation, Lsn, PageSize, ServerAddress, envelope::FormatLevel};
 
 use super::{
     DatabaseRecovery, Failure, find_copy_version, is_provisional, is_restored, is_superseded,
@@ -18,19 +16,21 @@ use crate::{
     flush_chain::append_flushes,
     image_base::rebuild_from_images,
     layer_selection::{Selection, StoredLayer, select_layers},
+    skipped_scopes::SKIPPED_SCOPE_COUNT,
 };
 
 /// Has an object for each database whose manifest was unusable while a log was damaged. A later
 /// recovery needs it, because it finds the salvaged log intact.
 const LOG_DAMAGE_PREFIX: &str = "log-damage/";
 
-/// Attachments after `generation` may have left no object, and their retention versions must not be repeated.
-fn skip_lost_generations(generation: Generation) -> Generation {
-    let new_generation = Generation(generation.0 + RetentionCondition::SKIPPED_SCOPE_COUNT);
-    // A database that was not restored stays far below the generation that would prove a restore.
-    let is_near_restored =
-        generation < RESTORED_GENERATION && new_generation.0 > RESTORED_GENERATION.0 / 2;
-    if generation == Generation::ZERO || is_near_restored { generation } else { new_generation }
+/// A database that was not restored stays far below the generation that would prove a restore, so its
+/// skips shrink as it approaches half of that.
+fn compute_skip_count(generation: u64) -> u64 {
+    let max_generation = RESTORED_GENERATION.0 / 2;
+    match generation < RESTORED_GENERATION.0 {
+        true => SKIPPED_SCOPE_COUNT * max_generation.saturating_sub(generation) / max_generation,
+        false => SKIPPED_SCOPE_COUNT,
+    }
 }
 
 impl DatabaseRecovery<'_> {
@@ -144,9 +144,6 @@ impl DatabaseRecovery<'_> {
                 .chain(stream.map(|(generation, _)| generation))
                 .chain(current.map(|manifest| manifest.generation))
                 .fold(manifest.generation, Generation::max);
-            if !has_current_retention && self.cluster.bucket.get_format_level() < FormatLevel::V3 {
-                manifest.generation = skip_lost_generations(manifest.generation);
-            }
         }
         // The next owner deletes them, and only a lost copy would show that they are a whole commit.
         for key in self.list_unlisted_objects(&manifest).await?.keys() {
@@ -155,6 +152,21 @@ impl DatabaseRecovery<'_> {
             }
         }
         Ok((manifest, last_lsn))
+    }
+
+    /// Keeps the attachments of the rebuilt `manifest` from repeating the retention versions of lost ones.
+    pub(super) async fn skip_lost_generations(
+        &self,
+        manifest: &mut Manifest,
+    ) -> Result<(), RecoveryError> {
+        let was_attached = manifest.generation > Generation::ZERO;
+        // The generation of an owner selects its commits in the log.
+        let is_owned = matches!(manifest.ownership, Ownership::Owned { .. });
+        if self.cluster.bucket.get_format_level() < FormatLevel::V3 && was_attached && !is_owned {
+            let skip = self.cluster.skip_scopes(self.id, manifest.generation.0, compute_skip_count);
+            manifest.generation = Generation(skip.await?);
+        }
+        Ok(())
     }
 
     async fn rebuild_layers(

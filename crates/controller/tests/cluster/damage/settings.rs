@@ -184,7 +184,6 @@ async fn a_recovery_at_format_level_2_repeats_no_retention_version() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the retention versions went from")]
 async fn a_second_recovery_at_format_level_2_repeats_no_retention_version() {
     check_unstored_retention_versions(2).await;
 }
