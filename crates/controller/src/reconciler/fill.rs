@@ -45,7 +45,7 @@ pub(super) fn plan_fills(
     for &destination in &new_servers {
         let queue_id = QueueId { class: Class::Refill, server: destination.clone() };
         let mut is_finished =
-            state.incoming.iter(destination).all(|id| batch.table.find_damage(id).is_some());
+            state.incoming.iter(destination).all(|id| batch.table.has_persistent_failure(id));
         while counts.get(destination).is_some_and(|&count| count < mean_count) {
             if batch.get_capacity(&queue_id, new_servers.len()) == 0 {
                 is_finished = false;

@@ -25,6 +25,8 @@ use crate::catalog::{DatabaseRecord, Operation};
 const MAX_LISTED_OPERATION_COUNT: usize = 100;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A fault that lasts this long has outlasted the failure detector, which would have cancelled a move.
+const PERSISTENT_FAILURE_DURATION: Duration = Duration::from_secs(60);
 
 pub(super) struct Entry {
     pub record: Arc<DatabaseRecord>,
@@ -245,6 +247,14 @@ impl OperationTable {
         let error =
             entry.last_error.clone().filter(|error| error.code == ErrorCode::DataCorrupt)?;
         Some((entry.failure_count, error))
+    }
+
+    /// Returns whether the operation of a database may keep failing until a repair.
+    pub fn has_persistent_failure(&self, id: DatabaseId) -> bool {
+        self.find_damage(id).is_some()
+            || self.entries.get(&id).is_some_and(|entry| {
+                entry.failure_count > 1 && entry.start_time.elapsed() >= PERSISTENT_FAILURE_DURATION
+            })
     }
 
     /// Returns the oldest operations.

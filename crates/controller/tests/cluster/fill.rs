@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_protocol::control::{CreateOptions, DatabaseUpdate};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -185,4 +186,22 @@ async fn a_fill_does_not_wait_for_the_return_of_a_damaged_database() {
     cluster.start_server(2);
     sleep(FILL_DURATION).await;
     assert_eq!(cluster.list_database_counts().await, [0, 80, 40]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_keeps_failing_does_not_keep_a_fill_open() {
+    let mut cluster = Cluster::start(1).await;
+    let counters = cluster.create_counters(80, 0).await;
+    // A fill begins with the lowest id.
+    let id = counters.iter().map(|counter| counter.id).min().unwrap();
+    let filter = RequestFilter::new(RequestKind::Get, format!("databases/{id}/manifest"));
+    let _fault = cluster.store.intercept_requests(filter, Interception::Fail);
+    cluster.start_server(1);
+    sleep(Duration::from_secs(300)).await;
+    assert_eq!(cluster.list_database_counts().await, [41, 39]);
+    for index in 0..20 {
+        cluster.create_counter(&format!("later-{index}"), 0).await;
+    }
+    sleep(FILL_DURATION).await;
+    assert_eq!(cluster.list_database_counts().await, [61, 39], "the fill is still open");
 }
