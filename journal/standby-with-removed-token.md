@@ -5,6 +5,5 @@
 - **Cause:** the standby presented its token to each leader only until one accepted it, and that acceptance also skipped the check with the servers at the takeover.
 - **Fix:** no acceptance is cached. The standby asks the leader every 2 s, which covers a cluster that is stopped later, and always asks the servers before a takeover, which covers the last 2 s.
 - **Cost:** one handshake per 2 s and standby. A takeover waits for the first server's handshake, or for 250 ms if none answers.
-- **Remains:** before the old token is removed, the servers accept that of the standby, although it refuses theirs. A handshake does not show which token the peer presents.
-  Counting refused connections instead would let anyone without a token prevent a takeover.
-- **Tests:** `crates/controller/tests/cluster/token_rotation.rs`. Its last test expects the remaining failure.
+- **Fixed later:** [an unfinished rotation](standby-in-unfinished-rotation.md).
+- **Tests:** `crates/controller/tests/cluster/token_rotation.rs`.

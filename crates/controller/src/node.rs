@@ -277,7 +277,7 @@ impl Node {
         let host_id = read_host_id().unwrap_or_else(|_| self.environment.generate_u64() as u32);
         let mut candidate = Candidate::new(bucket, self.environment.clone(), address)
             .with_host_id(host_id)
-            .with_admin_token(self.authenticator.get_admin_token().clone());
+            .with_admin_token(self.authenticator.clone());
         while let Some(leadership) = stop.run_until_cancelled(candidate.wait_for_leadership()).await
         {
             let (store, mut state) = leadership?;

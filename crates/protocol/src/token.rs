@@ -165,6 +165,11 @@ impl Authenticator {
         &self.admin_token
     }
 
+    /// Returns the id of the key of [`Self::get_admin_token`].
+    pub fn get_signing_key_id(&self) -> u32 {
+        self.keys.read()[0].id
+    }
+
     /// Returns a signal of the removal of the key `signing_key_id`, or `None` if that is not accepted.
     pub fn find_key_removal(&self, signing_key_id: u32) -> Option<CancellationToken> {
         self.keys.read().iter().find(|key| key.id == signing_key_id).map(|key| key.removal.clone())

@@ -49,7 +49,10 @@ pub(crate) fn start_administrative_operation(
     let (operation, consumer) = (request.get_name(), Consumer::new(WorkClass::Commit, database_id));
     let resource = &server.resources.control_operations;
     let permit = resource.try_acquire(consumer, 1).ok_or_else(|| resource.record_refusal())?;
-    let is_audited = !matches!(request, ServerRequest::AnnounceController { .. });
+    let is_audited = !matches!(
+        request,
+        ServerRequest::AnnounceController { .. } | ServerRequest::GetSigningKeyId
+    );
     let target_lsn = match request {
         ServerRequest::AnnounceRewind { target_lsn } => Some(target_lsn.0),
         _ => None,
@@ -374,6 +377,9 @@ async fn execute_request(
                 false => lease.record_controller(process_id, address, &server.authenticator).await,
             }
             encode_result(Ok(lease.get_catalog_version()))
+        }
+        ServerRequest::GetSigningKeyId => {
+            encode_result(Ok(server.authenticator.get_signing_key_id()))
         }
         ServerRequest::Failpoint(request) => {
             encode_result(server.failpoint_control.execute_request(database_id, request).await)

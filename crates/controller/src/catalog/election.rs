@@ -13,7 +13,7 @@ use std::{
 
 use pagestore_bucket::{Bucket, VerificationError};
 use pagestore_platform::Environment;
-use pagestore_protocol::SharedSecret;
+use pagestore_protocol::Authenticator;
 use tokio::time::sleep;
 
 use super::{
@@ -84,9 +84,9 @@ impl Candidate {
         self
     }
 
-    /// Makes the candidate leave the catalog to a deployment that refuses `token`.
-    pub fn with_admin_token(self, token: SharedSecret) -> Self {
-        Self { token_check: Some(TokenCheck::new(self.environment.clone(), token)), ..self }
+    /// Makes the candidate leave the catalog to a deployment whose admin token differs from those of `authenticator`.
+    pub fn with_admin_token(self, authenticator: Authenticator) -> Self {
+        Self { token_check: Some(TokenCheck::new(self.environment.clone(), authenticator)), ..self }
     }
 
     /// Two processes of one host cannot listen on one address, so the leader has ended.

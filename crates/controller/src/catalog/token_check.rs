@@ -9,8 +9,11 @@ use std::time::Duration;
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
-use pagestore_protocol::{Connection, SharedSecret, control::StoredHeartbeat};
-use pagestore_types::{ErrorCode, LogId, Secret};
+use pagestore_protocol::{
+    Authenticator, Connection,
+    control::{ServerRequest, StoredHeartbeat},
+};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, LogId, Secret};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{CatalogError, CatalogState, format::LeaderIdentity};
@@ -23,25 +26,39 @@ const STORED_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct TokenCheck {
     environment: Environment,
-    token: SharedSecret,
+    authenticator: Authenticator,
     /// The token that the latest leader to answer has refused.
     refused_token: Option<Secret>,
     next_check_time: Instant,
 }
 
 impl TokenCheck {
-    pub fn new(environment: Environment, token: SharedSecret) -> Self {
+    pub fn new(environment: Environment, authenticator: Authenticator) -> Self {
         let next_check_time = Instant::now();
-        Self { environment, token, refused_token: None, next_check_time }
+        Self { environment, authenticator, refused_token: None, next_check_time }
     }
 
-    /// Returns whether the node at `address` accepts `token`, or `None` if it does not say.
-    async fn present_token(&self, address: &str, token: &Secret) -> Option<bool> {
+    /// Returns the connection to the node at `address`, or its refusal of `token`, or `None` if it does not say.
+    async fn present_token(
+        &self,
+        address: &str,
+        token: &Secret,
+    ) -> Option<Result<Connection, ApiError>> {
         let handshake = Connection::connect(&self.environment, address, token);
         match timeout(HANDSHAKE_TIMEOUT, handshake).await.ok()? {
-            Ok(_) => Some(true),
-            Err(error) => (error.code == ErrorCode::Unauthenticated).then_some(false),
+            Err(error) if error.code != ErrorCode::Unauthenticated => None,
+            result => Some(result),
         }
+    }
+
+    /// Returns whether the server at `address` and this controller accept each other's token, which
+    /// differ during a rotation. Returns `None` if the server does not answer.
+    async fn check_server(&self, address: &str, token: &Secret) -> Option<bool> {
+        let Ok(connection) = self.present_token(address, token).await? else { return Some(false) };
+        let request = ServerRequest::GetSigningKeyId;
+        // A server of an earlier release does not know the request.
+        let key_id = connection.call_server(DatabaseId(0), request, HANDSHAKE_TIMEOUT).await.ok();
+        Some(key_id.is_none_or(|id| self.authenticator.find_key_removal(id).is_some()))
     }
 
     /// Presents the token to a `leader` that has just written the head.
@@ -50,10 +67,10 @@ impl TokenCheck {
             return;
         }
         self.next_check_time = Instant::now() + CHECK_INTERVAL;
-        let token = self.token.get_secret();
+        let token = self.authenticator.get_admin_token().get_secret();
         match self.present_token(&leader.address, &token).await {
-            Some(true) => self.refused_token = None,
-            Some(false) if self.refused_token.as_ref() != Some(&token) => {
+            Some(Ok(_)) => self.refused_token = None,
+            Some(Err(_)) if self.refused_token.as_ref() != Some(&token) => {
                 tracing::error!(
                     leader = leader.address,
                     "the active controller refuses this controller's admin token, so this one will \
@@ -65,17 +82,17 @@ impl TokenCheck {
         }
     }
 
-    /// The servers decide. If none accepts the token, the refusal of a leader or a server forbids the takeover.
+    /// The servers decide. If none passes [`Self::check_server`], the refusal of a leader or a server forbids the takeover.
     pub(super) async fn allows_takeover(
         &self,
         state: &CatalogState,
         bucket: &Bucket,
     ) -> Result<bool, CatalogError> {
-        let token = &self.token.get_secret();
+        let token = &self.authenticator.get_admin_token().get_secret();
         let is_refused_by_leader = self.refused_token.as_ref() == Some(token);
         let mut checks =
             FuturesUnordered::from_iter(state.servers.values().map(|server| async move {
-                (self.present_token(&server.address, token).await, server.log_id)
+                (self.check_server(&server.address, token).await, server.log_id)
             }));
         let mut refusing_log_ids = Vec::new();
         while let Some((is_accepted, log_id)) = checks.next().await {
@@ -104,8 +121,8 @@ async fn is_any_process_on_store(log_ids: &[LogId], bucket: &Bucket) -> Result<b
     let has_changed = read_contents().await? != previous;
     if has_changed {
         tracing::error!(
-            "the servers of this store refuse this controller's admin token, so it will not take over \
-             unless one accepts it; correct the token or the bucket"
+            "the servers of this store refuse this controller's admin token, or present one that it \
+             lacks, so it will not take over; correct the token or the bucket"
         );
     }
     Ok(has_changed)

@@ -64,9 +64,21 @@ async fn a_standby_that_gets_the_new_token_late_takes_over_at_once() {
 
 /// The servers still accept the token of the standby, but it refuses theirs.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the outdated standby has taken over")]
 async fn a_standby_without_the_first_token_of_an_unfinished_rotation_does_not_take_over() {
     let (mut cluster, _) = start_with_outdated_standby(&[NEW_TOKEN, ADMIN_TOKEN]).await;
     sleep(Duration::from_secs(5)).await;
     check_standby_stays_inactive(&mut cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_that_is_one_step_from_the_servers_in_a_rotation_takes_over_at_once() {
+    let steps: [&[&str]; 4] =
+        [&[ADMIN_TOKEN], &[ADMIN_TOKEN, NEW_TOKEN], &[NEW_TOKEN, ADMIN_TOKEN], &[NEW_TOKEN]];
+    for (server_step, standby_step) in [(0, 1), (1, 0), (1, 2), (2, 1), (2, 3), (3, 2)] {
+        let (mut cluster, standby) = start_with_outdated_standby(steps[server_step]).await;
+        replace_tokens(&standby, steps[standby_step]);
+        cluster.terminate_controller(CONTROLLER).await;
+        let takeover = cluster.get_controller(STANDBY).wait_until_active();
+        timeout(Duration::from_millis(500), takeover).await.unwrap();
+    }
 }

@@ -176,6 +176,8 @@ pub enum ServerRequest {
         #[serde(default)]
         is_on_copy: bool,
     },
+    /// Ignores the database of the frame. Result: the id of the admin token that the server presents.
+    GetSigningKeyId,
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
     Failpoint(FailpointRequest),
 }
@@ -311,6 +313,7 @@ impl ServerRequest {
             Self::AdoptReservation { .. } => "adopt_reservation",
             Self::AnnounceRewind { .. } => "announce_rewind",
             Self::AnnounceController { .. } => "announce_controller",
+            Self::GetSigningKeyId => "get_signing_key_id",
             Self::Failpoint(_) => "failpoint",
         }
     }
