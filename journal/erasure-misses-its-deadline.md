@@ -17,3 +17,11 @@ The storage engine tester found the first two causes, and the controller tester 
   (expected failure `repeated_moves_after_a_downtime_delay_no_erasure_before_the_finalization`). An expired hold could carry a mark in the older format, but through a
   server of release 0.2.0 a read token could then forge one and expire retained history.
 - **Cost:** a field in version 3 of the manifest, and one read of the manifest per created or moved database.
+
+A fix below level 3 is not shown to be impossible. These further designs were rejected, from reading:
+
+| Design | Reason |
+|---|---|
+| Take the upload time of a layer as its mark. | It comes from the store's clock alone. If that is behind, retained history expires. |
+| Lower the stored delay once the delayed commits have expired. | After an outage they expire only by a mark, which is what the move loses. |
+| Never merge a delayed file with later ones. | It helps only after a downtime, and adds a boundary to every kind of merge, for a delay that `cluster finalize` ends. |

@@ -20,3 +20,6 @@ A database without a retention at first got no hold, so setting one ended the mi
 **Open.** A tester of the fix, a model, found that release 0.2.0 takes the undelete's reserved hold for an ordinary one after a rollback, and refuses `expire_versions`
 until it ends. That release uses one test, `expiration_time > now`, both for keeping history and for this refusal, so no stored hold gives the first without the second.
 A short hold that only this release renews, or one that 0.2.0 takes for expired, would let it erase the undeleted history. A raised retention would stay raised forever. The refusal is the only outcome that loses nothing. The scenario `undelete_hold_after_rollback` is expected to fail.
+
+One design needs no hold: the undelete could raise the durability delay of its layers, which that release applies to the retention but not to `expire_versions`. It was rejected, from reading.
+A file has one delay and merges spread it, so below level 3 later commits would be erased late by up to the time spent deleted, in every cluster and without a rollback.

@@ -48,7 +48,7 @@ pub enum CompactionJob<L> {
     Rewrite { input: Arc<L> },
     /// Replace the run `inputs` by one through `lsn` and one above it.
     Split { inputs: Vec<Arc<L>>, lsn: Lsn },
-    /// Replace the expired `input` by what the retained versions need of it, if that is less.
+    /// Replace `input` by what the retained versions need of it, if that is less.
     Prune { input: Arc<L> },
 }
 

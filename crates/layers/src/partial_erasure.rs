@@ -5,18 +5,22 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use pagestore_types::Lsn;
+use bytes::Bytes;
+use pagestore_types::{Lsn, Operation};
 
-use crate::{BlockSource, CompactionJob, LayerHandle, LayerMap};
+use crate::{BlockSource, Chunk, CompactionJob, LayerHandle, LayerMap};
 
-/// What the reads from `oldest_lsn` on need of one page in an expired file.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Bounds the memory and time of [`compute_base`]. Longer histories normally have an image.
+const MAX_INVERTED_CHUNK_COUNT: usize = 2;
+
+/// What the reads from `oldest_lsn` on need of the expired records of one page in one file.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PageUse {
     /// A later image or shrink hides all its records.
     Unused,
-    /// They are the last ones through `oldest_lsn`, so an image of the page can replace them.
-    Replaceable,
-    /// Later records apply to them, or they are only an image.
+    /// This image can replace them.
+    Replaceable(Bytes),
+    /// Later records apply to them, or they are at most an image.
     Needed,
 }
 
@@ -47,7 +51,7 @@ impl<L: LayerHandle> LayerMap<L> {
         self.recent_deltas.first().is_some_and(|layer| layer.get_descriptor().start_lsn < lsn)
     }
 
-    /// Returns the expired files that damage keeps from being dropped, oldest first.
+    /// Returns the files with expired records that damage keeps from being dropped or split, oldest first.
     pub fn list_blocked_files(&self, erasure_lsn: Lsn) -> Vec<Arc<L>> {
         let is_expired = |layer: &&Arc<L>| layer.get_descriptor().end_lsn <= self.oldest_lsn;
         let mut page_ranges = self.list_blocked_partitions(erasure_lsn);
@@ -66,12 +70,19 @@ impl<L: LayerHandle> LayerMap<L> {
             files.extend(partition.deltas.values().take_while(is_expired));
             files.extend(partition.images.values().take_while(is_expired));
         }
+        let is_spanning = |layer: &&Arc<L>| {
+            layer.get_descriptor().start_lsn < self.oldest_lsn && !is_expired(layer)
+        };
+        let spanning_run = self.recent_deltas.iter().filter(is_spanning);
+        if spanning_run.clone().any(|layer| layer.is_damaged()) {
+            files.extend(spanning_run);
+        }
         files.sort_by_key(|layer| (layer.get_descriptor().end_lsn, layer.get_descriptor().name.id));
         files.dedup_by(|a, b| Arc::ptr_eq(a, b));
         files.into_iter().cloned().collect()
     }
 
-    /// Returns the use of `page` in the expired `layer`, or `None` if `source` lacks a block.
+    /// Returns the use of `page` in the expired part of `layer`, or `None` if `source` lacks a block.
     pub fn find_page_use(
         &self,
         source: &mut impl BlockSource<L>,
@@ -80,13 +91,17 @@ impl<L: LayerHandle> LayerMap<L> {
     ) -> Option<PageUse> {
         let (file, lsn, partition) =
             (layer.get_descriptor(), self.oldest_lsn, self.get_partition(page));
+        let end_lsn = file.end_lsn.min(lsn);
+        if end_lsn < file.end_lsn && list_chunks(source, layer, page, lsn, 1)?.is_empty() {
+            return Some(PageUse::Needed);
+        }
         let is_below_image = partition.find_image(lsn).is_some_and(|image| {
-            !Arc::ptr_eq(image, layer) && image.get_descriptor().end_lsn >= file.end_lsn
+            !Arc::ptr_eq(image, layer) && image.get_descriptor().end_lsn >= end_lsn
         });
         if is_below_image {
             return Some(PageUse::Unused);
         }
-        let (mut is_hidden, mut is_needed) = (false, file.is_image());
+        let (mut is_hidden, mut later_layers) = (false, Vec::new());
         let deltas =
             self.recent_deltas.iter().rev().chain(partition.iter_deltas(file.end_lsn, lsn));
         for later_layer in deltas {
@@ -99,7 +114,7 @@ impl<L: LayerHandle> LayerMap<L> {
                 let (summary, lsn) = (source.get_summary(later_layer)?, lsn.min(delta.end_lsn));
                 source.visit_chunks(later_layer, &summary, page, lsn, |_, entry| {
                     is_hidden = entry.has_image() && entry.get_first_lsn() > file.end_lsn;
-                    is_needed = true;
+                    later_layers.push(later_layer);
                     !is_hidden
                 })?;
                 if is_hidden {
@@ -113,7 +128,7 @@ impl<L: LayerHandle> LayerMap<L> {
         }
         // An image that follows other records, or that only the origin of a truncated file has, does not count.
         let (summary, mut is_only_image) = (source.get_summary(layer)?, true);
-        source.visit_chunks(layer, &summary, page, file.end_lsn, |_, entry| {
+        source.visit_chunks(layer, &summary, page, end_lsn, |_, entry| {
             is_only_image = entry.is_final_image();
             is_hidden |= is_only_image && entry.get_first_lsn() < shrink_lsn;
             is_only_image
@@ -121,6 +136,98 @@ impl<L: LayerHandle> LayerMap<L> {
         if is_hidden {
             return Some(PageUse::Unused);
         }
-        Some(if is_needed || is_only_image { PageUse::Needed } else { PageUse::Replaceable })
+        later_layers.dedup_by(|a, b| Arc::ptr_eq(a, b));
+        let later_chunks = match later_layers[..] {
+            [] if !file.is_image() && !is_only_image => Vec::new(),
+            // With a second file, the page could change at the end of the first. Branches share the
+            // cached result of a file. Of a delta that spans an image, only some records apply to that.
+            [later_layer]
+                if later_layer.is_damaged()
+                    && later_layer.get_descriptor().start_lsn >= file.end_lsn =>
+            {
+                list_chunks(source, later_layer, page, lsn, MAX_INVERTED_CHUNK_COUNT + 1)?
+            }
+            _ => return Some(PageUse::Needed),
+        };
+        if later_chunks.len() > MAX_INVERTED_CHUNK_COUNT {
+            return Some(PageUse::Needed);
+        }
+        let content = self.reconstruct_page(source, page, lsn)?;
+        // The last two chunks show whether an earlier erasure has left only this image.
+        let chunks = list_chunks(source, layer, page, lsn, 2)?;
+        let stored_operations = list_operations(&chunks);
+        let is_new = |data: &Bytes| match file.is_image() {
+            // A sparse page is stored as writes.
+            true => *data != apply_operations(vec![0; data.len()], &stored_operations),
+            false => stored_operations != [Operation::Image { data }],
+        };
+        let base = compute_base(&content, &list_operations(&later_chunks)).filter(is_new);
+        Some(base.map_or(PageUse::Needed, PageUse::Replaceable))
     }
+}
+
+/// A chunk with its first LSN, and the LSN above which its records are ignored.
+type BoundedChunk = (Chunk, Lsn, Lsn);
+
+/// Returns the last `max_count` chunks of `page` in `layer` through `lsn`, oldest first.
+fn list_chunks<L: LayerHandle>(
+    source: &mut impl BlockSource<L>,
+    layer: &Arc<L>,
+    page: u64,
+    lsn: Lsn,
+    max_count: usize,
+) -> Option<Vec<BoundedChunk>> {
+    let (summary, mut chunks) = (source.get_summary(layer)?, Vec::new());
+    let lsn = lsn.min(layer.get_descriptor().end_lsn);
+    source.visit_chunks(layer, &summary, page, lsn, |source, entry| {
+        chunks.push(source.get_chunk(layer, entry).map(|it| (it, entry.get_first_lsn(), lsn)));
+        chunks.len() < max_count
+    })?;
+    chunks.into_iter().rev().collect()
+}
+
+fn list_operations(chunks: &[BoundedChunk]) -> Vec<Operation<'_>> {
+    let mut operations = Vec::new();
+    for (chunk, first_lsn, last_lsn) in chunks {
+        operations.extend(chunk.get_image().map(|data| Operation::Image { data }));
+        let records = chunk.iter_records(*first_lsn).take_while(|(lsn, _)| lsn <= last_lsn);
+        operations.extend(records.map(|(_, operation)| operation));
+    }
+    operations
+}
+
+/// Returns a page that `operations` turn into `content`. It is derived from these two alone, so it has
+/// no byte that they have overwritten. `None` if an overwritten byte has carried into a remaining one.
+fn compute_base(content: &Bytes, operations: &[Operation<'_>]) -> Option<Bytes> {
+    // `None` marks a byte that a later operation overwrites.
+    let mut bytes = Vec::from_iter(content.iter().copied().map(Some));
+    for &operation in operations.iter().rev() {
+        match operation {
+            Operation::Image { .. } | Operation::Discard => bytes.fill(None),
+            Operation::Write { offset, data } => bytes[offset as usize..][..data.len()].fill(None),
+            Operation::Copy { source, destination, length } => {
+                let copy = bytes[destination as usize..][..length as usize].iter_mut();
+                let copy = Vec::from_iter(copy.map(Option::take));
+                for (byte, copied_byte) in bytes[source as usize..].iter_mut().zip(copy) {
+                    *byte = byte.or(copied_byte);
+                }
+            }
+            Operation::Add { offset, value } => {
+                let integer = &mut bytes[offset as usize..][..size_of::<u64>()];
+                let sum = u64::from_le_bytes(std::array::from_fn(|it| integer[it].unwrap_or(0)));
+                for (byte, old_byte) in
+                    integer.iter_mut().zip(sum.wrapping_sub(value).to_le_bytes())
+                {
+                    *byte = byte.and(Some(old_byte));
+                }
+            }
+        }
+    }
+    let base = Bytes::from_iter(bytes.into_iter().map(Option::unwrap_or_default));
+    (*content == apply_operations(base.to_vec(), operations)).then_some(base)
+}
+
+fn apply_operations(mut page: Vec<u8>, operations: &[Operation<'_>]) -> Vec<u8> {
+    operations.iter().for_each(|operation| operation.apply(&mut page));
+    page
 }

@@ -24,7 +24,9 @@ pub(crate) fn rebuild_from_images(
     check_no_streamed_commit(layers)?;
     let mut commits = merge_commit_tables(layers)?;
     let mut images_by_lsn = BTreeMap::<_, Vec<_>>::new();
-    for layer in layers.iter().filter(|layer| layer.descriptor.is_image()) {
+    for layer in
+        layers.iter().filter(|layer| layer.descriptor.is_image() && !layer.is_pruned_image())
+    {
         let mut image = layer.descriptor.clone();
         if let Some(RunPosition::Image { first_page, last_page, lsn, commit }) = &layer.run_position
         {

@@ -29,6 +29,14 @@ pub(crate) struct StoredLayer {
     pub run_position: Option<RunPosition>,
 }
 
+impl StoredLayer {
+    /// Returns whether this image was pruned. Its pages are then right only for the versions from an
+    /// `oldest_lsn` on that it does not state.
+    pub fn is_pruned_image(&self) -> bool {
+        self.descriptor.is_image() && self.run_position == Some(RunPosition::Continued)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Selection {
     pub layers: Vec<Arc<LayerDescriptor>>,
@@ -75,6 +83,9 @@ pub(crate) fn select_layers(
         if oldest_lsn > Lsn::ZERO {
             let is_base = |image: &&&LayerDescriptor| {
                 (oldest_lsn..=flushed_lsn).contains(&image.end_lsn)
+                    && !layers
+                        .iter()
+                        .any(|it| it.descriptor.name == image.name && it.is_pruned_image())
                     && (commits.get(&image.end_lsn))
                         .is_some_and(|commit| has_last_page(image, commit.page_count))
             };
@@ -202,12 +213,13 @@ fn has_last_page(layer: &LayerDescriptor, page_count: u64) -> bool {
 #[cfg(test)]
 mod tests {
     use pagestore_layers::{CommitTable, LayerFileWriter, rebuild_descriptor};
-    use pagestore_manifest::{LayerId, LayerKind, ObjectName};
+    use pagestore_manifest::{LayerId, LayerKind, Manifest, ObjectName};
     use pagestore_types::{
         DatabaseId, Generation, LogId, Operation, Timestamp, envelope::FormatLevel,
     };
 
     use super::*;
+    use crate::image_base::rebuild_from_images;
 
     const DELTA: LayerKind = LayerKind::Delta { partition_start: 0 };
 
@@ -271,6 +283,18 @@ mod tests {
         assert_eq!(select_with(create_image(&[0], 2)), None);
         assert_eq!(select_with(create_image(&[0], 3)), None);
         assert_eq!(select_with(create_image(&[0, 2], 1)), None);
+    }
+
+    #[test]
+    fn a_pruned_image_is_no_base() {
+        let empty = Manifest::new(DatabaseId(1), PageSize::MIN, None, None);
+        for (position, is_base) in [(RunPosition::Last, true), (RunPosition::Continued, false)] {
+            let mut layers = [create_layer(LayerKind::Image, &[0, 2], &[2]), create_delta(&[2, 3])];
+            layers[0].run_position = Some(position);
+            layers[1].run_position = Some(RunPosition::LastOfFlush { files: [(23, DELTA)].into() });
+            let is_rebuilt = rebuild_from_images(&empty, &layers, None).is_ok();
+            assert_eq!([select_layers(&layers, None).is_ok(), is_rebuilt], [is_base; 2]);
+        }
     }
 
     #[test]

@@ -53,7 +53,7 @@ impl Attachment {
         self.end_replacement_file(&mut output, uploader).await
     }
 
-    /// Writes what the retained versions need of the expired `layer`. Returns `false`, and writes
+    /// Writes what the retained versions need of `layer`. Returns `false`, and writes
     /// nothing, if that is all of it.
     pub(super) async fn prune_layer(
         &self,
@@ -82,11 +82,15 @@ impl Attachment {
             }
             let edit = find_page_edit(map, &mut provider, layer, page).await?;
             if let PageEdit::Replace(data) = &edit {
-                output.file.push(page, input.end_lsn, Operation::Image { data });
+                let lsn = input.end_lsn.min(map.oldest_lsn);
+                match input.is_image() {
+                    true => _ = output.file.push_page(page, lsn, data),
+                    false => output.file.push(page, lsn, Operation::Image { data }),
+                }
             }
             while let Some(chunk) = next_chunk.take_if(|chunk| chunk.page == page) {
-                if let PageEdit::Keep = edit {
-                    for (lsn, operation) in chunk.iter_operations() {
+                for (lsn, operation) in chunk.iter_operations() {
+                    if lsn > map.oldest_lsn || matches!(edit, PageEdit::Keep) {
                         output.file.push(page, lsn, operation);
                     }
                 }
@@ -170,9 +174,7 @@ async fn find_page_edit(
         Some(match map.find_page_use(source, layer, page)? {
             PageUse::Needed => PageEdit::Keep,
             PageUse::Unused => PageEdit::Remove,
-            PageUse::Replaceable => {
-                PageEdit::Replace(map.reconstruct_page(source, page, map.oldest_lsn)?)
-            }
+            PageUse::Replaceable(data) => PageEdit::Replace(data),
         })
     });
     match search.await {

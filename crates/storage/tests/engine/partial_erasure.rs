@@ -1,11 +1,14 @@
 //! Erasure of the expired data in files that stay for retained commits, or for a damaged page.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use pagestore_platform::MemoryDisk;
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
+use pagestore_types::{ApiError, ErrorCode, Lsn, envelope::FormatLevel};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::sleep;
 
@@ -300,9 +303,7 @@ async fn erasure_at_a_hold_beside_damage_changes_no_retained_version() {
     }
 }
 
-/// A known issue: no intact expired file lies above that change, to take an image of the page.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the expired data is still stored")]
 async fn a_page_whose_last_change_is_in_a_damaged_file_loses_its_earlier_records() {
     let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
     let (cluster, server, _, mut database) = start_cluster(config).await;
@@ -349,10 +350,201 @@ async fn is_secret_kept_in_recent_deltas(is_other_file_damaged: bool) -> bool {
     has_secret(&cluster, &database)
 }
 
-/// A known issue: recent deltas have no partitions, so their run can only be split as a whole.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the expired data is still stored")]
 async fn a_damaged_recent_delta_does_not_keep_the_expired_part_of_its_flush() {
     assert!(!is_secret_kept_in_recent_deltas(false).await, "an intact run is not erased");
     assert!(!is_secret_kept_in_recent_deltas(true).await, "the expired data is still stored");
+}
+
+/// A known issue: the manifest has the checksums of the original object, so it cannot be rewritten in part.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the expired data is still stored")]
+async fn a_damaged_file_loses_the_expired_data_of_its_readable_pages() {
+    let (cluster, server, _, mut database) = start_cluster(create_manual_config()).await;
+    write_data(&mut database, [0], b"row").await;
+    write_data(&mut database, [1], SECRET).await;
+    write_data(&mut database, [1], &[0; SECRET.len()]).await;
+    database.attachment.flush().await.unwrap();
+    cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
+    database.attachment.evict().await.unwrap();
+    database.attachment.set_retention(Some(1)).await.unwrap();
+    wait_for_erasure(&server, &mut 0).await;
+    database.verify(&[1]).await;
+    assert!(!has_secret(&cluster, &database), "the expired data is still stored");
+}
+
+/// Flushes 4 commits whose records overlap, so that their result depends on the earlier content.
+async fn flush_overlapping_records(database: &mut Database, random: &mut SmallRng) {
+    for _ in 0..4 {
+        let page_count = if random.random_ratio(1, 8) { 190 } else { 200 };
+        let mut records = Vec::new();
+        for _ in 0..random.random_range(5..100) {
+            let [offset, source] = [(); 2].map(|()| random.random_range(0..16));
+            let operation = match random.random_range(0..3) {
+                0 => Operation::Add { offset, value: random.random() },
+                1 => Operation::Copy { source, destination: offset, length: 6 },
+                _ => Operation::Write { offset, data: random.random::<[u8; 5]>().to_vec() },
+            };
+            records.push(Record { page: random.random_range(0..page_count / 5) * 5, operation });
+        }
+        let lsn = database.history.get_last_lsn() + 1;
+        database.commit(Commit { lsn, page_count, records }).await;
+    }
+    database.attachment.flush().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn pruning_below_and_beside_damage_changes_no_version_of_a_database_or_its_branch() {
+    let pages = Vec::from_iter((0..200).step_by(5));
+    for seed in 0..16 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let (mut cluster, server, _, mut database) =
+            start_cluster(create_partitioned_config(1)).await;
+        create_partitions(&mut database).await;
+        // This flush makes the later ones recent deltas.
+        write_data(&mut database, (1..200).step_by(40), b"row").await;
+        database.attachment.flush().await.unwrap();
+        let mut objects = Vec::new();
+        for flush_index in 0..2 {
+            let earlier_keys = cluster.list_layer_keys(&database);
+            flush_overlapping_records(&mut database, &mut random).await;
+            for key in cluster.list_layer_keys(&database) {
+                if !earlier_keys.contains(&key) && flush_index >= seed % 2 && random.random() {
+                    objects.push((cluster.store.get_object(&key).unwrap(), key.clone()));
+                    cluster.store.corrupt_object(&key, 0);
+                }
+            }
+            database.attachment.evict().await.unwrap();
+        }
+        let branch = database.create_branch(random.random_range(3..8), &server).await.unwrap();
+        let mut clock_offset_ms = 0;
+        for lsn in [random.random_range(3..7), random.random_range(7..=10)] {
+            let (attachment, duration) = (&database.attachment, Duration::from_secs(10_000));
+            attachment.hold_version(1, Lsn(lsn), duration, None).await.unwrap();
+            attachment.set_retention(Some(1)).await.unwrap();
+            wait_for_erasure(&server, &mut clock_offset_ms).await;
+        }
+        let layers = cluster.list_layer_keys(&database);
+        wait_for_erasure(&server, &mut clock_offset_ms).await;
+        let is_stable = cluster.list_layer_keys(&database).iter().all(|key| layers.contains(key));
+        assert!(is_stable, "seed {seed}: a pruned file was rewritten");
+        objects.into_iter().for_each(|(content, key)| cluster.store.set_object(&key, content));
+        database.verify(&pages).await;
+        branch.verify(&pages).await;
+        cluster.verify_after_crash(&server, &mut database).await;
+        database.verify(&pages).await;
+        database.attachment.compact().await.unwrap();
+        database.verify(&pages).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pruned_image_keeps_its_sparse_encoding() {
+    let config = StorageConfig { is_compression_enabled: false, ..create_manual_config() };
+    let (cluster, _a, _, mut database) = start_cluster(config).await;
+    write_data(&mut database, 0..100, &[SECRET, b"row"].concat()).await;
+    database.attachment.compact().await.unwrap();
+    let earlier_keys = cluster.list_layer_keys(&database);
+    write_data(&mut database, 0..100, &[0; SECRET.len()]).await;
+    database.attachment.expire_versions(Lsn(2)).await.unwrap();
+    let mut keys = cluster.list_layer_keys(&database).into_iter();
+    cluster.store.corrupt_object(&keys.find(|key| !earlier_keys.contains(key)).unwrap(), 0);
+    database.attachment.evict().await.unwrap();
+    let mut images = Vec::new();
+    for _ in 0..3 {
+        let mut keys = cluster.list_layer_keys(&database).into_iter();
+        let key = keys.find(|key| key.ends_with(".image")).unwrap();
+        images.push((cluster.store.get_object(&key).unwrap().len(), key));
+        database.attachment.compact().await.unwrap_err();
+    }
+    assert!(images[1].0 < images[0].0 && images[2] == images[1], "{images:?}");
+    database.attachment.evict().await.unwrap();
+    database.verify(&[1, 99]).await;
+}
+
+/// Compares every retained version of `pages` with the reference, unless its read reports damage.
+async fn verify_readable_pages(database: &Database, pages: &[u64]) {
+    let oldest_lsn = database.attachment.describe().status.oldest_lsn.0;
+    for lsn in oldest_lsn..=database.history.get_last_lsn() {
+        for &page in pages {
+            match database.attachment.read_page(page, Lsn(lsn)).await {
+                Err(error) if error.code == ErrorCode::DataCorrupt => {}
+                outcome => database.check_read(page, lsn, outcome),
+            }
+        }
+    }
+}
+
+/// Runs random operations on a database and its branches, while their objects are damaged and restored.
+async fn check_random_damage_and_erasure(seed: u64) {
+    let (pages, mut random) = (Vec::from_iter((0..200).step_by(5)), SmallRng::seed_from_u64(seed));
+    let mut config = create_partitioned_config(seed as usize % 2);
+    config.compaction.target_layer_bytes = [4096, 16 << 10, 1 << 20][seed as usize % 3];
+    let (mut cluster, server, _, mut root) = start_cluster(config).await;
+    create_partitions(&mut root).await;
+    let (mut databases, mut originals) = (vec![root], BTreeMap::new());
+    let accept_damage = |error: ApiError| assert_eq!(error.code, ErrorCode::DataCorrupt, "{error}");
+    for _ in 0..3 {
+        for _ in 0..24 {
+            let index = random.random_range(0..databases.len());
+            let database = &mut databases[index];
+            let (attachment, last_lsn) =
+                (database.attachment.clone(), database.history.get_last_lsn());
+            let lsn = random.random_range(attachment.describe().status.oldest_lsn.0..=last_lsn);
+            match random.random_range(0..16) {
+                0..6 => {
+                    let earlier_keys = cluster.list_layer_keys(database);
+                    match random.random_range(0..6) {
+                        0 => commit_markers(database, &mut random, 3).await,
+                        _ => flush_overlapping_records(database, &mut random).await,
+                    }
+                    for key in cluster.list_layer_keys(database) {
+                        if random.random_ratio(1, if earlier_keys.contains(&key) { 60 } else { 4 })
+                        {
+                            let content = cluster.store.get_object(&key).unwrap();
+                            cluster
+                                .store
+                                .corrupt_object(&key, random.random_range(0..content.len()));
+                            originals.entry(key).or_insert(content);
+                        }
+                    }
+                    attachment.evict().await.unwrap();
+                }
+                6..11 => {
+                    attachment.expire_versions(Lsn(lsn)).await.unwrap_or_else(accept_damage);
+                    attachment.compact().await.unwrap_or_else(accept_damage);
+                }
+                11 => {
+                    let branch = database.create_branch(lsn, &server).await;
+                    databases.extend(branch.map_err(accept_damage));
+                }
+                12 => database.move_between(&server, &server).await,
+                _ => verify_readable_pages(database, &pages).await,
+            }
+        }
+        for (key, content) in std::mem::take(&mut originals) {
+            if cluster.store.get_object(&key).is_some() {
+                cluster.store.set_object(&key, content);
+            }
+        }
+        for database in &databases {
+            database.verify(&pages).await;
+        }
+    }
+    let server = cluster.crash_and_restart(&server, false).await;
+    for database in &mut databases {
+        database.attach(&server).await;
+        database.verify(&pages).await;
+        database.attachment.compact().await.unwrap();
+        database.attachment.evict().await.unwrap();
+        database.verify(&pages).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_damage_and_erasure_change_no_retained_version_of_any_branch() {
+    for seed in 0..24 {
+        println!("seed {seed}");
+        check_random_damage_and_erasure(seed).await;
+    }
 }
