@@ -36,7 +36,13 @@ They cannot tell that from a wrong disk. [Recovery](../docs/recovery.md#running-
   file excludes those numbers. Trusting another node's renewal, because a controller has no data directory and may have accepted the copy.
 - **Sweep:** it now leaves a tombstone, or a node that was stopped for two weeks would refuse the right store.
 - **Cost:** one more step in a restore. On a third-party store, one `fdatasync` a second per node, two listings per start, and one small permanent object per ended process.
-- **Remains:** nodes that all start without the file, for which no evidence exists. The object server has no sentinels, and its write sequence is not in the file yet. That fix is
-  possible and was not tried, for lack of time; `stopped_cluster_refuses_an_older_copy_of_the_directory` is expected to fail.
+- **Remains:** nodes that all start without the file, for which no evidence exists.
 - **Tests:** `cluster_that_starts_on_an_older_copy_loses_no_write`, `outdated_sentinel_file_accepts_the_original_store_also_after_a_sweep`,
   `failed_renewal_in_an_older_copy_does_not_satisfy_the_sentinel_file`.
+
+The object server has [its own entry](stopped-cluster-on-older-directory.md). A later review, by a model, read the code for false refusals:
+
+- Reordered endpoints fail the marker check before the file is read. Writes of the file cannot overlap, and the original store satisfies every earlier record.
+- Release 0.2.0 has no sentinels and deletes none, so a rollback of any length keeps the recorded one.
+- A file from before a deliberate restore does stop starts, as intended. The error names the files, and running nodes continue.
+- An unreadable file is logged and ignored, because a power loss during its first write leaves one. A file of another cluster is ignored, because the node then refuses its data directory.

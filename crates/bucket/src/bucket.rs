@@ -227,6 +227,11 @@ impl Bucket {
         self.cluster_id.get_or_init(|| cluster_id);
     }
 
+    /// Returns a handle that is bound to `cluster_id`, without binding this one.
+    pub(crate) fn create_bound_handle(&self, cluster_id: ClusterId) -> Self {
+        Self { cluster_id: Arc::new(cluster_id.into()), ..self.clone() }
+    }
+
     /// Returns `None` until this handle has been verified or bound to a cluster.
     pub fn get_cluster_id(&self) -> Option<ClusterId> {
         self.cluster_id.get().copied()

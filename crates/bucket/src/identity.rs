@@ -7,7 +7,10 @@
 //! started after the last such failure, and shortly before the request or later.
 
 use std::{
-    sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -42,6 +45,10 @@ pub(crate) struct StoreIdentity {
     creation_time: Instant,
     /// The highest write sequence that the object server has reported.
     write_sequence: AtomicU64,
+    /// The location that the object server has last reported with a write sequence, or 0.
+    pub directory_location: AtomicU64,
+    /// The write sequence and the directory location in the sentinel file at the start.
+    pub recorded_sequence: OnceLock<(u64, u64)>,
     /// The last response had no write sequence, so the store does not check requests itself.
     needs_check: AtomicBool,
     pub sentinels: Sentinels,
@@ -64,6 +71,8 @@ impl Default for StoreIdentity {
         Self {
             creation_time: Instant::now(),
             write_sequence: 0.into(),
+            directory_location: 0.into(),
+            recorded_sequence: OnceLock::new(),
             needs_check: false.into(),
             sentinels: Sentinels::default(),
             evidence: Evidence::default(),

@@ -37,7 +37,10 @@ pub use memory::{
     Interception, InterceptionHandle, LoggedRequest, MemoryFaults, MemoryStore, RequestFilter,
 };
 pub use object::{ListedObject, ObjectVersion, Payload, StoredObject, WriteOutcome};
-pub use request_context::{CLUSTER_ID_HEADER, WRITE_SEQUENCE_HEADER};
+pub use request_context::{
+    CLUSTER_ID_HEADER, DIRECTORY_LOCATION_HEADER, RECORDED_SEQUENCE_HEADER, WRITE_SEQUENCE_HEADER,
+};
 pub use retry::RetryPolicy;
 pub use routing::LOG_PREFIX;
+pub use sentinel_file::RESTORE_ADVICE;
 pub use statistics::{BucketStatistics, RequestStatistics};

@@ -27,6 +27,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Bucket, ListedObject, RequestKind, Result,
     backend::{Precondition, RequestError},
+    identity::StoreIdentity,
     routing::Endpoint,
     sentinel_file::{SentinelFileWriter, SentinelRecord},
     store_check::{READ_HEDGE_DELAY, create_missing_data_error},
@@ -87,17 +88,6 @@ impl Sentinels {
         format_process_prefix(self.process_id.load(SeqCst))
     }
 
-    /// No renewal may be in progress, because the record would count it as failed.
-    fn create_record(&self, cluster_id: ClusterId) -> Option<SentinelRecord> {
-        let current_number = self.current_number.load(SeqCst);
-        (current_number > 0).then(|| SentinelRecord {
-            cluster_id,
-            process_id: self.process_id.load(SeqCst),
-            current_number,
-            last_written_number: self.last_written_number.load(SeqCst),
-        })
-    }
-
     pub fn get_current_key(&self) -> Option<String> {
         let number = self.current_number.load(SeqCst);
         (number > 0).then(|| self.format_key(number))
@@ -112,6 +102,21 @@ impl Sentinels {
     /// The order of the keys is that of the numbers.
     fn format_key(&self, number: u64) -> String {
         format!("{}{number:016x}", self.get_prefix())
+    }
+}
+
+impl StoreIdentity {
+    /// No renewal may be in progress, because the record would count it as failed.
+    fn create_record(&self, cluster_id: ClusterId) -> Option<SentinelRecord> {
+        let record = SentinelRecord {
+            cluster_id,
+            process_id: self.sentinels.process_id.load(SeqCst),
+            current_number: self.sentinels.current_number.load(SeqCst),
+            last_written_number: self.sentinels.last_written_number.load(SeqCst),
+            write_sequence: self.get_write_sequence(),
+            directory_location: self.directory_location.load(SeqCst),
+        };
+        (record.current_number > 0 || record.write_sequence > 0).then_some(record)
     }
 }
 
@@ -146,7 +151,7 @@ impl Bucket {
     }
 
     /// Gives this process a sentinel in each third-party store in which it has none. Fails if a
-    /// running node refuses such a store, or if it is older than this node's sentinel file.
+    /// running node refuses such a store, or if any store is older than this node's sentinel file.
     pub(crate) async fn create_sentinels(
         &self,
         cluster_id: ClusterId,
@@ -154,7 +159,10 @@ impl Bucket {
     ) -> Result<()> {
         let creations = self.split_into_stores().map(|(_, store)| async move {
             let endpoint @ Endpoint { identity, .. } = &store.routes.get_backends()[0];
-            if !identity.needs_check() || identity.sentinels.get_current_key().is_some() {
+            if !identity.needs_check() {
+                return store.check_recorded_sequence(cluster_id).await;
+            }
+            if identity.sentinels.get_current_key().is_some() {
                 return Ok(());
             }
             if !is_new_cluster {
@@ -186,7 +194,7 @@ impl Bucket {
         loop {
             if let Some(path) = sentinels.file_path.get()
                 && let Some(record) =
-                    self.get_cluster_id().and_then(|id| sentinels.create_record(id))
+                    self.get_cluster_id().and_then(|id| endpoint.identity.create_record(id))
             {
                 file_writer.start_write(path.clone(), record);
             }
@@ -306,8 +314,7 @@ mod tests {
 
     /// Returns a starting node whose file in `directory` has the current sentinel of `predecessor`.
     fn connect_successor(store: &MemoryStore, predecessor: &Bucket, directory: &Path) -> Bucket {
-        let record =
-            predecessor.routes.get_backends()[0].identity.sentinels.create_record(CLUSTER_ID);
+        let record = predecessor.routes.get_backends()[0].identity.create_record(CLUSTER_ID);
         std::fs::write(directory.join("store-sentinel-0"), record.unwrap().encode()).unwrap();
         let bucket = MemoryStore::connect_to_all(std::slice::from_ref(store));
         bucket.set_data_directory(directory);

@@ -1,5 +1,5 @@
-//! Keeps a node's last sentinel of each third-party store in its data directory, so that its next
-//! process refuses an older copy even if no other node runs.
+//! Keeps a node's last sentinel of each third-party store, or its last write sequence of each object
+//! server, in its data directory, so that its next process refuses an older copy even if no other node runs.
 //!
 //! A process deletes a sentinel only after a later one has become current, and a sweep leaves a
 //! tombstone. The original store therefore satisfies every file, also one from an old disk.
@@ -16,7 +16,7 @@ use pagestore_types::{ClusterId, envelope::StoredFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bucket, BucketError, RequestKind, Result,
+    Bucket, BucketError, CLUSTER_KEY, RequestKind, Result,
     sentinel::{format_process_prefix, format_tombstone_key},
 };
 
@@ -29,11 +29,17 @@ pub(crate) struct SentinelRecord {
     pub cluster_id: ClusterId,
     #[serde(with = "postcard::fixint::le")]
     pub process_id: u64,
+    /// 0 if the process had no sentinel, as with the object server.
     #[serde(with = "postcard::fixint::le")]
     pub current_number: u64,
     /// The renewals after `current_number` up to this one have failed, and may be in another store.
     #[serde(with = "postcard::fixint::le")]
     pub last_written_number: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub write_sequence: u64,
+    /// 0 unless the store is an object server that reports it.
+    #[serde(with = "postcard::fixint::le")]
+    pub directory_location: u64,
 }
 
 impl StoredFormat for SentinelRecord {
@@ -51,12 +57,34 @@ impl Bucket {
         }
     }
 
+    /// A node refuses the data directory of another cluster itself, so such a record is ignored.
+    fn read_sentinel_file(&self, cluster_id: ClusterId) -> Option<(&Path, SentinelRecord)> {
+        let path = self.routes.get_backends()[0].identity.sentinels.file_path.get()?;
+        Some((path, read_record(path).filter(|record| record.cluster_id == cluster_id)?))
+    }
+
+    /// Fails if the object server refuses the write sequence in this node's file. `self` must be a
+    /// handle of a single store.
+    pub(crate) async fn check_recorded_sequence(&self, cluster_id: ClusterId) -> Result<()> {
+        let identity = &self.routes.get_backends()[0].identity;
+        if identity.get_write_sequence() == 0
+            && let Some((_, record)) = self.read_sentinel_file(cluster_id)
+            && record.directory_location != 0
+        {
+            identity
+                .recorded_sequence
+                .get_or_init(|| (record.write_sequence, record.directory_location));
+            self.create_bound_handle(cluster_id).get(CLUSTER_KEY).await?;
+        }
+        Ok(())
+    }
+
     /// Fails, and stores a refusal for other starting nodes, if the store has neither the sentinel
     /// in this node's file nor a successor. `self` must be a handle of a single store.
     pub(crate) async fn check_sentinel_file(&self, cluster_id: ClusterId) -> Result<()> {
         let endpoint = &self.routes.get_backends()[0];
-        let Some(path) = endpoint.identity.sentinels.file_path.get() else { return Ok(()) };
-        let Some(record) = read_record(path).filter(|it| it.cluster_id == cluster_id) else {
+        let file = self.read_sentinel_file(cluster_id);
+        let Some((path, record)) = file.filter(|(_, record)| record.current_number > 0) else {
             return Ok(());
         };
         let is_proof = |key: &str| {
@@ -80,7 +108,7 @@ impl Bucket {
 }
 
 /// The end of each error about an older store.
-pub(crate) const RESTORE_ADVICE: &str = "after restoring a backup or losing a bucket, stop all \
+pub const RESTORE_ADVICE: &str = "after restoring a backup or losing a bucket, stop all \
     nodes, including the log servers, delete the files store-sentinel-* in their data directories, \
     and then start them";
 

@@ -6,9 +6,16 @@
 //!
 //! When a process first serves a node, its sequence skips to the current time. Two directories with
 //! a common origin therefore never use the same number, and each lacks the writes of the other.
+//!
+//! A starting node names the sequence and the directory location that its previous process has seen.
+//! That sequence counts only at another location: a directory that was replaced at its own location
+//! while the nodes were stopped is a deliberate restore.
 
 use std::{
     collections::HashMap,
+    io,
+    os::unix::fs::MetadataExt,
+    path::Path,
     sync::{
         Once,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -16,8 +23,11 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use crc_fast::CrcAlgorithm;
 use hyper::HeaderMap;
-use pagestore_bucket::{CLUSTER_ID_HEADER, CLUSTER_KEY, ClusterMarker, WRITE_SEQUENCE_HEADER};
+use pagestore_bucket::{
+    CLUSTER_ID_HEADER, CLUSTER_KEY, ClusterMarker, RECORDED_SEQUENCE_HEADER, WRITE_SEQUENCE_HEADER,
+};
 use pagestore_types::{ClusterId, envelope::StoredFormat};
 use parking_lot::RwLock;
 
@@ -33,7 +43,12 @@ const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
 /// executed. It is twice the longest retry delay, and twice the interval of a server's probes.
 const STARTUP_PERIOD: Duration = Duration::from_secs(1);
 
+/// When a node last reported a sequence number that the store lacks, and that number.
+type MissingWrite = RwLock<Option<(Instant, u64)>>;
+
 pub(crate) struct ContinuityCheck {
+    /// The result of [`compute_location`].
+    pub location: u64,
     startup_end_time: Instant,
     /// No node has received a higher sequence number from this directory. Writes of other clients,
     /// such as the start-up check, do not raise it, so they cannot hide missing ones.
@@ -41,22 +56,27 @@ pub(crate) struct ContinuityCheck {
     sequence_skip: Once,
     /// The decoded marker of each bucket. The id is `None` if this release cannot decode it.
     markers: RwLock<HashMap<String, (Version, Option<ClusterId>)>>,
-    /// When a node last reported a sequence number above that of the store, and that number.
-    missing_write: RwLock<Option<(Instant, u64)>>,
+    /// The report of a running node, which refuses all nodes.
+    missing_write: MissingWrite,
+    /// The report of a starting node. It refuses only starting nodes, so that a file from before a
+    /// restore cannot stop a running cluster.
+    missing_recorded_write: MissingWrite,
 }
 
 impl ContinuityCheck {
-    pub fn new(store: &Store) -> Self {
+    pub fn new(store: &Store, data_directory: &Path) -> io::Result<Self> {
         // An empty directory has no marker, so it refuses the nodes of an earlier cluster anyway.
         let is_empty = store.get_usage().object_count == 0;
-        Self {
+        Ok(Self {
+            location: compute_location(data_directory)?,
             startup_end_time: Instant::now()
                 + if is_empty { Duration::ZERO } else { STARTUP_PERIOD },
             reported_sequence: store.get_write_sequence().into(),
             sequence_skip: Once::new(),
             markers: RwLock::default(),
             missing_write: RwLock::default(),
-        }
+            missing_recorded_write: RwLock::default(),
+        })
     }
 
     /// Accepts every request that names no cluster, such as those of other S3 clients.
@@ -68,11 +88,10 @@ impl ContinuityCheck {
     ) -> Result<(), S3Error> {
         let Some(cluster_id) = parse_header(headers, CLUSTER_ID_HEADER) else { return Ok(()) };
         self.check_cluster_id(store, bucket, cluster_id)?;
-        let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
-        self.check_sequence(store, seen_sequence)?;
+        self.check_sequence_headers(store, headers)?;
         if Instant::now() < self.startup_end_time {
             tokio::time::sleep_until(self.startup_end_time.into()).await;
-            self.check_sequence(store, seen_sequence)?;
+            self.check_sequence_headers(store, headers)?;
         }
         self.sequence_skip.call_once(|| {
             let time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
@@ -121,12 +140,28 @@ impl ContinuityCheck {
         }
     }
 
-    fn check_sequence(&self, store: &Store, seen_sequence: u64) -> Result<(), S3Error> {
+    fn check_sequence_headers(&self, store: &Store, headers: &HeaderMap) -> Result<(), S3Error> {
+        let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
+        if seen_sequence == 0 {
+            let record =
+                parse_recorded_sequence(headers).filter(|(_, location)| *location != self.location);
+            let recorded_sequence = record.map_or(0, |(sequence, _)| sequence);
+            self.check_sequence(store, recorded_sequence, &self.missing_recorded_write)?;
+        }
+        self.check_sequence(store, seen_sequence, &self.missing_write)
+    }
+
+    fn check_sequence(
+        &self,
+        store: &Store,
+        seen_sequence: u64,
+        missing_write: &MissingWrite,
+    ) -> Result<(), S3Error> {
         let stored_sequence = self.reported_sequence.load(SeqCst);
         if seen_sequence > stored_sequence || store.is_sequence_skipped(seen_sequence) {
-            *self.missing_write.write() = Some((Instant::now(), seen_sequence));
+            *missing_write.write() = Some((Instant::now(), seen_sequence));
         }
-        match *self.missing_write.read() {
+        match *missing_write.read() {
             Some((report_time, sequence)) if report_time.elapsed() < REFUSAL_PERIOD => {
                 Err(S3Error::ClusterDataMissing(format!(
                     "it ends at write {stored_sequence}, but a node has seen write {sequence}, which it lacks"
@@ -135,6 +170,22 @@ impl ContinuityCheck {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns a hash of the host name, the file system and the canonical path of `data_directory`.
+fn compute_location(data_directory: &Path) -> io::Result<u64> {
+    let path = data_directory.canonicalize()?;
+    let host_name = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+    let file_system_id = rustix::fs::statvfs(&path).map_or(0, |statistics| statistics.f_fsid);
+    let text =
+        format!("{host_name} {file_system_id} {} {}", path.metadata()?.dev(), path.display());
+    Ok(crc_fast::checksum(CrcAlgorithm::Crc64Nvme, text.as_bytes()))
+}
+
+fn parse_recorded_sequence(headers: &HeaderMap) -> Option<(u64, u64)> {
+    let (sequence, location) =
+        headers.get(RECORDED_SEQUENCE_HEADER)?.to_str().ok()?.split_once(',')?;
+    Some((sequence.parse().ok()?, location.parse().ok()?))
 }
 
 fn parse_header<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
@@ -146,13 +197,27 @@ mod tests {
     use super::*;
 
     #[test]
+    fn recorded_sequence_of_another_location_refuses_all_starting_nodes() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path(), 1).unwrap();
+        let check = ContinuityCheck::new(&store, directory.path()).unwrap();
+        for (location, is_accepted) in [(check.location, true), (!check.location, false)] {
+            let mut headers = HeaderMap::new();
+            headers.insert(RECORDED_SEQUENCE_HEADER, format!("6,{location}").parse().unwrap());
+            for headers in [headers, HeaderMap::new()] {
+                assert_eq!(check.check_sequence_headers(&store, &headers).is_ok(), is_accepted);
+            }
+        }
+    }
+
+    #[test]
     fn refusal_ends_when_no_node_reports_a_missing_write() {
         let directory = tempfile::tempdir().unwrap();
         let store = Store::open(directory.path(), 1).unwrap();
-        let check = ContinuityCheck::new(&store);
+        let check = ContinuityCheck::new(&store, directory.path()).unwrap();
         check.reported_sequence.store(5, SeqCst);
-        check.check_sequence(&store, 6).unwrap_err();
+        check.check_sequence(&store, 6, &check.missing_write).unwrap_err();
         check.missing_write.write().as_mut().unwrap().0 -= REFUSAL_PERIOD;
-        check.check_sequence(&store, 5).unwrap();
+        check.check_sequence(&store, 5, &check.missing_write).unwrap();
     }
 }

@@ -60,8 +60,9 @@ impl Service {
             ..Faults::default()
         }))
         .map_err(StartError::InvalidConfig)?;
-        let store = Store::open(&config.data_dir, config.bulk_io_depth.into())
-            .map_err(|source| StartError::Open { path: config.data_dir.clone(), source })?;
+        let wrap_error = |source| StartError::Open { path: config.data_dir.clone(), source };
+        let store =
+            Store::open(&config.data_dir, config.bulk_io_depth.into()).map_err(wrap_error)?;
         let request_log = config.request_log.as_ref().map(|path| {
             RequestLog::open(path).map_err(|source| StartError::Open { path: path.clone(), source })
         });
@@ -72,7 +73,7 @@ impl Service {
             },
             bucket_names: config.buckets.clone(),
             executor: Executor {
-                continuity: ContinuityCheck::new(&store),
+                continuity: ContinuityCheck::new(&store, &config.data_dir).map_err(wrap_error)?,
                 store,
                 max_object_size: config.max_object_size.as_u64(),
             },

@@ -1,7 +1,10 @@
 //! The HTTP transport under the S3 library. It sees what the library hides: redirects, cached
 //! responses, the progress of an upload, and whether a listing is complete.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::SeqCst},
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use http::{
@@ -27,7 +30,10 @@ use super::{
     credentials::RenewableCredentials, integrity::ContentDigest, range::normalize_range_response,
 };
 use crate::{
-    request_context::{CLUSTER_ID_HEADER, REQUEST_TARGET, WRITE_SEQUENCE_HEADER},
+    request_context::{
+        CLUSTER_ID_HEADER, DIRECTORY_LOCATION_HEADER, RECORDED_SEQUENCE_HEADER, REQUEST_TARGET,
+        WRITE_SEQUENCE_HEADER,
+    },
     upload_timeout::UploadProgress,
 };
 
@@ -154,7 +160,14 @@ impl Transport {
             let cluster_id = cluster_id.to_string().try_into().expect("an id is hexadecimal");
             let headers = request.headers_mut();
             headers.insert(CLUSTER_ID_HEADER, cluster_id);
-            headers.insert(WRITE_SEQUENCE_HEADER, identity.get_write_sequence().into());
+            let write_sequence = identity.get_write_sequence();
+            headers.insert(WRITE_SEQUENCE_HEADER, write_sequence.into());
+            if let (0, Some((sequence, location))) =
+                (write_sequence, identity.recorded_sequence.get())
+            {
+                let value = format!("{sequence},{location}").try_into().expect("it is ASCII");
+                headers.insert(RECORDED_SEQUENCE_HEADER, value);
+            }
         }
         if let Some(digest) = request.extensions().get::<ContentDigest>().copied() {
             request.headers_mut().insert(CONTENT_MD5_HEADER, digest.format_header());
@@ -186,6 +199,9 @@ impl Transport {
             let write_sequence = get_header(response.headers(), WRITE_SEQUENCE_HEADER);
             identity.set_needs_check(write_sequence.is_none());
             if let Some(text) = write_sequence.filter(|_| cluster_id.is_some()) {
+                let location = get_header(response.headers(), DIRECTORY_LOCATION_HEADER);
+                let location = location.and_then(|text| text.parse().ok());
+                identity.directory_location.store(location.unwrap_or(0), SeqCst);
                 identity.raise_write_sequence(text.parse().unwrap_or(0));
             }
         }

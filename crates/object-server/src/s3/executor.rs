@@ -5,7 +5,7 @@ use hyper::{
     HeaderMap, StatusCode,
     header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderName, LAST_MODIFIED},
 };
-use pagestore_bucket::WRITE_SEQUENCE_HEADER;
+use pagestore_bucket::{DIRECTORY_LOCATION_HEADER, WRITE_SEQUENCE_HEADER};
 
 use super::{
     Operation, S3Error,
@@ -61,6 +61,7 @@ impl Executor {
         };
         let sequence = self.continuity.report_sequence(&self.store, headers);
         response.headers_mut().insert(WRITE_SEQUENCE_HEADER, sequence.into());
+        response.headers_mut().insert(DIRECTORY_LOCATION_HEADER, self.continuity.location.into());
         Ok(response)
     }
 

@@ -6,11 +6,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pagestore_bucket::{Bucket, BucketError, CLUSTER_KEY, RetryPolicy, verify_cluster};
+use pagestore_bucket::{
+    Bucket, BucketError, CLUSTER_KEY, RetryPolicy, VerificationError, verify_cluster,
+};
 use pagestore_object_server::ObjectServer;
 use pagestore_platform::Environment;
+use tempfile::TempDir;
 
-use crate::support::TestServer;
+use crate::support::{TestServer, wait_until};
 
 /// Restarts `server` at the same address on the directory `name`. `prepare` runs in between.
 async fn switch_directory(
@@ -44,7 +47,7 @@ async fn assert_unavailable(bucket: &Bucket, expected_text: &str) {
     bucket.put("other", "content").await.unwrap_err();
     bucket.list("").await.unwrap_err();
     // The first errors may be those of the connections to the previous process.
-    crate::support::wait_until(async || {
+    wait_until(async || {
         let error = bucket.get("key").await.unwrap_err();
         matches!(error, BucketError::Unavailable { reason, .. } if reason.contains(expected_text))
     })
@@ -77,20 +80,73 @@ async fn older_copy_of_the_directory_is_an_outage() {
     assert_eq!(bucket.get("key").await.unwrap().unwrap().content, "content");
 }
 
-/// A known issue: a node's data directory does not record the object server's write sequence.
+async fn start_node(server: &TestServer, directory: &TempDir) -> Result<Bucket, VerificationError> {
+    let bucket = server.connect();
+    bucket.set_data_directory(directory.path());
+    verify_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
+}
+
+/// Returns the data directory of a stopped node that has written to `server`.
+async fn create_node_directory(server: &TestServer) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    let bucket = start_node(server, &directory).await.unwrap();
+    bucket.put("key", "content").await.unwrap();
+    let path = directory.path().join("store-sentinel-0");
+    tokio::select! {
+        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = wait_until(async || path.metadata().is_ok_and(|it| it.len() > 0)) => directory,
+    }
+}
+
+#[tokio::test]
+async fn stopped_cluster_refuses_an_older_copy_of_the_directory() {
+    let (server, _) = start_with_copy().await;
+    let directory = create_node_directory(&server).await;
+    let server = switch_directory(server, "copy", |_| {}).await;
+    let error = start_node(&server, &directory).await.expect_err("the node accepts the older copy");
+    assert!(error.to_string().contains("delete the files store-sentinel-*"), "{error}");
+    let server = switch_directory(server, "data", |_| {}).await;
+    start_node(&server, &directory).await.unwrap().get("key").await.unwrap().unwrap();
+
+    // A deliberate restore.
+    let server = switch_directory(server, "copy", |_| {}).await;
+    std::fs::remove_file(directory.path().join("store-sentinel-0")).unwrap();
+    start_node(&server, &directory).await.unwrap().put("other", "content").await.unwrap();
+}
+
+#[tokio::test]
+async fn sentinel_file_refuses_a_copy_in_use_without_stopping_its_running_nodes() {
+    let (server, _) = start_with_copy().await;
+    let directory = create_node_directory(&server).await;
+    let server = switch_directory(server, "copy", |_| {}).await;
+    let running_node = connect_node(&server).await;
+    running_node.put("other", "content").await.unwrap();
+    start_node(&server, &directory).await.expect_err("the node accepts the older copy");
+    let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+    running_node.with_retry_policy(policy).get("other").await.unwrap();
+}
+
+#[tokio::test]
+async fn stopped_cluster_accepts_a_current_copy_of_the_directory() {
+    let server = TestServer::start().await;
+    let directory = create_node_directory(&server).await;
+    server.connect().delete(&["key".to_owned()]).await.unwrap();
+    let server = switch_directory(server, "copy", copy_directory).await;
+    start_node(&server, &directory).await.unwrap().put("other", "content").await.unwrap();
+}
+
+/// A known issue: these are also the steps of a deliberate restore.
 #[tokio::test]
 #[should_panic(expected = "the node accepts the older copy")]
-async fn stopped_cluster_refuses_an_older_copy_of_the_directory() {
-    let ((server, bucket), directory) = (start_with_copy().await, tempfile::tempdir().unwrap());
-    bucket.set_data_directory(directory.path());
-    bucket.put("key", "content").await.unwrap();
-    _ = tokio::time::timeout(Duration::from_secs(2), bucket.maintain_write_sequences()).await;
-    let server = switch_directory(server, "copy", |_| {}).await;
-    let successor = server.connect();
-    successor.set_data_directory(directory.path());
-    let is_accepted = verify_cluster(&successor, &Environment::system()).await.is_ok()
-        && successor.put("other", "content").await.is_ok();
-    assert!(!is_accepted, "the node accepts the older copy");
+async fn stopped_cluster_refuses_an_older_copy_at_the_location_of_the_original() {
+    let (server, _) = start_with_copy().await;
+    let directory = create_node_directory(&server).await;
+    let replace_directory = |path: &Path| {
+        std::fs::rename(path.join("data"), path.join("original")).unwrap();
+        std::fs::rename(path.join("copy"), path.join("data")).unwrap();
+    };
+    let server = switch_directory(server, "data", replace_directory).await;
+    start_node(&server, &directory).await.expect_err("the node accepts the older copy");
 }
 
 #[tokio::test]
