@@ -39,3 +39,20 @@ such a store pass. Now a 4xx status is a refusal, and any other failure must occ
 - **Test:** `store_without_digests_is_refused_behind_a_loopback_proxy` replaces both tests of the previous section. The expected failure wrote without the start-up check, which no node does.
 
 **The refusal at any address was reverted.** It stopped clusters of 0.2.0 on such a store from upgrading, even with the store itself on loopback, as two upgrade scenarios showed. The known issue stays open.
+
+The revert also removed the repetition of a failed probe, so one status 502 again admitted such a store at a plaintext endpoint. That part is restored, and
+`store_without_digests_is_refused_unless_the_transport_is_protected` covers it.
+
+## Why a reader cannot close the window
+
+A model examined whether a successor can discard the altered object, which was never acknowledged. This is an argument; none of these designs was built.
+
+- **A new key, such as a log segment.** In history A, the last segment is altered in transit and its sender ends. In history B, it is stored intact and acknowledged, and the same bytes are damaged
+  later. Only a second object, written before the acknowledgement, can distinguish them, and its absence is again either an interrupted write or damage. Discarding the segment
+  would turn a reported `data_corrupt` into a silent loss, so that decision stays with `cluster recover`.
+- **A replaced key, such as a manifest.** The PUT has destroyed the acknowledged version, so nothing remains to return to. A verified copy of the new version, stored first, does not show
+  that this writer won the CAS: a fenced competitor has stored one too, and arbitrary altered bytes identify neither.
+- **A copy inside the store** from a verified temporary key would avoid the transfer. It needs `CopyObject` with an atomic condition on the destination, which the stores of 0.2.0 need not have.
+- **Error-correcting codes** cover only small alterations, and releases 0.1.0 and 0.2.0 could not read them.
+
+Layers are not affected, because no manifest lists one before its upload has been verified.

@@ -130,8 +130,8 @@ pub(crate) trait Backend: Send + Sync {
 
     /// Returns whether the store accepts an upload to `key` that matches none of its digests. Returns
     /// false without a request if nothing can alter an upload unnoticed.
-    async fn probe_altered_upload(&self, _key: &str) -> bool {
-        false
+    async fn probe_altered_upload(&self, _key: &str) -> Result<bool, RequestError> {
+        Ok(false)
     }
 
     /// Each request holds one of these permits, which bounds the number of connections.

@@ -8,7 +8,6 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::{future::join_all, join, try_join};
 use pagestore_platform::Environment;
-use tokio::time::timeout;
 
 use crate::{Bucket, BucketError, RetryPolicy, WriteOutcome, s3::RangeIgnored};
 
@@ -19,6 +18,8 @@ const KEY_SUFFIX: &str = "/pagestore-probe";
 /// How many writes with one condition compete.
 const CONTENDER_COUNT: usize = 8;
 const MAX_DELETION_COUNT: usize = 3;
+/// A store that fails this many altered uploads between intact ones refuses them, whatever the status.
+const MAX_ALTERED_UPLOAD_COUNT: usize = 4;
 /// Older objects belong to a probe that was interrupted. It is far above any usable clock error.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -60,6 +61,11 @@ pub enum StoreDefect {
          s3:DeleteObject and s3:ListBucket on all of it"
     )]
     Rejection(BucketError),
+    #[error(
+        "{0}. The clocks of this machine and the store differ by more than a request signature \
+         allows, usually 15 minutes; synchronize both clocks"
+    )]
+    ClockOffset(BucketError),
 }
 
 pub(super) enum ProbeError {
@@ -82,6 +88,9 @@ impl From<BucketError> for ProbeError {
                 StoreDefect::WrongRange.into()
             }
             BucketError::Unavailable { .. } => Self::Unavailable(error),
+            BucketError::Rejected { ref reason, .. } if reason.contains("RequestTimeTooSkewed") => {
+                StoreDefect::ClockOffset(error).into()
+            }
             BucketError::Rejected { .. } => StoreDefect::Rejection(error).into(),
             BucketError::NotFound { .. } => StoreDefect::StaleRead("PUT of a new key").into(),
         }
@@ -232,9 +241,14 @@ async fn probe_contention(store: &Bucket, key: &str) -> Result<(), ProbeError> {
 
 /// Only the sender of an altered upload can replace it, and that process may end first.
 async fn probe_digests(store: &Bucket, key: &str) -> Result<(), ProbeError> {
-    let upload = store.routes.get_backends()[0].backend.probe_altered_upload(key);
-    let is_accepted = timeout(store.retry_policy.request_timeout, upload).await == Ok(true);
-    check_condition(!is_accepted, StoreDefect::DigestIgnored)
+    let (backend, policy) = (&store.routes.get_backends()[0].backend, &store.retry_policy);
+    for _ in 0..MAX_ALTERED_UPLOAD_COUNT {
+        match policy.run_with_timeout(backend.probe_altered_upload(key)).await {
+            Ok(is_accepted) => return check_condition(!is_accepted, StoreDefect::DigestIgnored),
+            Err(_) => store.put(key, "intact").await?,
+        }
+    }
+    Ok(())
 }
 
 async fn list_keys(store: &Bucket, prefix: &str) -> Result<Vec<String>, BucketError> {

@@ -327,14 +327,20 @@ impl Backend for S3Backend {
         Ok(page)
     }
 
-    async fn probe_altered_upload(&self, key: &str) -> bool {
+    async fn probe_altered_upload(&self, key: &str) -> Result<bool, RequestError> {
         if self.has_protected_transport || !self.may_store_altered_uploads() {
-            return false;
+            return Ok(false);
         }
         let (content, mut options) = ("original", PutOptions::default());
         options.extensions.insert(ContentDigest::from_payload(&content.into()));
         options.extensions.insert(AlteredBody("modified"));
-        self.payload_signing_client.put_opts(&key.into(), content.into(), options).await.is_ok()
+        match self.payload_signing_client.put_opts(&key.into(), content.into(), options).await {
+            Ok(_) => Ok(true),
+            Err(error) => match find_error_response(&error) {
+                Some((status @ 400..500, _)) if !matches!(status, 404 | 408 | 429) => Ok(false),
+                _ => Err(classify_error(error)),
+            },
+        }
     }
 
     fn get_request_permits(&self) -> Option<&Semaphore> {

@@ -139,19 +139,32 @@ async fn upload_with_many_altered_bytes_and_a_lost_response_is_replaced() {
 
 #[tokio::test]
 async fn store_without_digests_is_refused_unless_the_transport_is_protected() {
-    for (verifies_md5, is_loopback) in [(false, false), (true, false), (false, true)] {
-        let server = TestServer::start().await;
-        let mut config = start_gateway(&server, move |mut exchange| async move {
+    for (verifies_md5, is_loopback, failure_count) in [
+        (false, false, 0),
+        (false, false, 1),
+        (true, false, 0),
+        (true, false, usize::MAX),
+        (false, true, 0),
+    ] {
+        let (server, probe_count) = (TestServer::start().await, AtomicUsize::new(0));
+        let mut config = start_gateway(&server, move |mut exchange| {
             let digest = STANDARD.encode(Md5::digest(exchange.request.body()));
             let sent_digest = exchange.request.headers().get("content-md5");
-            if verifies_md5 && sent_digest.is_some_and(|sent| *sent != digest) {
-                return create_response(400, "<Error><Code>BadDigest</Code></Error>");
+            let is_altered = sent_digest.is_some_and(|sent| *sent != digest);
+            let is_failing = is_altered && probe_count.fetch_add(1, SeqCst) < failure_count;
+            async move {
+                if is_failing {
+                    return create_response(502, "");
+                }
+                if verifies_md5 && is_altered {
+                    return create_response(400, "<Error><Code>BadDigest</Code></Error>");
+                }
+                exchange.remove_signed_header(CRC_HEADER);
+                let mut response = exchange.forward_request().await;
+                response.headers_mut().remove(CRC_HEADER);
+                response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
+                response
             }
-            exchange.remove_signed_header(CRC_HEADER);
-            let mut response = exchange.forward_request().await;
-            response.headers_mut().remove(CRC_HEADER);
-            response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
-            response
         })
         .await;
         if !is_loopback {

@@ -134,6 +134,12 @@ async fn endpoint_that_cannot_list_or_delete_is_refused() {
     for (query, status, body, expected_text) in [
         ("list-type", 404, "<Error><Code>NoSuchKey</Code></Error>", "contains the bucket name"),
         ("list-type", 403, "", "s3:ListBucket"),
+        (
+            "list-type",
+            403,
+            "<Error><Code>RequestTimeTooSkewed</Code></Error>",
+            "synchronize both clocks",
+        ),
         ("list-type", 200, "<html></html>", "not an S3 listing"),
         ("list-type", 301, "", "set s3-region"),
         ("delete", 403, "", "s3:DeleteObject"),
