@@ -39,8 +39,8 @@ pub use pagestore_protocol::{
         ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState,
         DatabaseUpdate, DefaultsUpdate, DeletedDatabase, DeletedDatabaseList, DeletionMode,
         DeletionResult, IssuedToken, LogServerInfo, LogServerState, ReplicationInfo,
-        ReservationReply, ReservationRequest, ServerInfo, ServerState, TransactionStart,
-        UsageEntry, UsageList,
+        ReservationReply, ReservationRequest, RestoredSettings, ServerInfo, ServerState,
+        TransactionStart, UsageEntry, UsageList,
     },
 };
 pub use pagestore_types::{

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use pagestore_manifest::Ownership;
+use pagestore_manifest::{Ownership, read_existing_manifest, replace_manifest};
 use pagestore_protocol::{
     Fence, Principal,
     control::{
         CreateOptions, DatabaseInfo, DatabaseSelector, DatabaseState, DatabaseUpdate,
-        UpdatedDatabase,
+        RestoredSettings, UpdatedDatabase,
     },
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, ServerId};
@@ -58,6 +58,9 @@ impl Leader {
             // Without a record, the previous holder of the name has just been deleted.
             let Some(record) = state.databases.get(&id) else { continue };
             if is_new {
+                if let Some(settings) = options.restored_settings.filter(|_| record.is_importing) {
+                    self.store_restored_settings(id, settings).await?;
+                }
                 return Ok(describe_database(&state, record));
             }
             let lookup = async {
@@ -73,6 +76,21 @@ impl Leader {
                 result => return result,
             }
         }
+    }
+
+    /// Does nothing if another call has already changed the manifest.
+    async fn store_restored_settings(
+        &self,
+        id: DatabaseId,
+        settings: RestoredSettings,
+    ) -> Result<(), ApiError> {
+        let stored = read_existing_manifest(&self.term.bucket, id).await?;
+        if stored.manifest.version == 0 && stored.manifest.ownership != Ownership::Deleted {
+            let mut manifest = stored.manifest.clone();
+            manifest.set_restored_settings(settings.retention_s, settings.limits);
+            replace_manifest(&self.term.bucket, &stored, manifest).await?;
+        }
+        Ok(())
     }
 
     fn begin_create(

@@ -11,6 +11,7 @@ mod keys;
 mod layer_list;
 mod manifest;
 mod references;
+mod restored_settings;
 mod store;
 
 pub use branch::{

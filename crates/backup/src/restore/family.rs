@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
-use pagestore_client::{DatabaseInfo, DatabaseState, DatabaseUpdate};
+use pagestore_client::{DatabaseInfo, DatabaseState, DatabaseUpdate, RestoredSettings};
 use pagestore_manifest::{
     LayerCatalog, LayerDescriptor, LayerEdit, LayerList, LayerOrigin, Manifest, Ownership,
     RESTORED_GENERATION, generate_first_epoch, may_precede_restore, read_existing_manifest,
@@ -70,15 +70,22 @@ impl Restorer {
         outcomes
     }
 
+    fn select_settings(&self, source: &Manifest) -> RestoredSettings {
+        let retention_s = source.retention_s.filter(|_| !self.keeps_history);
+        RestoredSettings { retention_s, limits: source.settings.limits }
+    }
+
     async fn create_member_target(&self, entry: &DatabaseEntry) -> Result<DatabaseInfo, ApiError> {
         let BackedUpDatabase { name, id, .. } = &entry.database;
         let (source, page_size) = (format!("database {id}"), entry.manifest.page_size);
+        let settings = Some(self.select_settings(&entry.manifest));
         if !self.keeps_history || entry.manifest.retention_s.is_none() {
-            return self.create_target(name, &source, page_size, entry.manifest.retention_s).await;
+            return self.create_target(name, &source, page_size, settings).await;
         }
         // A call with the other option must not take this result for its own.
-        let result =
-            self.create_target(name, &format!("all history of {source}"), page_size, None).await;
+        let result = self
+            .create_target(name, &format!("all history of {source}"), page_size, settings)
+            .await;
         let conflict = format!("unfinished import of {source} in backup {}", self.backup_id);
         result.map_err(|error| match error.message.contains(&conflict) {
             true => ApiError::already_exists(format!(
@@ -121,8 +128,7 @@ impl Restorer {
                 .try_collect::<()>()
                 .await?;
             family.origin_id = Some(origin_id);
-            family.shared_layers =
-                self.upload_layers(origin_id, shared_files, &UploadedLayers::new()).await?;
+            family.shared_layers = self.upload_layers(origin_id, shared_files, |_, _| true).await?;
         }
         let family = Arc::new(family);
         let mut results = self.job.run_tasks(members, |member| {
@@ -152,7 +158,14 @@ impl Restorer {
         };
         // It also stores the copy, which an earlier call may not have reached.
         self.update_manifest(target, install_manifest).await?;
-        if let Some(defect) = self.find_defect(member).await?
+        let mut defect = self.find_defect(member).await?;
+        if defect.is_none() && restored.is_none() {
+            let verified_origin_id =
+                family.origin_id.filter(|_| family.shared_layers.values().all(Result::is_ok));
+            let damaged_key = self.repair_layers(target.id, entry, verified_origin_id).await?;
+            defect = damaged_key.map(|key| format!("needs the damaged or missing object {key}"));
+        }
+        if let Some(defect) = defect
             && self.cluster.client.get_database(target.id).await?.state == DatabaseState::Importing
         {
             return Err(ApiError::data_corrupt(format!(
@@ -189,8 +202,11 @@ impl Restorer {
     /// Uploads the layers and layer lists that only `member` has, and returns its manifest.
     async fn upload_member(&self, member: &Member, family: &Family) -> Result<Manifest, ApiError> {
         let (entry, id) = (&member.entry, member.target.id);
-        let own_layers =
-            self.upload_layers(id, entry.iter_files().collect(), &family.shared_layers).await?;
+        let own_layers = self
+            .upload_layers(id, entry.iter_files().collect(), |key, _| {
+                !family.shared_layers.contains_key(key)
+            })
+            .await?;
         let mut edit = LayerEdit::default();
         for (key, file) in entry.iter_files() {
             let shared_layer = family.shared_layers.get(&key);
@@ -235,7 +251,7 @@ impl Restorer {
             parent_id: *family.new_ids.get(&point.parent_id).unwrap_or(&point.parent_id),
             ..point
         };
-        let retention_s = source.retention_s.filter(|_| !self.keeps_history);
+        let RestoredSettings { retention_s, limits } = self.select_settings(source);
         let mut manifest = Manifest {
             generation: RESTORED_GENERATION,
             flushed: source.flushed,
@@ -249,14 +265,16 @@ impl Restorer {
             origin_id: family.origin_id,
             ..Manifest::new(id, source.page_size, retention_s, None)
         };
-        manifest.settings.limits = source.settings.limits;
+        manifest.settings.limits = limits;
         manifest
     }
 }
 
 /// Returns `restored` with the changes that calls have made to the empty `import`.
 fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
-    let retention_s = if RetentionCondition::is_raised_by_call(import.retention_version) {
+    let retention_s = if import.has_restored_settings()
+        || RetentionCondition::is_raised_by_call(import.retention_version)
+    {
         import.retention_s
     } else if import.generation == Generation::ZERO {
         restored.retention_s
@@ -270,6 +288,7 @@ fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
         ownership: import.ownership.clone(),
         retention_s,
         retention_version: import.retention_version,
+        may_have_orphans: import.may_have_orphans,
         name_version: import.name_version,
         settings: import.settings,
         version_holds: import.version_holds.clone(),
@@ -277,7 +296,9 @@ fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
         hold_signing_key_ids: import.hold_signing_key_ids.clone(),
         ..restored.clone()
     };
-    manifest.settings.limits = import.settings.limits.with_defaults(restored.settings.limits);
+    if !import.has_restored_settings() {
+        manifest.settings.limits = import.settings.limits.with_defaults(restored.settings.limits);
+    }
     manifest.retain_holds(|hold| hold.lsn >= restored.oldest_lsn);
     let first_epoch = &mut manifest.writer_epochs[0].epoch;
     first_epoch.0 = first_epoch.0.max(import.get_writer_epoch().0 + 1);

@@ -5,6 +5,7 @@
 
 mod family;
 mod origin;
+mod repair;
 mod target;
 
 use std::{collections::BTreeMap, sync::Arc};

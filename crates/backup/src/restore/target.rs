@@ -10,7 +10,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::TryStreamExt;
-use pagestore_client::{CreateOptions, DatabaseInfo, DatabaseState, DatabaseUpdate};
+use pagestore_client::{
+    CreateOptions, DatabaseInfo, DatabaseState, DatabaseUpdate, RestoredSettings,
+};
 use pagestore_layers::{BlockAddress, LayerIdentity, rename_layer_file};
 use pagestore_manifest::{
     CasOutcome, Extent, LayerDescriptor, LayerId, Manifest, ObjectName, Ownership,
@@ -64,10 +66,12 @@ impl Restorer {
         name: &DatabaseName,
         source: &str,
         page_size: PageSize,
-        retention_s: Option<u64>,
+        restored_settings: Option<RestoredSettings>,
     ) -> Result<DatabaseInfo, ApiError> {
+        let retention_s = restored_settings.and_then(|settings| settings.retention_s);
         let options = CreateOptions {
             page_size: Some(page_size),
+            restored_settings,
             import_key: Some(format!("{source} in backup {}", self.backup_id)),
             ..CreateOptions::default()
         };
@@ -139,16 +143,23 @@ impl Restorer {
         Err(ApiError::unavailable(format!("the manifest of database {} keeps changing", target.id)))
     }
 
-    /// Uploads `files` as layers of `database_id`, except `shared_layers` and those that an earlier call
-    /// has uploaded. That call may have shared other layers, so a name depends on the index in `files`.
+    /// Uploads those `files` as layers of `database_id` for whose key and new name `is_required` holds, unless
+    /// an earlier call has. That call may have shared other layers, so a name depends on the index in `files`.
     pub async fn upload_layers(
         &self,
         database_id: DatabaseId,
         files: FileSet,
-        shared_layers: &UploadedLayers,
+        is_required: impl Fn(&str, ObjectName) -> bool,
     ) -> Result<UploadedLayers, ApiError> {
-        let mut files: Vec<_> = files.into_iter().enumerate().collect();
-        files.retain(|(_, (key, _))| !shared_layers.contains_key(key));
+        let assign_name = |(sequence, (source_key, file)): (usize, (String, LayerFile))| {
+            let mut name = create_object_name(database_id, sequence);
+            // Its durability delay is unknown until a server rewrites it.
+            if file.descriptor.name.is_provisional() {
+                name = name.into_provisional();
+            }
+            is_required(&source_key, name).then_some((name, source_key, file))
+        };
+        let files: Vec<_> = files.into_iter().enumerate().filter_map(assign_name).collect();
         if files.is_empty() {
             return Ok(UploadedLayers::new());
         }
@@ -156,12 +167,7 @@ impl Restorer {
         let objects = self.cluster.bucket.list(&prefix).await?;
         let sizes: BTreeMap<_, _> =
             objects.into_iter().map(|object| (object.key, object.byte_count)).collect();
-        let upload_layer = |(sequence, (source_key, file)): (usize, (String, LayerFile))| {
-            let mut name = create_object_name(database_id, sequence);
-            // Its durability delay is unknown until a server rewrites it.
-            if file.descriptor.name.is_provisional() {
-                name = name.into_provisional();
-            }
+        let upload_layer = |(name, source_key, file): (ObjectName, String, LayerFile)| {
             let key = format!("{prefix}{name}.{}", file.descriptor.get_extension());
             let existing_byte_count = sizes.get(&key).copied();
             let upload = LayerUpload { file, source_key, database_id, name, key };

@@ -160,11 +160,22 @@ pub struct CreateOptions {
     /// Hides the database from lookups by name and from lists until it is published. The key
     /// identifies the source: a create with the same key returns the same database.
     pub import_key: Option<String>,
+    /// Needs `import_key`. It applies only to a new database. Controllers before release 0.3.0 ignore it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restored_settings: Option<RestoredSettings>,
     /// Encoded as a null `retention_s` without `is_retention_unlimited`. Release 0.1.0 sends that
     /// both for an unlimited and for an unspecified retention, so a new database keeps all history, and
     /// an existing one is not compared.
     #[serde(skip)]
     pub ignores_default_retention: bool,
+}
+
+/// The settings with which a restore from a backup starts its import.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredSettings {
+    /// `None` is unlimited.
+    pub retention_s: Option<u64>,
+    pub limits: DatabaseLimits,
 }
 
 impl Serialize for CreateOptions {

@@ -119,19 +119,37 @@ async fn a_restore_keeps_a_retention_that_was_set_on_its_import() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restored retention_s differs")]
 async fn a_restore_at_format_level_2_keeps_a_shorter_retention_of_its_import() {
     check_restored_retention(FormatLevel::V2, Some(Some(60))).await;
+}
+
+/// Gives `import` the manifest with which release 0.2.0 creates it: the cluster defaults.
+async fn remove_restored_settings(cluster: &Cluster, import: &Database) {
+    let stored = read_manifest(&cluster.bucket, import.get_id()).await.unwrap().unwrap();
+    let successor = stored.manifest.ownership.get_server().cloned();
+    let manifest = Manifest::new(import.get_id(), stored.manifest.page_size, None, successor);
+    replace_manifest(&cluster.bucket, &stored, manifest).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the restore has overwritten the settings")]
+async fn a_restore_keeps_the_changed_settings_of_an_import_of_release_0_2_0() {
+    let (backups, cluster, import) = interrupt_restore(FormatLevel::V2, ".delta").await;
+    remove_restored_settings(&cluster, &import).await;
+    import.set_retention(Some(60)).await.unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(None), ..LimitsUpdate::default() };
+    import.update_limits(update).await.unwrap();
+    assert_eq!(backups.restore_all(&cluster, "next").await.failures, []);
+    let manifest = cluster.get_manifest(import.get_id()).await;
+    let settings = (manifest.retention_s, manifest.settings.limits.max_size_bytes);
+    assert_eq!(settings, (Some(60), None), "the restore has overwritten the settings");
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the restored retention_s differs")]
 async fn a_restore_replaces_the_default_retention_of_an_attached_import() {
     let (backups, cluster, import) = interrupt_restore(FormatLevel::V2, ".delta").await;
-    // Release 0.2.0 creates the import with the cluster default.
-    let stored = read_manifest(&cluster.bucket, import.get_id()).await.unwrap().unwrap();
-    let manifest = Manifest { retention_s: None, ..stored.manifest.clone() };
-    replace_manifest(&cluster.bucket, &stored, manifest).await.unwrap();
+    remove_restored_settings(&cluster, &import).await;
     assert_eq!(import.get_status().await.unwrap().retention_s, None);
     assert_eq!(backups.restore_all(&cluster, "next").await.failures, []);
     let retention_s = import.get_status().await.unwrap().retention_s;
@@ -139,7 +157,6 @@ async fn a_restore_replaces_the_default_retention_of_an_attached_import() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the cleared max_size_bytes has returned")]
 async fn a_restore_keeps_a_limit_cleared_that_was_cleared_on_its_import() {
     let (backups, cluster, import) = interrupt_restore(FormatLevel::LATEST, ".delta").await;
     let update = LimitsUpdate { max_size_bytes: Some(None), ..LimitsUpdate::default() };
@@ -166,8 +183,11 @@ async fn a_restore_does_not_replace_the_commits_of_its_import() {
 
 #[tokio::test(start_paused = true)]
 async fn a_resumed_restore_reuses_only_intact_layers() {
-    for is_damaged in [false, true] {
-        let (backups, cluster, import) = interrupt_restore(FormatLevel::LATEST, "/manifest").await;
+    // The copy ".manifest" is stored after the manifest.
+    for (key, is_damaged) in
+        ["/manifest", ".manifest"].into_iter().flat_map(|key| [(key, false), (key, true)])
+    {
+        let (backups, cluster, import) = interrupt_restore(FormatLevel::LATEST, key).await;
         if is_damaged {
             let prefix = format!("databases/{}/layers/{RESTORED_GENERATION}-", import.get_id());
             cluster.store.corrupt_object(&cluster.store.list_keys(&prefix)[0], 10);
@@ -176,6 +196,16 @@ async fn a_resumed_restore_reuses_only_intact_layers() {
         assert_eq!(read_value(&import, 1).await, 1);
         assert_eq!((report.failures, report.transferred_bytes > 0), (vec![], is_damaged));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_keeps_the_orphan_flag_of_its_import() {
+    let (backups, cluster, import) = interrupt_restore(FormatLevel::LATEST, ".delta").await;
+    let stored = read_manifest(&cluster.bucket, import.get_id()).await.unwrap().unwrap();
+    let manifest = Manifest { may_have_orphans: true, ..stored.manifest.clone() };
+    replace_manifest(&cluster.bucket, &stored, manifest).await.unwrap();
+    assert_eq!(backups.restore_all(&cluster, "next").await.failures, []);
+    assert!(cluster.get_manifest(import.get_id()).await.may_have_orphans);
 }
 
 #[tokio::test(start_paused = true)]
