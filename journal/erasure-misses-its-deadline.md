@@ -12,16 +12,5 @@ The storage engine tester found the first two causes, and the controller tester 
   37 s for the flush, the image and the deletion on a slow store, it failed on a loaded machine in either order of partitions. That is the script's fault:
   with the clock 4 times as fast instead of 24 times, it passed (one run, after 360 of the 860 s allowed, which again was 90 s of real time).
 - **Rejected:** not merging runs whose delays differ would need no format change. But after an outage, the delayed commits and the later ones share one memory layer.
-- **Below format level 3** the attachment keeps the marks in memory (`an_earlier_downtime_delays_no_erasure_before_the_finalization`). Marks also repair older files.
-- **Remains:** there, each move or restart loses them. If those recur within every retention, erasure is late by up to the length of the downtime
-  (expected failure `repeated_moves_after_a_downtime_delay_no_erasure_before_the_finalization`). An expired hold could carry a mark in the older format, but through a
-  server of release 0.2.0 a read token could then forge one and expire retained history.
+- **Below format level 3**, see `moves-lose-durability-marks.md`. Marks also repair older files.
 - **Cost:** a field in version 3 of the manifest, and one read of the manifest per created or moved database.
-
-A fix below level 3 is not shown to be impossible. These further designs were rejected, from reading:
-
-| Design | Reason |
-|---|---|
-| Take the upload time of a layer as its mark. | It comes from the store's clock alone. If that is behind, retained history expires. |
-| Lower the stored delay once the delayed commits have expired. | After an outage they expire only by a mark, which is what the move loses. |
-| Never merge a delayed file with later ones. | It helps only after a downtime, and adds a boundary to every kind of merge, for a delay that `cluster finalize` ends. |

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use pagestore_types::{
     BranchPoint, CommitDigest, CommitInfo, DatabaseId, DatabaseSettings, Generation, Lsn, PageSize,
-    UsageCounters, WriterEpochStart,
+    Timestamp, UsageCounters, WriterEpochStart,
     envelope::{FormatError, StoredFormat, decode_body, encode_envelope},
 };
 use serde::{Deserialize, Serialize};
@@ -44,9 +44,33 @@ impl Convert<Vec<Arc<LayerDescriptor>>> for Vec<LayerDescriptorV1> {
     }
 }
 
+/// Identifies the holds in which versions 1 and 2 store the durability marks. Releases 0.1.0 and 0.2.0
+/// ignore an expired hold. No client can forge a mark, since a hold of any release ends no earlier
+/// than about the time of its request.
+const MARK_EXPIRATION_TIME: Timestamp = Timestamp(0);
+
+fn convert_marks_to_holds(mut manifest: Manifest) -> Manifest {
+    let convert_mark = |DurabilityMark { lsn, time }| VersionHold {
+        id: time.0,
+        lsn,
+        expiration_time: MARK_EXPIRATION_TIME,
+    };
+    manifest.version_holds.extend(manifest.durability_marks.drain(..).map(convert_mark));
+    manifest
+}
+
+fn convert_holds_to_marks(mut manifest: Manifest) -> Manifest {
+    manifest.durability_marks = (manifest.version_holds)
+        .extract_if(.., |hold| hold.expiration_time == MARK_EXPIRATION_TIME)
+        .map(|hold| DurabilityMark { lsn: hold.lsn, time: Timestamp(hold.id) })
+        .collect();
+    manifest
+}
+
 /// Defines the struct of an earlier version. The fields that the current one `adds` get their default values.
+/// The functions after `via` are applied before encoding and after decoding.
 macro_rules! define_earlier_version {
-    ($earlier:ident for $current:ident { $($field:ident: $type:ty,)* } adds { $($added:ident),* }) => {
+    ($earlier:ident for $current:ident { $($field:ident: $type:ty,)* } adds { $($added:ident),* } $(via $encode:ident, $decode:ident)?) => {
         #[derive(Serialize, Deserialize)]
         struct $earlier {
             $($field: $type,)*
@@ -54,13 +78,16 @@ macro_rules! define_earlier_version {
 
         impl From<&$current> for $earlier {
             fn from(value: &$current) -> Self {
+                $(let value = $encode(value.clone());)?
                 Self { $($field: value.$field.convert(),)* }
             }
         }
 
         impl From<&$earlier> for $current {
             fn from(value: &$earlier) -> Self {
-                Self { $($field: value.$field.convert(),)* $($added: Default::default(),)* }
+                let value = Self { $($field: value.$field.convert(),)* $($added: Default::default(),)* };
+                $(let value = $decode(value);)?
+                value
             }
         }
     };
@@ -105,6 +132,7 @@ define_earlier_version! {
         layer_lists: Vec<ObjectName>,
         layers: Vec<LayerDescriptorV1>,
     } adds { branch_point, branch_ids, origin_id, deletion, name_version, settings, usage, commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids, retention_version, hold_signing_key_ids }
+    via convert_marks_to_holds, convert_holds_to_marks
 }
 
 define_earlier_version! {
@@ -130,6 +158,7 @@ define_earlier_version! {
         settings: DatabaseSettings,
         usage: UsageCounters,
     } adds { commit_digests, hold_token_generations, durability_marks, schema_rewind_lsn, earlier_ids, retention_version, hold_signing_key_ids }
+    via convert_marks_to_holds, convert_holds_to_marks
 }
 
 define_earlier_version! {
@@ -238,6 +267,25 @@ mod tests {
         for (manifest, expected_version) in
             [(plain, 1), (branched, 2), (committed, 3), (undeleted, 4), (configured, 5)]
         {
+            let encoded = manifest.encode();
+            assert_eq!(encoded[4], expected_version);
+            assert_eq!(Manifest::decode(&encoded), Ok(manifest));
+        }
+    }
+
+    #[test]
+    fn earlier_releases_read_a_durability_mark_as_an_expired_hold() {
+        let hold = VersionHold { id: 7, lsn: Lsn(2), expiration_time: Timestamp(1) };
+        for (name_version, expected_version) in [(0, 1), (1, 2)] {
+            let manifest = Manifest {
+                name_version,
+                version_holds: vec![hold],
+                durability_marks: vec![DurabilityMark { lsn: Lsn(3), time: Timestamp(7) }],
+                ..Manifest::new(DatabaseId(1), PageSize::DEFAULT, Some(5), None)
+            };
+            let expired_hold = VersionHold { id: 7, lsn: Lsn(3), expiration_time: Timestamp(0) };
+            assert_eq!(ManifestV1::from(&manifest).version_holds, [hold, expired_hold]);
+            assert_eq!(ManifestV2::from(&manifest).version_holds, [hold, expired_hold]);
             let encoded = manifest.encode();
             assert_eq!(encoded[4], expected_version);
             assert_eq!(Manifest::decode(&encoded), Ok(manifest));

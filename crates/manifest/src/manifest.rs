@@ -93,7 +93,7 @@ pub struct Manifest {
     /// The token generation of each hold that a database token has taken, by the hold's id. Empty
     /// below format level 3.
     pub hold_token_generations: BTreeMap<u64, u64>,
-    /// In ascending order. Empty below format level 3.
+    /// In ascending order.
     pub durability_marks: Vec<DurabilityMark>,
     /// No rewind above this LSN has replaced a SQLite schema. Zero if that is unknown, as below format level 3.
     pub schema_rewind_lsn: Lsn,

@@ -392,8 +392,7 @@ impl Attachment {
         let mut provider = CacheProvider { store, priority: Priority::Compaction };
         let mut lsn =
             provider.resolve(|source| map.find_retention_lsn(source, cutoff_time)).await?;
-        let unstored_marks = self.unstored_marks.lock().clone();
-        let marks = committed.stored.manifest.durability_marks.iter().chain(&unstored_marks);
+        let marks = committed.stored.manifest.durability_marks.iter();
         lsn =
             marks.filter(|mark| mark.time <= cutoff_time).map(|mark| mark.lsn).fold(lsn, Lsn::max);
         if held_lsn < lsn {
@@ -408,15 +407,7 @@ impl Attachment {
             {
                 manifest.oldest_lsn = manifest.oldest_lsn.max(lsn);
             }
-            let mut unstored_marks = self.unstored_marks.lock();
-            if store.get_format_level() >= FormatLevel::V3 {
-                for mark in unstored_marks.drain(..) {
-                    update_marks(&mut manifest.durability_marks, Some(mark), manifest.oldest_lsn);
-                }
-                update_marks(&mut manifest.durability_marks, new_mark, manifest.oldest_lsn);
-            } else {
-                update_marks(&mut unstored_marks, new_mark, manifest.oldest_lsn);
-            }
+            update_marks(&mut manifest.durability_marks, new_mark, manifest.oldest_lsn);
             Ok(())
         })
         .await

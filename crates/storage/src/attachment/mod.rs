@@ -115,8 +115,6 @@ pub struct Attachment {
     /// The version of the retention below format level 3, where the manifest has none.
     unstored_retention_version: AtomicU64,
     pending_holds: pending_holds::PendingHolds,
-    /// Those that the manifest cannot store, below format level 3.
-    unstored_marks: Mutex<Vec<pagestore_manifest::DurabilityMark>>,
     /// Held by a listing that sorts the pages of large memory layers.
     listing_lock: tokio::sync::Mutex<()>,
     is_flush_scheduled: AtomicBool,
@@ -197,7 +195,6 @@ impl Attachment {
             history_update_queues: Default::default(),
             unstored_retention_version: unstored_retention_version.into(),
             pending_holds: Default::default(),
-            unstored_marks: Default::default(),
             listing_lock: tokio::sync::Mutex::new(()),
             is_flush_scheduled: AtomicBool::new(false),
             shutdown: OnceLock::new(),

@@ -143,11 +143,11 @@ async fn an_earlier_downtime_delays_no_erasure_before_the_finalization() {
     }
 }
 
-/// A known issue: below level 3 the manifest has no durability marks, so each attachment makes new ones.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the erasure has missed its deadline")]
 async fn repeated_moves_after_a_downtime_delay_no_erasure_before_the_finalization() {
-    check_erasure_after_downtime(FormatLevel::V2, 3).await;
+    for format_level in [FormatLevel::V1, FormatLevel::V2] {
+        check_erasure_after_downtime(format_level, 3).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
