@@ -67,5 +67,6 @@ The refusals also cost CPU time: in three such pairs of runs with the final rule
 In those and one more pair, the worst pause was 9.1, 13.4, 9.3 and 9.5 s, against 9.6, 5.2, 3.9 and 11.4 s before. The machine's load varied as much, so a longer pause is neither shown nor excluded.
 
 **What remains.** A request waits for its database's attach. With 2 CPUs for the survivor of `peak-failover`, the last of 2,000 attaches ended after 10 s.
+The paused clock has no CPU time, so the expected failure `reads_after_a_takeover_do_not_wait_for_a_saturated_background_executor` shows only one part of that: all but 16 concurrent attaches wait for the background executor.
 
 **Tests.** In `cold_reads`: `many_cold_reads_do_not_wait_for_a_slow_download`, `cold_reads_are_served_while_loads_are_queueing` and `consecutive_cold_reads_wait_only_once_for_a_slow_download_and_none_is_refused`.

@@ -7,5 +7,6 @@
 - **Fix:** it also compares the log id. It now fails with `unavailable`, and neither logs nor counts a corrupt object.
 - **No data was at risk.** Only an attachment whose CAS has stored generation G sweeps, and only objects up to G. Any other attach of such a generation is conditional on an
   earlier version of the manifest, so its CAS cannot land. An attach that can still win writes generation G + 1 or a later one.
+- **Elsewhere:** a release, a manifest copy and the coverage of a log also compare only the generation. From reading, they concern only an attachment whose CAS has stored that generation.
 - **Rejected:** repeating every attach that fails with `data_corrupt` would leave the false error in the log and the metrics.
 - **Test:** `an_attach_that_has_lost_its_generation_does_not_report_its_swept_layers_as_corrupt`.

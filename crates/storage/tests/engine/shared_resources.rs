@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use pagestore_bucket::{Interception, MemoryFaults, RequestKind};
 use pagestore_manifest::{MAX_BRANCH_COUNT, read_manifest, replace_manifest};
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::{DatabaseId, DatabaseSettings, ErrorCode};
-use tokio::time::sleep;
+use pagestore_types::{DatabaseId, DatabaseSettings, ErrorCode, Lsn};
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -96,6 +97,38 @@ async fn stuck_uploads_beyond_max_final_flush_bytes_do_not_delay_a_large_final_f
     }
     sleep(Duration::from_secs(2)).await;
     assert!(releases[2].is_finished(), "the move has waited for other databases");
+}
+
+/// Returns the time until 2,000 databases of a crashed server, each with an unflushed commit, have served a read.
+async fn measure_takeover_duration(background_latency: Duration) -> Duration {
+    let (mut cluster, a, _, _) = start_cluster(StorageConfig::new(1 << 30, 1 << 30)).await;
+    let create_database = async |_| {
+        let mut database = cluster.create_database(&a).await;
+        database.commit_additions(1).await;
+        database
+    };
+    let mut databases = join_all((0..2000).map(create_database)).await;
+    cluster.background_latency = Some(background_latency);
+    let successor = cluster.crash_and_restart(&a, false).await;
+    let start_time = Instant::now();
+    join_all(databases.iter_mut().map(async |database| {
+        database.attach(&successor).await;
+        database.check_read(0, 1, database.attachment.read_page(0, Lsn(1)).await);
+    }))
+    .await;
+    start_time.elapsed()
+}
+
+/// A known issue: beyond 16 concurrent attaches, even one that a request waits for runs on the background
+/// executor. The latency of that executor's store requests models its run queue on a saturated server.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reads have waited for the background executor")]
+async fn reads_after_a_takeover_do_not_wait_for_a_saturated_background_executor() {
+    let queue_delay = Duration::from_secs(1);
+    let duration = measure_takeover_duration(Duration::ZERO).await;
+    assert!(duration < queue_delay, "an idle server took {duration:?}");
+    let duration = measure_takeover_duration(queue_delay).await;
+    assert!(duration < queue_delay, "reads have waited for the background executor: {duration:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -104,6 +104,8 @@ pub struct Cluster {
     pub port: u16,
     /// The signing key that the servers no longer accept.
     pub removed_key_id: Arc<std::sync::OnceLock<u32>>,
+    /// Gives the next servers a background connection to the store with this extra latency.
+    pub background_latency: Option<Duration>,
     network: SimulatedNetwork,
     process_count: usize,
 }
@@ -129,6 +131,7 @@ impl Cluster {
             format_level: FormatLevel::LATEST,
             port: 1,
             removed_key_id: Arc::default(),
+            background_latency: None,
             network: SimulatedNetwork::new(0),
             process_count: 0,
         }
@@ -139,6 +142,12 @@ impl Cluster {
         let client_name = format!("{name}-process-{}", self.process_count);
         let bucket = self.store.connect_as(&client_name);
         bucket.raise_format_level(self.format_level);
+        let background_bucket = self.background_latency.map_or(bucket.clone(), |latency| {
+            let client_name = format!("background-{client_name}");
+            self.store.set_extra_latency(&client_name, latency);
+            self.store.connect_as(&client_name)
+        });
+        background_bucket.raise_format_level(self.format_level);
         let environment = Environment::simulated(&self.network, name);
         let address =
             ServerAddress { id: name.parse().unwrap(), address: format!("{name}:{}", self.port) };
@@ -154,7 +163,7 @@ impl Cluster {
             server: address.clone(),
             log: log.clone(),
             recovery: LogRecovery::new(bucket.clone(), environment.clone()),
-            background_bucket: bucket.clone(),
+            background_bucket,
             bucket: bucket.clone(),
             disk: Arc::new(disk.clone()),
             foreground: Handle::current().into(),
