@@ -19,5 +19,4 @@
 - **Cost:** manifest version 5 and two catalog changes, at level 3. A program that shortens a retention more than once needs one more field. One catalog write per call with a key, and a manifest write for an
   unchanged retention.
 - **Tests:** `retention_versions.rs`, `the_next_leader_answers_a_repeated_idempotency_key_without_a_change`, `a_delayed_http_call_with_an_idempotency_key_has_no_effect_on_the_next_leader`.
-- **Open, with expected failures, and no fix tried:** an owner of release 0.2.0 ignores the condition (`delayed_retention_on_previous_server`). A message type that it cannot parse would refuse a shortening atomically.
-- **Fixed later:** [a refusal was not recorded](refused-call-takes-effect.md).
+- **Fixed later:** [a refusal was not recorded](refused-call-takes-effect.md), and [release 0.2.0 ignored the condition](previous-release-ignores-retention-condition.md).

@@ -18,7 +18,6 @@ TIMEOUT_S = 600
 RUN_COUNT = 3
 # The output by which the scenario of each open issue fails.
 KNOWN_FAILURES = {
-    "delayed_retention_on_previous_server": "the delayed call has set retention_s to 1",
     "undelete_hold_after_rollback": "is above the held LSN",
 }
 

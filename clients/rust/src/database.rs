@@ -11,7 +11,10 @@ use std::{
 
 use pagestore_protocol::{
     CallHeader, CommitRequest, Request, Response, WriterState,
-    control::{ReservationReply, ReservationRequest, ServerRequest, WithNameVersion},
+    control::{
+        ReservationReply, ReservationRequest, ServerRequest, WithNameVersion,
+        explain_retention_error,
+    },
 };
 use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseDiagnostics, DatabaseId, DatabaseStatus,
@@ -494,8 +497,9 @@ impl Database {
         retention_s: Option<u64>,
         condition: Option<RetentionCondition>,
     ) -> Result<(), ApiError> {
-        let request = ServerRequest::SetRetention { retention_s, condition };
-        self.call_server(request, self.shared.config.request_timeout).await
+        let request = ServerRequest::create_retention_change(retention_s, condition);
+        let result = self.call_server(request, self.shared.config.request_timeout).await;
+        result.map_err(explain_retention_error)
     }
 
     /// Returns the owner's diagnostics and layer map.

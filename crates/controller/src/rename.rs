@@ -12,6 +12,7 @@ use pagestore_protocol::{
     Fence, Request,
     control::{
         DatabaseSelector, DatabaseUpdate, OwnerSettingsUpdate, ServerRequest, UpdatedDatabase,
+        explain_retention_error,
     },
 };
 use pagestore_types::{ApiError, DatabaseName, DatabaseStatus, ErrorCode, LimitsUpdate};
@@ -148,7 +149,8 @@ impl Leader {
         let requests = [
             name_version.map(|name_version| ServerRequest::RaiseNameVersion { name_version }),
             // Its condition can refuse the update, so it precedes the other visible changes.
-            retention_s.map(|retention_s| ServerRequest::SetRetention { retention_s, condition }),
+            retention_s
+                .map(|retention_s| ServerRequest::create_retention_change(retention_s, condition)),
             (limits != LimitsUpdate::default())
                 .then_some(ServerRequest::UpdateLimits { update: limits }),
         ];
@@ -169,7 +171,7 @@ impl Leader {
                 None => Ok(None),
             }
         };
-        calls.await.inspect_err(|error: &ApiError| {
+        calls.await.map_err(explain_retention_error).inspect_err(|error: &ApiError| {
             if error.code != ErrorCode::InvalidArgument {
                 self.fleet.record_blocked_request(&owner);
             }

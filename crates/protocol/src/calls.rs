@@ -97,6 +97,7 @@ impl Request {
             Self::Server { request, .. } => matches!(
                 **request,
                 ServerRequest::SetRetention { .. }
+                    | ServerRequest::SetRetentionIf { .. }
                     | ServerRequest::UpdateLimits { .. }
                     | ServerRequest::HoldVersion { .. }
                     | ServerRequest::ExpireVersions { .. }

@@ -187,7 +187,12 @@ async fn execute_request(
         ServerRequest::Flush => encode_result(get_attachment().await?.flush().await),
         ServerRequest::Compact => encode_result(get_attachment().await?.compact().await),
         ServerRequest::Evict => encode_result(get_attachment().await?.evict().await),
-        ServerRequest::SetRetention { retention_s, condition } => {
+        ServerRequest::SetRetention { retention_s }
+        | ServerRequest::SetRetentionIf { retention_s, .. } => {
+            let condition = match request {
+                ServerRequest::SetRetentionIf { condition, .. } => Some(condition),
+                _ => None,
+            };
             let attachment = &get_attachment().await?;
             let change = |fence: Fence| async move {
                 let check = move |current_s, version| {

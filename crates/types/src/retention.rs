@@ -31,6 +31,11 @@ impl RetentionCondition {
         version.trailing_zeros() < CALL_COUNT_BITS
     }
 
+    /// Returns whether [`Self::check_change`] can refuse `new_s` in any state.
+    pub fn may_refuse_change(self, new_s: Option<u64>) -> bool {
+        new_s.is_some() || self.expected_version.is_some()
+    }
+
     /// Fails unless the retention `current_s` of `version` may become `new_s`.
     pub fn check_change(
         self,

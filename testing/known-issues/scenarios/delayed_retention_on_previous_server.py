@@ -3,7 +3,6 @@
 With NO_FAULT=1, the server is upgraded together with the controller.
 """
 
-import contextlib
 import os
 from pathlib import Path
 
@@ -24,7 +23,16 @@ with MockStoreCluster(0) as cluster:
     cluster.call("PUT", DATABASE_PATH, {})
     update = {"retention_s": 1, "expected_retention_version": cluster.call("GET", DATABASE_PATH)["retention_version"]}
     cluster.call("PATCH", DATABASE_PATH, {"retention_s": None})
-    with contextlib.suppress(ApiError):
-        cluster.call("PATCH", DATABASE_PATH, update)
-    retention_s = cluster.call("GET", DATABASE_PATH)["retention_s"]
-    assert retention_s is None, f"the delayed call has set retention_s to {retention_s}"
+    # With a request_id, the leader calls the server instead of the HTTP handler.
+    for body in [update, {"retention_s": 1}, update | {"request_id": 1, "name": "archive", "is_protected": True}]:
+        message = ""
+        try:
+            cluster.call("PATCH", DATABASE_PATH, body)
+        except ApiError as error:
+            message = str(error)
+        database = cluster.call("GET", DATABASE_PATH)
+        assert database["retention_s"] is None, f"the delayed call has set retention_s to {database['retention_s']}"
+        assert not database["is_protected"], "the refused call has set is_protected"
+        assert ("a release before 0.3.0" if IS_FAULT_ENABLED else "expected_retention_version") in message, message
+    result = cluster.run_command("db", "update", "orders", "--retention", "1h")
+    assert cluster.call("GET", DATABASE_PATH)["retention_s"] == 3600, result

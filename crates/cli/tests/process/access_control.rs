@@ -200,6 +200,7 @@ fn list_server_messages(database_id: DatabaseId, epoch: WriterEpoch) -> Vec<(Pri
         (Privilege::Admin, json!({"type": "compact"})),
         (Privilege::Admin, json!({"type": "evict"})),
         (Privilege::Admin, json!({"type": "set_retention", "retention_s": 0})),
+        (Privilege::Admin, json!({"type": "set_retention_if", "retention_s": 0, "condition": {}})),
         (Privilege::Admin, json!({"type": "expire_versions", "lsn": 0})),
         (Privilege::Admin, json!({"type": "describe"})),
     ];

@@ -172,7 +172,9 @@ impl Fleet {
                     matches!(**request, ServerRequest::Release { .. } | ServerRequest::Attach),
                     matches!(
                         **request,
-                        ServerRequest::SetRetention { .. } | ServerRequest::UpdateLimits { .. }
+                        ServerRequest::SetRetention { .. }
+                            | ServerRequest::SetRetentionIf { .. }
+                            | ServerRequest::UpdateLimits { .. }
                     ),
                 ),
                 _ => (false, false),

@@ -24,7 +24,7 @@ async fn history_expires_after_a_restart_of_the_cluster_without_any_request() {
     let [expiring_id, other_id] = [counters[0].id, counters[1].id];
     // A replaced manifest copy at the shutdown would be garbage, for which an attach is right.
     wait_until(async || cluster.store.get_object(&get_copy_key(other_id, 0)).is_none()).await;
-    let set_retention = ServerRequest::SetRetention { retention_s: Some(30), condition: None };
+    let set_retention = ServerRequest::SetRetention { retention_s: Some(30) };
     cluster.call_server(0, expiring_id, set_retention).await.unwrap();
     cluster.terminate_server(0).await;
     cluster.restart_controller().await;
@@ -144,7 +144,7 @@ async fn history_expires_in_an_undeleted_database_that_nobody_opens() {
     counter.verify().await;
     sleep(Duration::from_secs(100)).await;
     counter.increment().await.unwrap();
-    let set_retention = ServerRequest::SetRetention { retention_s: Some(30), condition: None };
+    let set_retention = ServerRequest::SetRetention { retention_s: Some(30) };
     cluster.call_server(0, counter.id, set_retention).await.unwrap();
     cluster.client.delete_database(counter.id).await.unwrap();
     let id = cluster.client.undelete_database(parse_name("orders"), None, None).await.unwrap().id;

@@ -102,7 +102,7 @@ async fn a_delayed_attempt_reverts_no_later_change_of_the_manifest() {
         let successor = Some(ServerAddress { id: get_server_id(1), address: "server-1:1".into() });
         let mut attempts = Vec::new();
         for request in [
-            ServerRequest::SetRetention { retention_s: Some(1), condition: None },
+            ServerRequest::SetRetention { retention_s: Some(1) },
             ServerRequest::UpdateLimits { update: create_limits(Some(1)) },
             ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn::ZERO, duration_s: 0 },
             ServerRequest::Release { successor, has_read_period: false },

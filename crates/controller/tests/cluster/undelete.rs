@@ -149,7 +149,7 @@ async fn an_undelete_keeps_the_history_although_the_clock_of_the_store_is_behind
     let cluster = Cluster::start(1).await;
     let mut counter = cluster.create_counter("orders", 0).await;
     counter.increment().await.unwrap();
-    let set_retention = ServerRequest::SetRetention { retention_s: Some(30), condition: None };
+    let set_retention = ServerRequest::SetRetention { retention_s: Some(30) };
     cluster.call_server(0, counter.id, set_retention).await.unwrap();
     cluster.client.delete_database(counter.id).await.unwrap();
     sleep(Duration::from_secs(100)).await;

@@ -2,9 +2,9 @@
 
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
-    ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ProcessId, ReservationOutcome,
-    RetentionCondition, ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch,
-    WriterToken,
+    ApiError, ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ProcessId,
+    ReservationOutcome, RetentionCondition, ServerAddress, StreamId, StreamState, VersionQuery,
+    WriterEpoch, WriterToken,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -56,9 +56,11 @@ pub enum ServerRequest {
     Evict,
     SetRetention {
         retention_s: Option<u64>,
-        /// Servers before release 0.3.0 ignore it.
-        #[serde(default, skip_serializing_if = "Option::is_none")]
-        condition: Option<RetentionCondition>,
+    },
+    /// A server of an earlier release would ignore a new field, but refuses a new type.
+    SetRetentionIf {
+        retention_s: Option<u64>,
+        condition: RetentionCondition,
     },
     /// Result: the `DatabaseLimits` in force.
     UpdateLimits {
@@ -280,7 +282,28 @@ pub enum FailpointCommand {
     },
 }
 
+/// Replaces the parse error with which a server of an earlier release answers `SetRetentionIf`.
+pub fn explain_retention_error(error: ApiError) -> ApiError {
+    if !error.message.contains("unknown variant `set_retention_if`") {
+        return error;
+    }
+    ApiError::invalid_argument(
+        "the server of the database runs a release before 0.3.0, which cannot keep a delayed call \
+         from reverting a later retention_s; upgrade that server, or use `pagestore db update`",
+    )
+}
+
 impl ServerRequest {
+    pub fn create_retention_change(
+        retention_s: Option<u64>,
+        condition: Option<RetentionCondition>,
+    ) -> Self {
+        match condition.filter(|condition| condition.may_refuse_change(retention_s)) {
+            Some(condition) => Self::SetRetentionIf { retention_s, condition },
+            None => Self::SetRetention { retention_s },
+        }
+    }
+
     /// Returns the `type` of the message.
     pub fn get_name(&self) -> &'static str {
         match self {
@@ -296,7 +319,7 @@ impl ServerRequest {
             Self::Flush => "flush",
             Self::Compact => "compact",
             Self::Evict => "evict",
-            Self::SetRetention { .. } => "set_retention",
+            Self::SetRetention { .. } | Self::SetRetentionIf { .. } => "set_retention",
             Self::UpdateLimits { .. } => "update_limits",
             Self::ListUsage { .. } => "list_usage",
             Self::RevokeTokens { .. } => "revoke_tokens",

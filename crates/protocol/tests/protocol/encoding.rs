@@ -58,7 +58,7 @@ fn generate_request() -> impl Strategy<Value = Request> {
         (id(), any::<Option<u64>>()).prop_map(|(database_id, retention_s)| {
             Request::Server {
                 database_id,
-                request: ServerRequest::SetRetention { retention_s, condition: None }.into(),
+                request: ServerRequest::SetRetention { retention_s }.into(),
             }
         }),
         id().prop_map(|id| { Request::Controller(ControllerRequest::create_lookup(id).into()) }),

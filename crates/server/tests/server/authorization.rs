@@ -48,7 +48,7 @@ fn list_requests(id: DatabaseId) -> Vec<(Request, Option<Access>)> {
         ServerRequest::Flush,
         ServerRequest::Compact,
         ServerRequest::Evict,
-        ServerRequest::SetRetention { retention_s: Some(0), condition: None },
+        ServerRequest::SetRetention { retention_s: Some(0) },
         ServerRequest::RevokeTokens { token_generation: 1 },
         ServerRequest::Describe { may_lag: true },
         create_failpoint_request(FailpointCommand::Release),

@@ -55,7 +55,7 @@ async fn every_request_during_a_shutdown_succeeds_or_is_retryable() {
             ServerRequest::Flush,
             ServerRequest::Compact,
             ServerRequest::Evict,
-            ServerRequest::SetRetention { retention_s: None, condition: None },
+            ServerRequest::SetRetention { retention_s: None },
             ServerRequest::FindVersion { query: VersionQuery::Lsn(Lsn(1)) },
             ServerRequest::ReadChanges {
                 after_lsn: Lsn(0),
