@@ -15,7 +15,8 @@ pub const CLUSTER_ID_HEADER: &str = "x-pagestore-cluster-id";
 pub const WRITE_SEQUENCE_HEADER: &str = "x-pagestore-write-sequence";
 /// In a response of the object server: a hash of the host, file system and path of its directory.
 pub const DIRECTORY_LOCATION_HEADER: &str = "x-pagestore-directory-location";
-/// In a request of a starting node: `{write sequence},{directory location}` of its previous process.
+/// In a request of a node with a data directory: `{write sequence},{directory location}` of its
+/// previous process, or `0,0`.
 pub const RECORDED_SEQUENCE_HEADER: &str = "x-pagestore-recorded-sequence";
 
 tokio::task_local! {

@@ -28,6 +28,7 @@ use crate::{
     Bucket, ListedObject, RequestKind, Result,
     backend::{Precondition, RequestError},
     identity::StoreIdentity,
+    refusal::ObservedRefusal,
     routing::Endpoint,
     sentinel_file::{SentinelFileWriter, SentinelRecord},
     store_check::{READ_HEDGE_DELAY, create_missing_data_error},
@@ -66,6 +67,7 @@ pub(crate) struct Sentinels {
     pub has_read_failed: AtomicBool,
     /// Unset in a process without a data directory.
     pub file_path: OnceLock<PathBuf>,
+    pub observed_refusal: Mutex<ObservedRefusal>,
 }
 
 impl Default for Sentinels {
@@ -79,6 +81,7 @@ impl Default for Sentinels {
             prefers_listing: false.into(),
             has_read_failed: false.into(),
             file_path: OnceLock::new(),
+            observed_refusal: Mutex::default(),
         }
     }
 }
@@ -207,6 +210,7 @@ impl Bucket {
                     swept_objects = sweep.await.unwrap_or_default();
                 }
                 renewal_count += 1;
+                self.poll_refusal(endpoint).await;
             } else {
                 self.refuse_older_copy(endpoint, cluster_id).await;
             }
@@ -256,10 +260,13 @@ impl Bucket {
             if !self.read_sentinel(endpoint, &key).await? {
                 return Err(create_missing_data_error(endpoint, cluster_id, &key));
             }
-            keys.extend(previous_key.filter(|_| keys.is_empty()));
+            keys.extend(previous_key.clone().filter(|_| keys.is_empty()));
         }
         sentinels.current_number.fetch_max(number, SeqCst);
-        keys.retain(|listed_key| *listed_key < key);
+        // A sentinel file that records `previous_key` does not accept `key` as a proof.
+        let first_kept_key =
+            previous_key.filter(|_| sentinels.file_path.get().is_some()).unwrap_or(key);
+        keys.retain(|listed_key| *listed_key < first_kept_key);
         Ok(keys)
     }
 
@@ -369,6 +376,37 @@ mod tests {
         successor.check_sentinel_file(ClusterId(2)).await.unwrap();
         std::fs::write(directory.path().join("store-sentinel-0"), "damaged").unwrap();
         successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn interrupted_renewal_satisfies_the_sentinel_file_only_in_the_original_store() {
+        let (store, directory) = (MemoryStore::new(), tempfile::tempdir().unwrap());
+        let ended = connect_node(&store).await;
+        ended.set_data_directory(directory.path());
+        let successor = connect_successor(&store, &ended, directory.path());
+        let (recorded_key, endpoint) = (get_current_key(&ended), &ended.routes.get_backends()[0]);
+        ended.renew_sentinel(endpoint, CLUSTER_ID).await.unwrap();
+        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+        // An older copy has received only the upload of that renewal.
+        store.remove_object(&recorded_key);
+        successor.check_sentinel_file(CLUSTER_ID).await.unwrap_err();
+        ended.renew_sentinel(endpoint, CLUSTER_ID).await.unwrap();
+        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusal_stops_a_node_without_a_file_until_the_store_is_confirmed() {
+        let store = MemoryStore::new();
+        let policy = crate::RetryPolicy { retry_period: Duration::ZERO, ..Default::default() };
+        let node = connect_node(&store).await.with_retry_policy(policy);
+        for is_confirmed in [false, true] {
+            node.store_refusal(&node.routes.get_backends()[0], CLUSTER_ID, "key").await;
+            run_nodes(&[&node], 1.5).await;
+            assert_eq!(node.put("key", "content").await.is_ok(), is_confirmed);
+            run_nodes(&[&node], 6.5).await;
+            node.put("key", "content").await.unwrap();
+            node.confirm_stores();
+        }
     }
 
     #[tokio::test(start_paused = true)]

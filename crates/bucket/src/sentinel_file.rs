@@ -1,7 +1,7 @@
 //! Keeps a node's last sentinel of each third-party store, or its last write sequence of each object
 //! server, in its data directory, so that its next process refuses an older copy even if no other node runs.
 //!
-//! A process deletes a sentinel only after a later one has become current, and a sweep leaves a
+//! A process deletes a sentinel only after two later ones have become current, and a sweep leaves a
 //! tombstone. The original store therefore satisfies every file, also one from an old disk.
 
 use std::{
@@ -33,6 +33,7 @@ pub(crate) struct SentinelRecord {
     #[serde(with = "postcard::fixint::le")]
     pub current_number: u64,
     /// The renewals after `current_number` up to this one have failed, and may be in another store.
+    /// So may the next one, if the process has ended during it.
     #[serde(with = "postcard::fixint::le")]
     pub last_written_number: u64,
     #[serde(with = "postcard::fixint::le")]
@@ -89,7 +90,9 @@ impl Bucket {
         };
         let is_proof = |key: &str| {
             let number = key.rsplit('/').next().and_then(|it| u64::from_str_radix(it, 16).ok());
-            number.is_some_and(|it| it == record.current_number || it > record.last_written_number)
+            number.is_some_and(|it| {
+                it == record.current_number || it > record.last_written_number + 1
+            })
         };
         let key = format_process_prefix(record.process_id);
         // A sweep stores the tombstone first, so this order finds one of the two.

@@ -18,7 +18,7 @@ use std::{
     path::Path,
     sync::{
         Once,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::{Duration, Instant, SystemTime},
 };
@@ -58,9 +58,11 @@ pub(crate) struct ContinuityCheck {
     markers: RwLock<HashMap<String, (Version, Option<ClusterId>)>>,
     /// The report of a running node, which refuses all nodes.
     missing_write: MissingWrite,
-    /// The report of a starting node. It refuses only starting nodes, so that a file from before a
-    /// restore cannot stop a running cluster.
+    /// The report of a starting node, which refuses starting nodes.
     missing_recorded_write: MissingWrite,
+    /// A node with a data directory is running. Until then, `missing_recorded_write` also refuses
+    /// running controllers. Afterwards a file from before a restore must not stop the cluster.
+    is_confirmed: AtomicBool,
 }
 
 impl ContinuityCheck {
@@ -76,6 +78,7 @@ impl ContinuityCheck {
             markers: RwLock::default(),
             missing_write: RwLock::default(),
             missing_recorded_write: RwLock::default(),
+            is_confirmed: false.into(),
         })
     }
 
@@ -148,7 +151,14 @@ impl ContinuityCheck {
             let recorded_sequence = record.map_or(0, |(sequence, _)| sequence);
             self.check_sequence(store, recorded_sequence, &self.missing_recorded_write)?;
         }
-        self.check_sequence(store, seen_sequence, &self.missing_write)
+        self.check_sequence(store, seen_sequence, &self.missing_write)?;
+        if seen_sequence > 0 && !self.is_confirmed.load(SeqCst) {
+            match headers.contains_key(RECORDED_SEQUENCE_HEADER) {
+                true => self.is_confirmed.store(true, SeqCst),
+                false => self.check_sequence(store, 0, &self.missing_recorded_write)?,
+            }
+        }
+        Ok(())
     }
 
     fn check_sequence(
@@ -204,7 +214,10 @@ mod tests {
         for (location, is_accepted) in [(check.location, true), (!check.location, false)] {
             let mut headers = HeaderMap::new();
             headers.insert(RECORDED_SEQUENCE_HEADER, format!("6,{location}").parse().unwrap());
-            for headers in [headers, HeaderMap::new()] {
+            let mut controller_headers = HeaderMap::new();
+            controller_headers.insert(WRITE_SEQUENCE_HEADER, 5.into());
+            check.reported_sequence.store(5, SeqCst);
+            for headers in [headers, HeaderMap::new(), controller_headers] {
                 assert_eq!(check.check_sequence_headers(&store, &headers).is_ok(), is_accepted);
             }
         }

@@ -160,11 +160,9 @@ impl Transport {
             let cluster_id = cluster_id.to_string().try_into().expect("an id is hexadecimal");
             let headers = request.headers_mut();
             headers.insert(CLUSTER_ID_HEADER, cluster_id);
-            let write_sequence = identity.get_write_sequence();
-            headers.insert(WRITE_SEQUENCE_HEADER, write_sequence.into());
-            if let (0, Some((sequence, location))) =
-                (write_sequence, identity.recorded_sequence.get())
-            {
+            headers.insert(WRITE_SEQUENCE_HEADER, identity.get_write_sequence().into());
+            if identity.sentinels.file_path.get().is_some() && !identity.needs_check() {
+                let (sequence, location) = identity.recorded_sequence.get().unwrap_or(&(0, 0));
                 let value = format!("{sequence},{location}").try_into().expect("it is ASCII");
                 headers.insert(RECORDED_SEQUENCE_HEADER, value);
             }

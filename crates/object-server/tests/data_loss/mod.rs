@@ -119,11 +119,16 @@ async fn sentinel_file_refuses_a_copy_in_use_without_stopping_its_running_nodes(
     let (server, _) = start_with_copy().await;
     let directory = create_node_directory(&server).await;
     let server = switch_directory(server, "copy", |_| {}).await;
-    let running_node = connect_node(&server).await;
+    let empty_directory = TempDir::new().unwrap();
+    let running_node = start_node(&server, &empty_directory).await.unwrap();
+    let controller = connect_node(&server).await;
+    controller.get("other").await.unwrap();
+    running_node.get("other").await.unwrap();
     running_node.put("other", "content").await.unwrap();
     start_node(&server, &directory).await.expect_err("the node accepts the older copy");
     let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
     running_node.with_retry_policy(policy).get("other").await.unwrap();
+    controller.with_retry_policy(policy).get("other").await.unwrap();
 }
 
 #[tokio::test]
