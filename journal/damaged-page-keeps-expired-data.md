@@ -6,7 +6,7 @@
   below such an image are removed. An unreadable page keeps all its records, so restoring the object repairs it. A pruned file has the LSN range and the position of its input.
 - **Failed:** `db compact` reads damaged layers again, and ended at that error before it had pruned anything. A tester of the fixes, a model, found that. It now reports the error last.
 - **Rejected:** images of the ranges between unreadable pages. A missing file with scattered pages would leave thousands of tiny partitions, which never merge again.
-- **Limit:** files of version 1 cannot state that they are pruned, so this needs format level 2.
+- **Limit:** this needs format level 3. See `recovery-revives-pruned-history.md`.
 - **Cost:** while the damage lasts, each erasure reads the indexes of those files, and rewrites the ones with unused records.
 - **Tests:** `a_damaged_page_does_not_keep_the_expired_data_of_other_pages`, `erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repairs`.
 

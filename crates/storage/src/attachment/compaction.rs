@@ -236,7 +236,16 @@ impl Attachment {
         let store = &self.store;
         let mut provider = ScanProvider::new(store, Priority::Compaction);
         let mut commit_table = CommitTable::default();
+        let mut last_position = RunPosition::Last;
         for layer in inputs {
+            // The input may be pruned, and the output then lacks the same expired records.
+            if layer.descriptor.start_lsn < map.oldest_lsn {
+                let summary =
+                    provider.resolve(|source| Some(source.get_summary(layer)?.into_owned()));
+                if summary.await?.run_position == Some(RunPosition::Continued) {
+                    last_position = RunPosition::Continued;
+                }
+            }
             if let Some(range) = &layer.descriptor.commits {
                 let commits = provider.resolve(|source| source.list_commits(layer)).await?;
                 let mut delay_us = range.max_durability_delay_us;
@@ -257,7 +266,7 @@ impl Attachment {
         while let Some(chunk) = merger.read_chunk().await? {
             writer.push_chunk(&chunk).await?;
         }
-        writer.end_merge().await
+        writer.end_merge(last_position).await
     }
 
     /// Writes every page of one partition as of `lsn`. A partition that has outgrown one file is

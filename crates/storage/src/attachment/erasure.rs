@@ -61,8 +61,8 @@ impl Attachment {
     /// Returns the arguments for [`Self::prune_file`], oldest first. They pin no object.
     pub(super) fn list_prunable_files(&self, erasure_lsn: Lsn) -> Result<Vec<LayerDescriptor>> {
         let map = self.load_uncollected_map()?;
-        // A file of version 1 cannot state that it is incomplete.
-        if !map.has_expired_history() || self.store.get_format_level() < FormatLevel::V2 {
+        // After a rollback, release 0.2.0 could take a pruned file for the history of its LSN range.
+        if !map.has_expired_history() || self.store.get_format_level() < FormatLevel::V3 {
             return Ok(Vec::new());
         }
         let files = map.list_blocked_files(erasure_lsn);

@@ -336,9 +336,9 @@ impl<'a, 'store> RunWriter<'a, 'store> {
     }
 
     /// Like [`Self::end_flush`], for any other run.
-    pub async fn end_merge(self) -> Result<Uploader<'store>> {
+    pub async fn end_merge(self, last_position: RunPosition) -> Result<Uploader<'store>> {
         let name = self.uploader.allocate_name();
-        self.end_run(name, RunPosition::Last).await
+        self.end_run(name, last_position).await
     }
 
     async fn end_run(

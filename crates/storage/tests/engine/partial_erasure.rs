@@ -5,6 +5,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_layers::{RunPosition, describe_layer_file};
 use pagestore_platform::MemoryDisk;
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
@@ -216,6 +217,9 @@ async fn erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repa
             false => cluster.store.corrupt_object(key, 0),
         }
         database.attachment.evict().await.unwrap();
+        // Pruning starts with the finalization.
+        cluster.format_level = FormatLevel::LATEST;
+        server.bucket.raise_format_level(cluster.format_level);
         database.attachment.set_retention(Some(1)).await.unwrap();
         let mut clock_offset_ms = 0;
         for _ in 0..2 {
@@ -547,4 +551,60 @@ async fn random_damage_and_erasure_change_no_retained_version_of_any_branch() {
         println!("seed {seed}");
         check_random_damage_and_erasure(seed).await;
     }
+}
+
+fn is_marked_incomplete(cluster: &Cluster, key: &str) -> bool {
+    let file = describe_layer_file(&cluster.store.get_object(key).unwrap()).unwrap();
+    file.run_position == Some(RunPosition::Continued)
+}
+
+/// Compacts an expired secret in a recent delta above a damaged one, and then restores the damaged object.
+async fn compact_above_damage(format_level: FormatLevel) -> (Cluster, Server, Database) {
+    let mut cluster = Cluster::new(create_partitioned_config(0));
+    cluster.format_level = format_level;
+    let server = cluster.start_server("a", MemoryDisk::new()).await;
+    let mut database = cluster.create_database(&server).await;
+    create_partitions(&mut database).await;
+    let earlier_keys = cluster.list_layer_keys(&database);
+    write_data(&mut database, (1..200).step_by(40), b"row").await;
+    database.attachment.flush().await.unwrap();
+    let mut keys = cluster.list_layer_keys(&database).into_iter();
+    let key = keys.find(|key| !earlier_keys.contains(key)).unwrap();
+    let content = cluster.store.get_object(&key).unwrap();
+    cluster.store.corrupt_object(&key, 0);
+    database.attachment.evict().await.unwrap();
+    write_data(&mut database, [2], SECRET).await;
+    write_data(&mut database, [2], &[0; SECRET.len()]).await;
+    database.attachment.expire_versions(Lsn(4)).await.unwrap();
+    assert_eq!(database.attachment.compact().await.unwrap_err().code, ErrorCode::DataCorrupt);
+    cluster.store.set_object(&key, content);
+    (cluster, server, database)
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_merge_of_a_pruned_delta_is_marked_incomplete() {
+    let (cluster, server, database) = compact_above_damage(FormatLevel::LATEST).await;
+    assert!(!has_secret(&cluster, &database));
+    let earlier_keys = cluster.list_layer_keys(&database);
+    let pause = server.pause_at("compaction.before_manifest", &database);
+    database.start_compaction();
+    expect_timely(pause.wait_until_reached()).await;
+    let mut keys = cluster.list_layer_keys(&database);
+    keys.retain(|key| !earlier_keys.contains(key));
+    assert!(!keys.is_empty() && keys.iter().all(|key| is_marked_incomplete(&cluster, key)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_file_is_pruned_while_a_rollback_is_possible() {
+    let (cluster, _server, database) = compact_above_damage(FormatLevel::V2).await;
+    let keys = cluster.list_layer_keys(&database);
+    assert!(!keys.iter().any(|key| is_marked_incomplete(&cluster, key)));
+}
+
+/// A known issue: release 0.2.0 can take a pruned file for complete history.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the expired data is still stored")]
+async fn damage_keeps_no_expired_data_of_other_pages_before_the_finalization() {
+    let (cluster, _server, database) = compact_above_damage(FormatLevel::V2).await;
+    assert!(!has_secret(&cluster, &database), "the expired data is still stored");
 }
