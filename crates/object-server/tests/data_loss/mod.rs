@@ -114,8 +114,8 @@ async fn stopped_cluster_refuses_an_older_copy_of_the_directory() {
     start_node(&server, &directory).await.unwrap().put("other", "content").await.unwrap();
 }
 
-#[tokio::test]
-async fn sentinel_file_refuses_a_copy_in_use_without_stopping_its_running_nodes() {
+/// Returns whether a server and a controller that run on a copy can write after another node has refused it.
+async fn write_after_later_refusal() -> [bool; 2] {
     let (server, _) = start_with_copy().await;
     let directory = create_node_directory(&server).await;
     let server = switch_directory(server, "copy", |_| {}).await;
@@ -127,8 +127,25 @@ async fn sentinel_file_refuses_a_copy_in_use_without_stopping_its_running_nodes(
     running_node.put("other", "content").await.unwrap();
     start_node(&server, &directory).await.expect_err("the node accepts the older copy");
     let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
-    running_node.with_retry_policy(policy).get("other").await.unwrap();
-    controller.with_retry_policy(policy).get("other").await.unwrap();
+    let can_write =
+        async |node: Bucket| node.with_retry_policy(policy).put("other", "content").await.is_ok();
+    [can_write(running_node).await, can_write(controller).await]
+}
+
+#[tokio::test]
+async fn sentinel_file_refuses_a_copy_in_use_without_stopping_its_running_nodes() {
+    assert_eq!(write_after_later_refusal().await, [true; 2]);
+}
+
+/// A known issue: the bucket cannot tell an empty data directory from the restore of the previous test.
+#[tokio::test]
+#[should_panic(expected = "the nodes keep writing to the older copy")]
+async fn node_without_a_file_stops_at_a_later_refusal() {
+    assert_eq!(
+        write_after_later_refusal().await,
+        [false; 2],
+        "the nodes keep writing to the older copy"
+    );
 }
 
 #[tokio::test]
