@@ -59,7 +59,7 @@ impl Default for LogConfig {
     fn default() -> Self {
         Self {
             segment_policy: BatchPolicy {
-                min_interval: Duration::from_micros(1250),
+                min_interval: Duration::from_micros(2500),
                 target_bytes: 1 << 20,
                 max_in_flight_count: 32,
                 hedge_factor: Some(2.0),

@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// How many times its minimum the interval between segments becomes, at most.
-const MAX_INTERVAL_FACTOR: u32 = 16;
+const MAX_INTERVAL_FACTOR: u32 = 8;
 /// How many times their minimum the interval and the size of packs become, at most.
 const MAX_PACK_FACTOR: f64 = 2.0;
 

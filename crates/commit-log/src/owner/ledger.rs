@@ -26,6 +26,9 @@ pub struct LogStatistics {
     /// The part of `segment_count` that went only to log servers.
     pub replicated_segment_count: u64,
     pub segment_bytes: u64,
+    /// How often the oldest segment that is not durable has been stored, and has begun to wait for
+    /// a watermark.
+    pub watermark_wait_count: u64,
     pub bulk_pack_count: u64,
     pub bulk_pack_bytes: u64,
     pub hedged_request_count: u64,
@@ -42,7 +45,7 @@ pub struct LogStatistics {
     pub ensemble_change_count: u64,
     /// Gauge: the members of the ensemble that respond. It is 0 while segments go to object storage.
     pub responding_member_count: u64,
-    /// The segments, packs, checkpoints and headers that object storage has accepted.
+    /// The segments, watermarks, packs, checkpoints and headers that object storage has accepted.
     pub stored_object_count: u64,
     /// Gauge: the writes that are waiting for object storage.
     pub pending_write_count: u64,

@@ -41,7 +41,7 @@ use tokio::{
 
 use self::{
     checkpointer::run_checkpointer, confirmer::Confirmer, merger::run_merger,
-    replication::run_placement, shared::SharedState, watermark::write_watermarks, writer::Writer,
+    replication::run_placement, shared::SharedState, writer::Writer,
 };
 pub use self::{
     ledger::LogStatistics,
@@ -119,7 +119,6 @@ impl CommitLog {
         tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header, commands)));
         tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
         tasks.spawn(supervise_task(&shared, confirmer_task));
-        tasks.spawn(supervise_task(&shared, write_watermarks(shared.clone())));
         Ok(Self(Arc::new(LogHandle { shared, confirmer, recovery, tasks: Mutex::new(tasks) })))
     }
 

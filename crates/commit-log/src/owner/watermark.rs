@@ -1,49 +1,86 @@
-//! The task that records how far a log in object storage is durable.
+//! Records how far a log in object storage is stored, before that part is acknowledged.
 //!
 //! A segment proves that earlier ones were stored, but no segment does that for the last ones. Their
-//! loss would look like writes that never arrived. No commit waits for a watermark.
+//! loss would look like writes that never arrived. A watermark is sent only after the segments below
+//! it are stored, so no crash leaves it without them. Each has a key of its own.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    task::{Context, Poll},
+};
 
-use pagestore_bucket::{Bucket, BucketError, RetryPolicy};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use pagestore_bucket::{Bucket, BucketError};
 use pagestore_types::{LogId, envelope::StoredFormat};
-use tokio::time::{Instant, sleep_until};
 
-use super::{replication::Destination, shared::SharedState};
-use crate::format::{ObjectName, Watermark};
+use super::shared::SharedState;
+use crate::{
+    LogClosed,
+    format::{ObjectName, Watermark},
+    retry::{AdaptiveHedge, HedgedResult},
+};
 
-/// The shortest time between the starts of two writes.
-const WATERMARK_INTERVAL: Duration = Duration::from_millis(250);
+/// The segments that are stored while this many watermarks are in flight share the next one.
+const MAX_IN_FLIGHT_COUNT: usize = 4;
 
-pub(super) async fn write_watermarks(shared: Arc<SharedState>) {
-    // A retry sends the latest position.
-    let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
-    let bucket = shared.bucket.clone().with_retry_policy(single_attempt);
-    let mut durable_position = shared.durable_position.subscribe();
-    let mut next_write_time = Instant::now();
-    // A segment may have become durable before this task started.
-    durable_position.mark_changed();
-    loop {
-        let wait_until_due = async {
-            _ = durable_position.changed().await;
-            sleep_until(next_write_time).await;
+type WatermarkWrite = BoxFuture<'static, (u64, HedgedResult<Result<(), LogClosed>>)>;
+
+pub(super) struct WatermarkWriter {
+    /// The highest stored watermark, or the first position.
+    pub stored_position: u64,
+    started_position: u64,
+    writes: FuturesUnordered<WatermarkWrite>,
+    hedge: AdaptiveHedge,
+}
+
+impl WatermarkWriter {
+    pub fn new(shared: &SharedState, first_position: u64) -> Self {
+        Self {
+            stored_position: first_position,
+            started_position: first_position,
+            writes: FuturesUnordered::new(),
+            hedge: AdaptiveHedge::new(shared.config.segment_policy.hedge_factor),
+        }
+    }
+
+    /// Advances `stored_position` towards `segment_end`, below which all segments must be stored.
+    pub fn poll_writes(
+        &mut self,
+        context: &mut Context<'_>,
+        shared: &Arc<SharedState>,
+        segment_end: u64,
+    ) {
+        loop {
+            if self.started_position < segment_end && self.writes.len() < MAX_IN_FLIGHT_COUNT {
+                self.start_write(shared.clone(), segment_end);
+            }
+            let Poll::Ready(Some((position, result))) = self.writes.poll_next_unpin(context) else {
+                return;
+            };
+            // After an error the log has stopped.
+            if result.value.is_ok() {
+                self.stored_position = self.stored_position.max(position);
+                self.hedge.record_latency(&result);
+            }
+            if result.was_hedged {
+                shared.ledger.lock().statistics.hedged_request_count += 1;
+            }
+        }
+    }
+
+    fn start_write(&mut self, shared: Arc<SharedState>, position: u64) {
+        self.started_position = position;
+        let (log_id, hedge) = (shared.log_id, self.hedge.hedge.clone());
+        let write = async move {
+            let put = |bucket| async move { store_watermark(&bucket, log_id, position).await };
+            let bucket = &shared.runtimes.segments.bucket;
+            (position, hedge.run_request(|| shared.write_checked(bucket, put)).await)
         };
-        if shared.stopped.run_until_cancelled(wait_until_due).await.is_none() {
-            return;
-        }
-        let position = *durable_position.borrow_and_update();
-        next_write_time = Instant::now() + WATERMARK_INTERVAL;
-        // Log servers keep watermarks of their own, and a header proves everything below its trim.
-        if shared.get_current_destination() == Destination::Store
-            && shared.ledger.lock().statistics.untrimmed_segment_count > 0
-            && store_watermark(&bucket, shared.log_id, position).await.is_err()
-        {
-            durable_position.mark_changed();
-        }
+        self.writes.push(write.boxed());
     }
 }
 
-/// Every segment below `position` must be durable, in any destination.
+/// Every segment below `position` must be in object storage, or durable in another destination.
 pub(super) async fn store_watermark(
     bucket: &Bucket,
     log_id: LogId,

@@ -241,10 +241,10 @@ async fn lost_last_segments_are_reported() {
     for first_lost_position in [0, 2] {
         let fixture = Fixture::new().await;
         let failure = fixture.intercept_owner_puts(".watermark", Interception::Fail);
-        fixture.write_commits(FIRST, 1..=3).await;
-        sleep(Duration::from_secs(1)).await;
-        drop(failure);
-        sleep(Duration::from_millis(300)).await;
+        tokio::join!(fixture.write_commits(FIRST, 1..=3), async {
+            sleep(Duration::from_secs(1)).await;
+            drop(failure);
+        });
         let keys: Vec<_> = (first_lost_position..3).map(|it| fixture.get_segment_key(it)).collect();
         keys.iter().for_each(|key| fixture.store.remove_object(key));
         let result = fixture.recover(FIRST, 0).await;
@@ -253,23 +253,30 @@ async fn lost_last_segments_are_reported() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn watermarks_delay_no_commit_and_are_trimmed() {
+async fn watermarks_precede_acknowledgements_and_are_trimmed() {
     let fixture = Fixture::new().await;
-    let stall = fixture.intercept_owner_puts(".watermark", Interception::Stall);
-    sleep(Duration::from_secs(1)).await;
-    let write_commits = fixture.write_commits(FIRST, 1..=10);
-    tokio::time::timeout(Duration::from_secs(1), write_commits).await.unwrap();
-    drop(stall);
-    sleep(Duration::from_secs(1)).await;
-    assert_eq!(fixture.list_keys(".watermark").len(), 2);
+    fixture.write_commits(FIRST, 1..=10).await;
+    assert_eq!(fixture.list_keys(".watermark").len(), 10);
     advance_until_idle().await;
     assert_eq!(fixture.list_keys(".watermark"), [""; 0]);
     assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=10));
 }
 
-/// A commit is acknowledged before its watermark is stored.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the loss is not reported")]
+async fn owner_that_ends_before_a_segment_or_its_watermark_leaves_an_intact_log() {
+    for (extension, expected_lsn) in [(".segment", 1), (".watermark", 2)] {
+        let fixture = Fixture::new().await;
+        fixture.write_commits(FIRST, 1..=1).await;
+        let _stall = fixture.intercept_owner_puts(extension, Interception::Stall);
+        let ticket = fixture.append(FIRST, create_small_commit(2));
+        sleep(Duration::from_secs(1)).await;
+        assert!(!ticket.is_durable());
+        let expected = create_small_commits(1..=expected_lsn);
+        assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_segment_of_the_last_moment_is_reported() {
     let fixture = Fixture::new().await;
     let _stall = fixture.intercept_owner_puts(".watermark", Interception::Stall);

@@ -34,16 +34,16 @@ async fn every_kind_of_entry_is_recovered_in_order() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn commit_on_an_idle_log_takes_one_write_and_no_timer() {
+async fn commit_on_an_idle_log_takes_a_segment_a_watermark_and_no_timer() {
     let fixture = Fixture::new().await;
     fixture.store.take_requests();
     let start = Instant::now();
     fixture.write_commits(FIRST, 1..=10).await;
     // The store's two sleeps per request are each rounded up to a millisecond.
-    assert!(start.elapsed() <= (LATENCY + Duration::from_millis(1)) * 10);
+    assert!(start.elapsed() <= (LATENCY + Duration::from_millis(1)) * 20);
     let requests = fixture.store.take_requests();
-    assert_eq!(requests.iter().filter(|request| request.kind == RequestKind::Put).count(), 10);
-    assert!(requests.len() <= 12, "the header is read at most every 50 ms: {requests:?}");
+    assert_eq!(requests.iter().filter(|request| request.kind == RequestKind::Put).count(), 20);
+    assert!(requests.len() <= 23, "the header is read at most every 50 ms: {requests:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -208,7 +208,8 @@ async fn packs_are_paced_only_after_a_recent_small_commit() {
     let measure_large_commit = async |lsn| {
         let start_time = Instant::now();
         fixture.append(FIRST, create_commit(lsn, &[1 << 20; 40])).await.unwrap();
-        start_time.elapsed()
+        // The write of the watermark does not count.
+        start_time.elapsed() - (LATENCY + Duration::from_millis(1))
     };
     fixture.write_commits(SECOND, 1..=1).await;
     let paced_time = measure_large_commit(1).await;

@@ -87,6 +87,12 @@ async fn a_branch_with_a_flush_and_its_first_status_take_under_ten_round_trips()
     for index in 0..20 {
         parent.verify().await;
         sleep(Duration::from_millis(137 * index)).await;
+        // Catalog writes are serial, so a lease renewal in flight would add up to one round trip.
+        cluster.store.take_requests();
+        while !cluster.store.take_requests().iter().any(|request| request.key == "catalog/head") {
+            sleep(latency).await;
+        }
+        sleep(2 * latency).await;
         let start_time = Instant::now();
         let branch = create_branch(&cluster, parent.id, &format!("branch-{index}"), None).await;
         let creation_time = start_time.elapsed();

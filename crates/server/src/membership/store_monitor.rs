@@ -301,7 +301,7 @@ impl StoreMonitor {
 
 /// Measures how long requests to the commit log's storage have been pending without a success.
 struct LogProgress {
-    /// Segments and bulk packs. The segments may be on log servers.
+    /// Segments, waits for watermarks, and bulk packs. The segments may be on log servers.
     batch_count: u64,
     stored_object_count: u64,
     write_stall_start: Option<Instant>,
@@ -342,7 +342,9 @@ impl LogProgress {
     }
 
     fn measure_health(&mut self, statistics: LogStatistics) -> LogHealth {
-        let batch_count = statistics.segment_count + statistics.bulk_pack_count;
+        // A segment and its watermark count separately, so a stall is the duration of one request.
+        let batch_count =
+            statistics.segment_count + statistics.bulk_pack_count + statistics.watermark_wait_count;
         if std::mem::replace(&mut self.batch_count, batch_count) != batch_count {
             self.backlog_stall_start = None;
         }
@@ -373,10 +375,12 @@ impl LogProgress {
 mod tests {
     use std::sync::Arc;
 
-    use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
-    use pagestore_commit_log::LogConfig;
+    use pagestore_bucket::{Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind};
+    use pagestore_commit_log::{LogConfig, LogEntry, LogPayload};
     use pagestore_platform::SimulatedNetwork;
-    use pagestore_types::ClusterId;
+    use pagestore_types::{
+        ClusterId, DatabaseId, Generation, Lsn, WriterEpoch, WriterEpochStart, WriterToken,
+    };
 
     use super::*;
 
@@ -449,6 +453,31 @@ mod tests {
             let stall_s = monitor.measure_health_on_full_store().stall.as_secs();
             let expected = if failing_index.is_some() { 9..=10 } else { 0..=0 };
             assert!(expected.contains(&stall_s), "{store_count}, {failing_index:?}: {stall_s} s");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn segment_and_watermark_have_separate_stalls_that_later_segments_do_not_end() {
+        let latency = Duration::from_secs(2);
+        for (is_watermark_refused, expected_stall_s) in [(false, 1..=2), (true, 7..=8)] {
+            let stores = [MemoryStore::new()];
+            let (monitor, _) = create_monitor(&stores, Instant::now()).await;
+            stores[0].set_faults(MemoryFaults::with_latency(latency));
+            let filter = RequestFilter::new(RequestKind::Put, ".watermark");
+            let _refusal = is_watermark_refused
+                .then(|| stores[0].intercept_requests(filter, Interception::Fail));
+            let mut max_stall = Duration::ZERO;
+            for epoch in (1..=20).map(WriterEpoch) {
+                let start = WriterEpochStart { epoch, start_lsn: Lsn(0), token: WriterToken(1) };
+                drop(monitor.log.append(LogEntry {
+                    database_id: DatabaseId(1),
+                    generation: Generation(1),
+                    payload: LogPayload::WriterEpoch(start),
+                }));
+                max_stall = max_stall.max(monitor.measure_health().stall);
+                tokio::time::sleep(latency / 4).await;
+            }
+            assert!(expected_stall_s.contains(&max_stall.as_secs()), "max_stall is {max_stall:?}");
         }
     }
 

@@ -278,7 +278,8 @@ async fn a_log_that_is_replayed_in_batches_keeps_every_version() {
 async fn a_replay_that_fails_in_its_last_batch_leaves_no_layer() {
     let (cluster, a, b, database) = prepare_batched_replay().await;
     cluster.seal_log(&a).await;
-    let segment_keys = cluster.store.list_keys(&format!("logs/{}/0", a.log.get_id()));
+    let mut segment_keys = cluster.store.list_keys(&format!("logs/{}/0", a.log.get_id()));
+    segment_keys.retain(|key| key.ends_with(".segment"));
     let key = &segment_keys[segment_keys.len() - 2];
     cluster.store.corrupt_object(key, cluster.store.get_object(key).unwrap().len() - 1);
     let error = b.engine.attach(database.id, AttachMode::Ordered).await.err().unwrap();

@@ -15,7 +15,7 @@ use super::tail::Tail;
 use crate::{
     LogClosed,
     format::ObjectName,
-    owner::shared::SharedState,
+    owner::{shared::SharedState, watermark::WatermarkWriter},
     retry::{AdaptiveHedge, HedgedResult},
 };
 
@@ -23,16 +23,23 @@ type SegmentWrite = BoxFuture<'static, HedgedResult<Result<WriteOutcome, LogClos
 
 pub(super) struct StoreWriter {
     /// Every segment from this writer's first position up to here is stored.
-    pub stored_end: u64,
+    stored_end: u64,
     /// The writes of the positions from `stored_end`.
     writes: FuturesOrdered<SegmentWrite>,
     hedge: AdaptiveHedge,
+    watermarks: WatermarkWriter,
 }
 
 impl StoreWriter {
     pub fn new(shared: &SharedState, first_position: u64) -> Self {
         let hedge = AdaptiveHedge::new(shared.config.segment_policy.hedge_factor);
-        Self { stored_end: first_position, writes: FuturesOrdered::new(), hedge }
+        let watermarks = WatermarkWriter::new(shared, first_position);
+        Self { stored_end: first_position, writes: FuturesOrdered::new(), hedge, watermarks }
+    }
+
+    /// Returns the position below which the store has the segments and a watermark that proves it.
+    pub fn get_proven_end(&self) -> u64 {
+        self.watermarks.stored_position
     }
 
     pub fn estimate_queueing_delay(&self) -> Duration {
@@ -66,11 +73,15 @@ impl StoreWriter {
                 self.writes.push_front(std::future::pending().boxed());
                 return shared.fence("a seal occupies the position of the next segment");
             }
+            if self.stored_end == self.get_proven_end() {
+                shared.ledger.lock().statistics.watermark_wait_count += 1;
+            }
             self.stored_end += 1;
             self.hedge.record_latency(&result);
             if result.was_hedged {
                 shared.ledger.lock().statistics.hedged_request_count += 1;
             }
         }
+        self.watermarks.poll_writes(context, shared, self.stored_end);
     }
 }
