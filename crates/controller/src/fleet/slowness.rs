@@ -12,7 +12,8 @@ const MIN_LATENCY_RATIO: u32 = 4;
 const MIN_LATENCY_MARGIN: Duration = Duration::from_millis(100);
 /// A load explains slowness if it exceeds a load that was served fast by this factor and a margin.
 const MAX_LOAD_RATIO: u64 = 2;
-const READ_RATE_MARGIN_PER_S: u64 = 1000;
+/// It is half of the 1,000 reads/s that must count, because a sample of bursts can show half their rate.
+const READ_RATE_MARGIN_PER_S: u64 = 500;
 const INGEST_MARGIN_BYTES_PER_S: u64 = 1 << 20;
 /// The probes show the effect of a load within this time.
 const LOAD_CONFIRMATION_DELAY: Duration = Duration::from_secs(1);

@@ -198,15 +198,28 @@ async fn slowness_that_is_shared_or_spares_the_data_path_moves_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_server_that_slows_down_under_a_higher_load_keeps_its_databases() {
+    check_higher_load(Duration::ZERO).await;
+}
+
+/// The reads arrive in bursts, so the sampled rate depends on their phase in the sample interval.
+#[tokio::test(start_paused = true)]
+async fn a_higher_load_prevents_a_failover_at_every_phase_of_the_load_samples() {
+    for start_delay_ms in (100..1000).step_by(100) {
+        check_higher_load(Duration::from_millis(start_delay_ms)).await;
+    }
+}
+
+async fn check_higher_load(start_delay: Duration) {
     let cluster = start_cluster(2).await;
     let counter = cluster.create_counter("orders", 0).await;
+    sleep(start_delay).await;
     let processes = cluster.list_processes().await;
     cluster.network.set_response_delay("server-0", EXTRA_LATENCY);
     for _ in 0..25 {
         let results = join_all((0..1000).map(|_| counter.check_value())).await;
         results.into_iter().for_each(Result::unwrap);
     }
-    assert_eq!(cluster.list_processes().await, processes);
+    assert_eq!(cluster.list_processes().await, processes, "start_delay is {start_delay:?}");
 }
 
 #[tokio::test(start_paused = true)]
