@@ -32,6 +32,7 @@ use crate::{
     altered_upload::WriteId,
     backend::{ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
     cluster::BucketPairing,
+    cluster::SPACE_PROBE_PREFIX,
     memory::OverlayBackend,
     request_context::REQUEST_TARGET,
     retry::apply_timeout,
@@ -442,6 +443,7 @@ impl Bucket {
         }
         if let Err(RequestError::Full(_) | RequestError::Permanent(_)) = result
             && key.starts_with("databases/")
+            && !key.starts_with(SPACE_PROBE_PREFIX)
         {
             endpoint.identity.refused_database_writes.record_refusal(byte_count);
         }

@@ -14,6 +14,7 @@ mod tests;
 
 use std::time::Duration;
 
+pub(crate) use self::probe::SPACE_PROBE_PREFIX;
 use futures::{TryFutureExt, future::try_join_all};
 use marker::Store;
 pub use marker::{CLUSTER_KEY, ClusterMarker, StorePosition};

@@ -11,8 +11,11 @@ use pagestore_platform::Environment;
 
 use crate::{Bucket, BucketError, RetryPolicy, WriteOutcome, s3::RangeIgnored};
 
-/// The prefix of the objects of all probes. They contain no data of the cluster.
+/// The prefix of the objects of the start-up probes. They contain no data of the cluster.
 const PROBE_PREFIX: &str = "probes/";
+/// The same for probes of free space, to which a gateway's rule for the keys of databases must apply.
+/// `probes` is no database id, so listings of databases skip it.
+pub(crate) const SPACE_PROBE_PREFIX: &str = "databases/probes/";
 const DIRECTORY_NAMES: [&str; 2] = ["a", "b"];
 const KEY_SUFFIX: &str = "/pagestore-probe";
 /// How many writes with one condition compete.
@@ -105,7 +108,8 @@ impl Bucket {
         rand::fill(&mut content[..]);
         let content = &Bytes::from(content);
         // A gateway can have a rule for the keys of layers.
-        let key = &format!("{}layers{KEY_SUFFIX}", generate_prefix(environment));
+        let key =
+            &format!("{}layers{KEY_SUFFIX}", generate_prefix(SPACE_PROBE_PREFIX, environment));
         let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..self.retry_policy };
         let probes = self.split_into_stores().map(|(_, store)| async move {
             let result =
@@ -122,8 +126,8 @@ fn get_time_s(environment: &Environment) -> u64 {
     now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
-fn generate_prefix(environment: &Environment) -> String {
-    format!("{PROBE_PREFIX}{}-{:016x}/", get_time_s(environment), environment.generate_u64())
+fn generate_prefix(parent_prefix: &str, environment: &Environment) -> String {
+    format!("{parent_prefix}{}-{:016x}/", get_time_s(environment), environment.generate_u64())
 }
 
 /// `store` must be a handle of a single store.
@@ -133,13 +137,15 @@ pub(super) async fn probe_store(
 ) -> Result<(), ProbeError> {
     let now_s = get_time_s(environment);
     // The listing comes first, so that nothing is written through a wrong endpoint URL.
-    let mut expired_keys = list_keys(store, PROBE_PREFIX).await?;
+    let (mut expired_keys, space_probe_keys) =
+        try_join!(list_keys(store, PROBE_PREFIX), list_keys(store, SPACE_PROBE_PREFIX))?;
+    expired_keys.extend(space_probe_keys);
     expired_keys.retain(|key| {
         parse_creation_time_s(key)
             .is_some_and(|time_s| now_s.saturating_sub(time_s) > MAX_PROBE_AGE.as_secs())
     });
 
-    let prefix = generate_prefix(environment);
+    let prefix = generate_prefix(PROBE_PREFIX, environment);
     let keys = DIRECTORY_NAMES.map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
     let mut write_result = probe_writes_and_reads(store, &prefix, &keys).await;
     let mut keys = keys.to_vec();
@@ -172,7 +178,8 @@ async fn check_deletion(store: &Bucket, prefix: &str, key: &str) -> Result<(), P
 }
 
 fn parse_creation_time_s(key: &str) -> Option<u64> {
-    key.strip_prefix(PROBE_PREFIX)?.strip_suffix(KEY_SUFFIX)?.split_once('-')?.0.parse().ok()
+    let name = key.strip_prefix(PROBE_PREFIX).or_else(|| key.strip_prefix(SPACE_PROBE_PREFIX))?;
+    name.strip_suffix(KEY_SUFFIX)?.split_once('-')?.0.parse().ok()
 }
 
 /// Each read is sent before and after a change, so a cache would return the earlier response.

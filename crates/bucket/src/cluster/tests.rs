@@ -155,11 +155,15 @@ async fn restarted_node_waits_for_its_cluster_and_creates_none() {
 async fn removes_the_objects_of_old_probes_only() {
     let store = MemoryStore::new();
     let kept_keys = ["probes/1-0/a/other", "probes/99999999999-0/a/pagestore-probe"];
-    for key in kept_keys.iter().chain(&["probes/1-0/a/pagestore-probe"]) {
+    for key in kept_keys
+        .iter()
+        .chain(&["probes/1-0/a/pagestore-probe", "databases/probes/1-0/layers/pagestore-probe"])
+    {
         store.set_object(key, "content");
     }
     verify_stores(&[&store], &[]).await.unwrap();
     assert_eq!(store.list_keys("probes/"), kept_keys);
+    assert_eq!(store.list_keys("databases/"), [""; 0]);
 }
 
 struct FaultyBackend {

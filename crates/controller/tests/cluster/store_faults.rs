@@ -6,7 +6,9 @@ use futures::future::join_all;
 use pagestore_bucket::{Interception, InterceptionHandle, RequestFilter, RequestKind};
 use pagestore_client::{Commit, Lsn, Operation, RecordBatchBuilder, WriterToken};
 use pagestore_manifest::get_manifest_key;
+use pagestore_platform::Environment;
 use pagestore_protocol::control::ServerState;
+use pagestore_server::ServerSettings;
 use tokio::time::{sleep, timeout};
 
 use crate::{drain::start_log_server, harness::*};
@@ -82,7 +84,7 @@ async fn server_whose_gateway_refuses_large_writes_is_failed_over() {
     let server = cluster.client.get_database(counter.id).await.unwrap().server;
     assert_eq!(server.id, get_server_id(1));
     sleep(Duration::from_secs(10)).await;
-    assert_eq!(cluster.store.list_keys("probes/"), [""; 0]);
+    assert_eq!(cluster.store.list_keys("databases/probes/"), [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -231,15 +233,62 @@ async fn refusal_of_the_layers_of_all_servers_or_of_one_database_causes_no_failo
     }
 }
 
-/// The probes are outside `databases/`, so they succeed.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the database cannot flush")]
 async fn server_whose_gateway_refuses_only_the_keys_of_databases_is_failed_over() {
     let cluster = Cluster::start(2).await;
     let counter = cluster.create_counter("orders", 0).await;
+    check_flush_through_gateway(&cluster, &counter, Interception::RefuseAbove(0)).await;
+}
+
+/// A known issue: a timeout starts no probe.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the database cannot flush")]
+async fn server_whose_gateway_lets_only_the_writes_of_databases_time_out_is_failed_over() {
+    let cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    check_flush_through_gateway(&cluster, &counter, Interception::Stall).await;
+}
+
+/// A known issue: no probe exceeds 16 MiB.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the database cannot flush")]
+async fn server_whose_gateway_refuses_only_layers_above_16_mib_is_failed_over() {
+    const PAGE_BYTES: usize = 512;
+    const PAGES_PER_MIB: u64 = (1 << 20) / PAGE_BYTES as u64;
+    let mut cluster = Cluster::start(0).await;
+    for index in 0..2 {
+        // This memory limit gives a `target_layer_bytes` of 32 MiB.
+        let storage = ServerSettings::new(get_server_id(index), 4 << 30, 0).storage;
+        cluster.start_server_with(index, |it| it.settings.storage = storage);
+    }
+    sleep(Duration::from_secs(30)).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    let epoch = counter.database.open_epoch(WriterToken(2)).await.unwrap().epoch;
+    let environment = Environment::simulated(&cluster.network, "writer");
+    for index in 1..=18 {
+        let (mut records, page_count) =
+            (RecordBatchBuilder::default(), (index + 1) * PAGES_PER_MIB);
+        for page in index * PAGES_PER_MIB..page_count {
+            let words = (0..PAGE_BYTES / 8).map(|_| environment.generate_u64());
+            let data = Vec::from_iter(words.flat_map(u64::to_le_bytes));
+            records.push(page, Operation::Image { data: &data });
+        }
+        let (previous_lsn, lsn) = (Lsn(index), Lsn(index + 1));
+        let commit = Commit { previous_lsn, lsn, page_count, batches: records.finish() };
+        counter.database.commit(epoch, commit).await.unwrap();
+    }
+    check_flush_through_gateway(&cluster, &counter, Interception::RefuseAbove(16 << 20)).await;
+}
+
+/// Applies `interception` to the PUTs of server 0 below `databases/`, and expects a flush to succeed.
+async fn check_flush_through_gateway(
+    cluster: &Cluster,
+    counter: &Counter,
+    interception: Interception,
+) {
     let filter =
         RequestFilter::new(RequestKind::Put, "databases/").with_client(cluster.get_store_client(0));
-    let _refusal = cluster.store.intercept_requests(filter, Interception::RefuseAbove(0));
+    let _refusal = cluster.store.intercept_requests(filter, interception);
     let flush = timeout(Duration::from_secs(120), counter.database.flush()).await;
     assert!(matches!(flush, Ok(Ok(()))), "the database cannot flush");
 }
