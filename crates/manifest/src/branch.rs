@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_types::{
-    BranchPoint, CommitInfo, DatabaseId, DatabaseSettings, Lsn, ServerAddress, Timestamp,
-    WriterEpoch, WriterEpochStart, WriterToken, envelope::FormatLevel,
+    BranchPoint, CommitInfo, DatabaseId, DatabaseSettings, Generation, Lsn, ServerAddress,
+    Timestamp, WriterEpoch, WriterEpochStart, WriterToken, envelope::FormatLevel,
 };
 
 use crate::{LayerDescriptor, LayerOrigin, Manifest, RESTORED_GENERATION, VersionHold};
@@ -21,6 +21,11 @@ pub const MIN_UNDELETE_HOLD_S: u64 = 60;
 /// from the epochs of another database that had the same name, and from those that a restore has discarded.
 pub fn generate_first_epoch(last_epoch: WriterEpoch, now: Timestamp, random: u64) -> WriterEpoch {
     WriterEpoch(last_epoch.0.max(now.min(MAX_EPOCH_TIME).0) + 1 + random % MAX_EPOCH_GAP)
+}
+
+/// Returns an upper bound of the epochs that a database's own attachments before `generation` have opened.
+pub fn compute_epoch_bound(generation: Generation, now: Timestamp) -> WriterEpoch {
+    WriterEpoch(now.min(MAX_EPOCH_TIME).0 + generation.0.saturating_sub(1) * MAX_EPOCH_GAP)
 }
 
 /// Returns whether no writer has opened an epoch or committed in the database `id`, which has `epochs`

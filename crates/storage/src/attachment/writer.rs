@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pagestore_commit_log::LogPayload;
 use pagestore_layers::MemoryLayer;
-use pagestore_manifest::{generate_first_epoch, has_had_no_writer};
+use pagestore_manifest::{compute_epoch_bound, generate_first_epoch, has_had_no_writer};
 use pagestore_types::{
     ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterEpochStart, WriterToken,
 };
@@ -170,6 +170,11 @@ impl Attachment {
         let last_epoch = get_last_epoch(&admission.writer_epochs);
         let epoch = match std::mem::replace(&mut admission.has_opened_writer, true) {
             true => last_epoch.next(),
+            // A rebuilt manifest lacks the epochs of the earlier attachments.
+            false if last_epoch == WriterEpoch::ZERO => {
+                let now = self.store.process.environment.get_cluster_time().earliest;
+                self.generate_first_epoch(compute_epoch_bound(self.get_generation(), now))
+            }
             false => self.generate_first_epoch(last_epoch),
         };
         let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };

@@ -10,7 +10,7 @@ use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::control::{DatabaseUpdate, DefaultsUpdate};
 use pagestore_recovery::Outcome;
-use pagestore_types::envelope::FormatLevel;
+use pagestore_types::{DatabaseId, envelope::FormatLevel};
 use tokio::time::{sleep, timeout};
 
 use super::snapshot::*;
@@ -186,4 +186,42 @@ async fn a_recovery_at_format_level_2_repeats_no_retention_version() {
 #[tokio::test(start_paused = true)]
 async fn a_second_recovery_at_format_level_2_repeats_no_retention_version() {
     check_unstored_retention_versions(2).await;
+}
+
+async fn check_epoch_after_rebuild(is_branch: bool) {
+    let cluster = Cluster::start(2).await;
+    let mut id = cluster.create_counter("orders", 0).await.id;
+    let open_epoch = async |cluster: &Cluster, id: DatabaseId| {
+        let database = cluster.client.open_database(id).await.unwrap();
+        database.open_writer().await.unwrap().get_epoch()
+    };
+    // Each attachment puts the epochs further ahead of the time.
+    for index in 0..20 {
+        cluster.client.move_database(id, get_server_id(index % 2)).await.unwrap();
+        open_epoch(&cluster, id).await;
+    }
+    if is_branch {
+        id = cluster.client.create_branch(id, parse_name("branch"), None).await.unwrap().id;
+    }
+    let epoch = open_epoch(&cluster, id).await;
+    cluster.client.open_database(id).await.unwrap().detach().await.unwrap();
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.remove(&get_manifest_key(id));
+    snapshot.run_recovery(false).await.unwrap();
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    let new_epoch = open_epoch(&cluster, id).await;
+    assert!(new_epoch > epoch, "the epoch has fallen from {epoch} to {new_epoch}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_epoch_rises_after_the_rebuild_of_a_manifest() {
+    check_epoch_after_rebuild(false).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the epoch has fallen")]
+async fn the_epoch_rises_after_the_rebuild_of_the_manifest_of_a_branch() {
+    check_epoch_after_rebuild(true).await;
 }
