@@ -127,6 +127,7 @@ impl Server {
         let mut tasks = JoinSet::new();
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let (report_sender, reports) = watch::channel(LoadReport::default());
+        let suspension_monitor = SuspensionMonitor::new(environment.clone());
         let state = Arc::new(ServerState {
             load_reports: reports.clone(),
             completed_calls: Default::default(),
@@ -137,11 +138,12 @@ impl Server {
             },
             resources: FrontEndResources::new(&scheduler, &settings, disk_time.clone()),
             ownership_lease: OwnershipLease::new(membership.has_controllers()),
-            suspension_monitor: SuspensionMonitor::new(environment.clone()),
+            suspension_monitor: suspension_monitor.clone(),
             failpoint_control: FailpointControl::new(failpoints),
             reservations: Reservations::new(
                 environment.clone(),
                 authenticator.clone(),
+                suspension_monitor,
                 &settings.storage,
             ),
             authenticator: authenticator.clone(),

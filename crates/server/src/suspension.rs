@@ -24,6 +24,7 @@ use futures::{FutureExt, future::BoxFuture};
 use pagestore_commit_log::CommitLog;
 use pagestore_platform::Environment;
 use pagestore_types::Timestamp;
+use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -44,6 +45,8 @@ pub(crate) struct SuspensionMonitor {
     /// The same deadline on the wall clock.
     wall_deadline_us: AtomicU64,
     deadline_signal: Notify,
+    /// The sum of the periods between a deadline and its extension. It is locked while `deadline_ms` changes.
+    suspended_duration: Mutex<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +63,7 @@ impl SuspensionMonitor {
             deadline_ms: 0.into(),
             wall_deadline_us: 0.into(),
             deadline_signal: Notify::new(),
+            suspended_duration: Mutex::default(),
         })
     }
 
@@ -114,8 +118,22 @@ impl SuspensionMonitor {
         }
     }
 
+    /// Returns the total time in which the process has been unable to respond, a current gap included.
+    pub fn measure_suspended_duration(&self) -> Duration {
+        let suspended_duration = self.suspended_duration.lock();
+        *suspended_duration + self.measure_time_past_deadline(Instant::now())
+    }
+
+    fn measure_time_past_deadline(&self, time: Instant) -> Duration {
+        let deadline = self.start_time + Duration::from_millis(self.deadline_ms.load(Relaxed));
+        time.saturating_duration_since(deadline)
+    }
+
     fn extend_deadline(&self, Tick { time, wall_time }: Tick) {
-        self.deadline_ms.store((time + MAX_GAP - self.start_time).as_millis() as u64, Relaxed);
+        let (deadline, mut suspended_duration) = (time + MAX_GAP, self.suspended_duration.lock());
+        *suspended_duration += self.measure_time_past_deadline(deadline.min(Instant::now()));
+        self.deadline_ms.store((deadline - self.start_time).as_millis() as u64, Relaxed);
+        drop(suspended_duration);
         self.wall_deadline_us.store(wall_time.saturating_add(MAX_GAP).0, Relaxed);
         self.deadline_signal.notify_waiters();
     }

@@ -8,8 +8,10 @@ use pagestore_client::{
     Database, LimitsUpdate, Lsn, PageSize, ReservationRequest, TransactionStart, VersionQuery,
     WriterToken,
 };
+use pagestore_protocol::control::ServerRequest;
 use pagestore_transfer::{HeldVersion, PageSource, Result, load_database};
-use tokio::time::{Instant, sleep};
+use pagestore_types::ServerAddress;
+use tokio::time::{Instant, advance, sleep};
 
 use crate::{branches::add_value, harness::*};
 
@@ -64,6 +66,48 @@ async fn a_move_keeps_a_reservation_and_does_not_prolong_it() {
         sleep(Duration::from_secs(idle_s)).await;
         assert_eq!(reserve(2).await, idle_s > 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_suspension_of_the_server_does_not_count_against_a_reservation() {
+    let cluster = Cluster::start(1).await;
+    let database = cluster.create_counter("orders", 0).await.database;
+    assert!(request_lock(&database, 1, 1).await);
+    let wait_for_lock = async {
+        assert!(request_lock(&database, 2, 2).await);
+        Instant::now()
+    };
+    let suspend_server = async {
+        sleep(Duration::from_millis(100)).await;
+        advance(2 * LOCK_DURATION).await;
+        Instant::now()
+    };
+    let (grant_time, resume_time) = join(wait_for_lock, suspend_server).await;
+    let renewal_period = grant_time - resume_time;
+    assert!((LOCK_DURATION * 2 / 3..LOCK_DURATION).contains(&renewal_period), "{renewal_period:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_keeps_a_reservation_through_a_suspension_during_its_handover() {
+    let cluster = Cluster::start(2).await;
+    let database = cluster.create_counter("orders", 0).await.database;
+    let reserve_commit = async |holder_id| {
+        let outcome = database.reserve_commit(holder_id, Lsn(1), Duration::from_secs(60));
+        outcome.await.unwrap().is_granted
+    };
+    assert!(reserve_commit(1).await);
+    let successor = Some(ServerAddress { id: get_server_id(1), address: "server-1:1".into() });
+    let release = ServerRequest::Release { successor, has_read_period: false };
+    cluster.network.set_paused("server-1", true);
+    let suspend_servers = async {
+        sleep(Duration::from_millis(100)).await;
+        advance(Duration::from_secs(3)).await;
+        sleep(Duration::from_millis(10)).await;
+        cluster.network.set_paused("server-1", false);
+    };
+    join(cluster.call_server(0, database.get_id(), release), suspend_servers).await.0.unwrap();
+    assert!(!reserve_commit(2).await, "the move has dropped the reservation");
+    assert_eq!(database.get_server().id, get_server_id(1));
 }
 
 #[tokio::test(start_paused = true)]

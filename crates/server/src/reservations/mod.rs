@@ -5,6 +5,7 @@
 //!   duration or its token. While a request waits, only the first one can become the holder.
 //! - A commit ends it when it is admitted, so that the next holder's epoch is logged beside it. That
 //!   holder is answered only once both are durable.
+//! - A suspension of this process, in which no renewal is received, does not count toward its duration.
 //! - Commits do not check it: writer epochs and `previous_lsn` keep the log correct without it.
 //! - It is held in memory. A move hands it to the destination before that can serve the database,
 //!   and a failover drops it.
@@ -33,7 +34,9 @@ use tokio::{
 };
 
 use self::queue::{Holder, Queue, Waiter};
-use crate::{state::get_wait_timeout, token_lifetime::limit_to_token_lifetime};
+use crate::{
+    state::get_wait_timeout, suspension::SuspensionMonitor, token_lifetime::limit_to_token_lifetime,
+};
 
 const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(60);
 const MAX_WAITER_COUNT: usize = 1024;
@@ -44,6 +47,7 @@ pub(crate) struct Reservations {
     queues: Mutex<HashMap<DatabaseId, Queue>>,
     environment: Environment,
     authenticator: Authenticator,
+    suspension_monitor: Arc<SuspensionMonitor>,
     max_commit_bytes: u64,
     max_streamed_commit_bytes: u64,
 }
@@ -71,6 +75,7 @@ impl Reservations {
     pub fn new(
         environment: Environment,
         authenticator: Authenticator,
+        suspension_monitor: Arc<SuspensionMonitor>,
         config: &StorageConfig,
     ) -> Self {
         let &StorageConfig { max_commit_bytes, max_streamed_commit_bytes, .. } = config;
@@ -78,6 +83,7 @@ impl Reservations {
             queues: Mutex::default(),
             environment,
             authenticator,
+            suspension_monitor,
             max_commit_bytes,
             max_streamed_commit_bytes,
         }
@@ -85,12 +91,17 @@ impl Reservations {
 
     fn update_queue<T>(&self, database_id: DatabaseId, update: impl FnOnce(&mut Queue) -> T) -> T {
         let mut queues = self.queues.lock();
+        let suspended_duration = self.suspension_monitor.measure_suspended_duration();
         if queues.len() == queues.capacity() {
-            queues.retain(|_, queue| !queue.is_unused());
+            queues.retain(|_, queue| {
+                queue.exclude_suspensions(suspended_duration);
+                !queue.is_unused()
+            });
             let queue_count = queues.len();
             queues.reserve(queue_count);
         }
         let queue = queues.entry(database_id).or_default();
+        queue.exclude_suspensions(suspended_duration);
         if let Some(holder) = &mut queue.holder
             && let Some(key_id) = holder.get_signing_key_id()
             && self.authenticator.find_key_removal(key_id).is_none()
@@ -282,16 +293,31 @@ impl Reservations {
         let attachment = engine.get_attachment(database_id);
         let (attach_time, admitted_lsn) = attachment
             .map_or((Instant::now(), Lsn::ZERO), |it| (it.get_start_time(), it.get_admitted_lsn()));
-        let holder = self.update_queue(database_id, |queue| {
+        let (start_time, holder) = self.update_queue(database_id, |queue| {
             queue.expire_holder(attach_time, admitted_lsn);
             queue.release_count += 1;
             queue.wake_first_waiter();
-            queue.get_holder(admitted_lsn)
+            (Instant::now(), queue.get_holder(admitted_lsn))
         });
         let _release = self.update_on_drop(database_id, |queue| queue.release_count -= 1);
         if let (Some(holder), Some(successor)) = (holder, &successor) {
-            let handover = self.hand_over(database_id, holder, &successor.address);
-            let result = timeout(HANDOVER_TIMEOUT, handover).await;
+            let remaining_duration = match holder.request_count {
+                0 => holder.expiration_time.saturating_duration_since(start_time),
+                _ => holder.duration,
+            };
+            let hand_over = || {
+                let handover =
+                    self.hand_over(database_id, holder, remaining_duration, &successor.address);
+                timeout(HANDOVER_TIMEOUT, handover)
+            };
+            let suspended_duration = self.suspension_monitor.measure_suspended_duration();
+            let mut result = hand_over().await;
+            // A timeout during a suspension of this process is no failure of the destination.
+            if !matches!(result, Ok(Ok(())))
+                && self.suspension_monitor.measure_suspended_duration() > suspended_duration
+            {
+                result = hand_over().await;
+            }
             if !matches!(result, Ok(Ok(()))) {
                 tracing::warn!(%database_id, ?result, "moving without the commit reservation");
             }
@@ -310,12 +336,9 @@ impl Reservations {
         &self,
         database_id: DatabaseId,
         holder: Holder,
+        remaining_duration: Duration,
         address: &str,
     ) -> Result<(), ApiError> {
-        let remaining_duration = match holder.request_count {
-            0 => holder.expiration_time.saturating_duration_since(Instant::now()),
-            _ => holder.duration,
-        };
         let request = ServerRequest::AdoptReservation {
             holder_id: holder.id,
             previous_lsn: holder.previous_lsn,

@@ -47,9 +47,21 @@ pub(super) struct Queue {
     pub waiters: VecDeque<Waiter>,
     /// While the database is being released, nothing is granted or ended.
     pub release_count: usize,
+    /// The highest argument of [`Self::exclude_suspensions`].
+    suspended_duration: Duration,
 }
 
 impl Queue {
+    /// Postpones the expiration by the increase of the process's total `suspended_duration`.
+    pub fn exclude_suspensions(&mut self, suspended_duration: Duration) {
+        let delay = suspended_duration.saturating_sub(self.suspended_duration);
+        self.suspended_duration += delay;
+        if let Some(holder) = self.holder.as_mut().filter(|holder| !holder.duration.is_zero()) {
+            holder.expiration_time += delay;
+            holder.adoption_time = holder.adoption_time.map(|time| time + delay);
+        }
+    }
+
     pub fn get_holder(&self, admitted_lsn: Lsn) -> Option<Holder> {
         self.holder.filter(|holder| {
             (holder.is_starting || holder.previous_lsn >= admitted_lsn)
