@@ -50,6 +50,9 @@ pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(28_500);
 /// A longer drain shortens the engine's timeout, so it continues only while databases keep leaving.
 const STALLED_DRAIN_TIMEOUT: Duration = Duration::from_secs(6);
 const DRAIN_PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// How long the reservations of databases that the drain has not moved delay the shutdown.
+const RESERVATION_END_TIMEOUT: Duration = Duration::from_secs(3);
+const DRAIN_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A running page server. Dropping it closes its listener and connections and stops heartbeats.
 pub struct Server {
@@ -264,7 +267,7 @@ impl Server {
         engine.prepare_restart(drain_timeout * 2 / 3);
         tokio::select! {
             biased;
-            () = self.membership.drain(drain_timeout) => {}
+            () = self.drain_databases(drain_timeout) => {}
             () = wait_until_drain_stalls(&engine) => tracing::warn!("the drain has stalled"),
         }
         let engine_timeout = ENGINE_SHUTDOWN_TIMEOUT.min(deadline - Instant::now());
@@ -276,6 +279,24 @@ impl Server {
             }
         };
         self.run_shutdown_step("seal the commit log", LOG_CLOSE_TIMEOUT, close_log).await;
+    }
+
+    /// The controller can be unavailable, or see no destination, for a moment. An exit would then drop
+    /// the reservations, so the request is repeated while their holders finish.
+    async fn drain_databases(&self, drain_timeout: Duration) {
+        let deadline = Instant::now() + drain_timeout;
+        self.membership.drain(drain_timeout).await;
+        let repeat_drain = async {
+            loop {
+                sleep(DRAIN_RETRY_INTERVAL).await;
+                self.membership.drain(drain_timeout).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.state.reservations.finish_reservations(&self.state.engine) => {}
+            _ = timeout(RESERVATION_END_TIMEOUT.min(deadline - Instant::now()), repeat_drain) => {}
+        }
     }
 
     /// The timer is on the calling runtime, so it fires even if the foreground threads are stuck.

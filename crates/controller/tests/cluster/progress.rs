@@ -110,6 +110,61 @@ async fn a_move_keeps_a_reservation_through_a_suspension_during_its_handover() {
     assert_eq!(database.get_server().id, get_server_id(1));
 }
 
+/// Stops server-0 at 2.5 s of a period of 3 s in which another node does not reach the store.
+async fn check_shutdown_during_disconnection(get_store_client: fn(&Cluster) -> String) {
+    let mut cluster = Cluster::start(2).await;
+    let database = cluster.create_counter("orders", 0).await.database;
+    let reserve_commit = async |holder_id| {
+        let outcome = database.reserve_commit(holder_id, Lsn(1), Duration::from_secs(60));
+        outcome.await.unwrap().is_granted
+    };
+    assert!(reserve_commit(1).await);
+    let store_client = get_store_client(&cluster);
+    let mut other_counter = cluster.create_counter("other", 1).await;
+    cluster.store.set_disconnected(&store_client, true);
+    tokio::spawn(async move { other_counter.increment().await });
+    sleep(Duration::from_millis(2500)).await;
+    let exit = cluster.terminate_server(0);
+    sleep(Duration::from_millis(500)).await;
+    cluster.store.set_disconnected(&store_client, false);
+    exit.await;
+    assert!(!reserve_commit(2).await, "the shutdown has dropped the reservation");
+    assert_eq!(database.get_server().id, get_server_id(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shutdown_keeps_a_reservation_through_a_short_fault_of_the_destination() {
+    check_shutdown_during_disconnection(|cluster| cluster.get_store_client(1)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shutdown_keeps_a_reservation_through_a_short_fault_of_the_controller() {
+    check_shutdown_during_disconnection(|_| CONTROLLER.to_owned()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_only_server_waits_up_to_three_seconds_for_a_holder_and_grants_no_further_reservation()
+{
+    for (is_released, expected_exit_ms) in [(true, 1000..2000), (false, 3000..4000)] {
+        let mut cluster = Cluster::start(1).await;
+        let database = cluster.create_counter("orders", 0).await.database;
+        database.reserve_commit(1, Lsn(1), Duration::from_secs(60)).await.unwrap();
+        let (start_time, exit) = (Instant::now(), cluster.terminate_server(0));
+        let finish_transaction = async {
+            sleep(Duration::from_secs(1)).await;
+            let duration = Duration::from_secs(if is_released { 0 } else { 60 });
+            database.reserve_commit(1, Lsn(1), duration).await.unwrap();
+        };
+        tokio::select! {
+            biased;
+            _ = join(request_lock(&database, 2, 2), finish_transaction) => panic!("the request of holder 2 was answered"),
+            () = exit => {}
+        }
+        let exit_ms = start_time.elapsed().as_millis();
+        assert!(expected_exit_ms.contains(&exit_ms), "the exit took {exit_ms} ms");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_rewind_gets_its_turn_behind_a_long_queue_of_writers() {
     let cluster = Cluster::start(1).await;

@@ -8,13 +8,20 @@
 //! - A suspension of this process, in which no renewal is received, does not count toward its duration.
 //! - Commits do not check it: writer epochs and `previous_lsn` keep the log correct without it.
 //! - It is held in memory. A move hands it to the destination before that can serve the database,
-//!   and a failover drops it.
+//!   and a failover drops it. A shutdown without a move waits for a limited time until it has ended.
 //! - Every reply is confirmed, so its LSN includes each commit acknowledged before the request.
 //! - `queues` is not locked across an `await`.
 
 mod queue;
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use pagestore_platform::Environment;
 use pagestore_protocol::{
@@ -30,7 +37,7 @@ use pagestore_types::{
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use self::queue::{Holder, Queue, Waiter};
@@ -42,9 +49,12 @@ const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(60);
 const MAX_WAITER_COUNT: usize = 1024;
 /// How long a move is delayed for a destination that does not answer.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
+const HOLDER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Reservations {
     queues: Mutex<HashMap<DatabaseId, Queue>>,
+    /// Set before the process exits. From then on, only current holders' requests are granted.
+    is_closing: AtomicBool,
     environment: Environment,
     authenticator: Authenticator,
     suspension_monitor: Arc<SuspensionMonitor>,
@@ -81,6 +91,7 @@ impl Reservations {
         let &StorageConfig { max_commit_bytes, max_streamed_commit_bytes, .. } = config;
         Self {
             queues: Mutex::default(),
+            is_closing: AtomicBool::new(false),
             environment,
             authenticator,
             suspension_monitor,
@@ -243,19 +254,27 @@ impl Reservations {
         let _waiter = self.update_on_drop(database_id, |queue| queue.remove_waiter(&signal));
         let mut pending_epoch = None;
         loop {
-            let (is_holder, position, holder) = self.update_open_queue(database_id, |queue| {
-                let admitted_lsn = attachment.get_admitted_lsn();
-                queue.expire_holder(attachment.get_start_time(), admitted_lsn);
-                let position =
-                    queue.find_waiter(&signal).filter(|_| request.accepts_lsn(admitted_lsn));
-                let is_holder = position.is_some()
-                    && attachment.is_active()
-                    && queue.start_request(request.holder_id, duration, admitted_lsn);
-                if is_holder && let Some(holder) = &mut queue.holder {
-                    holder.token = self.get_token_end(principal.get_grant());
-                }
-                (is_holder, position, queue.get_holder(admitted_lsn))
-            })?;
+            let (is_holder, position, holder) =
+                self.update_open_queue(database_id, |queue| {
+                    let admitted_lsn = attachment.get_admitted_lsn();
+                    queue.expire_holder(attachment.get_start_time(), admitted_lsn);
+                    if self.is_closing.load(Relaxed)
+                        && queue
+                            .get_holder(admitted_lsn)
+                            .is_none_or(|it| it.id != request.holder_id)
+                    {
+                        return Err(ApiError::unavailable("the server is shutting down"));
+                    }
+                    let position =
+                        queue.find_waiter(&signal).filter(|_| request.accepts_lsn(admitted_lsn));
+                    let is_holder = position.is_some()
+                        && attachment.is_active()
+                        && queue.start_request(request.holder_id, duration, admitted_lsn);
+                    if is_holder && let Some(holder) = &mut queue.holder {
+                        holder.token = self.get_token_end(principal.get_grant());
+                    }
+                    Ok((is_holder, position, queue.get_holder(admitted_lsn)))
+                })??;
             if is_holder
                 || position.is_none()
                 || Instant::now() >= deadline
@@ -278,6 +297,27 @@ impl Reservations {
                 () = self.wait_for_key_removal(holder) => None,
                 () = sleep_until(expiration_time) => None,
             };
+        }
+    }
+
+    /// Grants no further reservation, and returns once those of all attached databases have ended or moved.
+    pub async fn finish_reservations(&self, engine: &Arc<StorageEngine>) {
+        self.is_closing.store(true, Relaxed);
+        let mut database_ids = Vec::from_iter(self.queues.lock().keys().copied());
+        loop {
+            database_ids.retain(|&id| {
+                engine.get_attachment(id).filter(|it| it.is_active()).is_some_and(|attachment| {
+                    self.update_queue(id, |queue| {
+                        let admitted_lsn = attachment.get_admitted_lsn();
+                        queue.expire_holder(attachment.get_start_time(), admitted_lsn);
+                        queue.get_holder(admitted_lsn).is_some()
+                    })
+                })
+            });
+            if database_ids.is_empty() {
+                return;
+            }
+            sleep(HOLDER_POLL_INTERVAL).await;
         }
     }
 
