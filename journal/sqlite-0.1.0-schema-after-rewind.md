@@ -39,4 +39,10 @@ the first page, so it acts alike in both, unless it gets an error or a page that
 | Accept if the change counter has risen by the number of commits. | A rewind that undoes an earlier one can raise it by exactly that. |
 | Keep the bound in an expired hold below level 3. | It is absent at the first attach after an upgrade, which is when such processes exist. |
 
-Reading the cookie of each FTS5 table would end the refusal after a changed FTS5 setting, though not after an expiry. That is possible, and is not built.
+**The FTS5 cookie.** A change was written that reads the cookie of each FTS5 table, and accepts other settings if it has risen. It was discarded, because it gives wrong answers.
+A connection that reloads the settings keeps a `rank` that they no longer have. With SQLite 3.40.1 and a local file, a connection had `bm25(9)`, the file was rewound, and `automerge` was set twice.
+That connection then ranked a row at -0.95, and a new one at -0.42. `..._ends_at_an_undone_fts5_rank_despite_a_higher_cookie` guards against it. A correct server would also have to parse and compare the keys of the settings,
+and would still refuse an expired version. That was judged riskier than the restart that it saves.
+
+The expected failure `..._passes_a_changed_fts5_setting_after_a_move` used to change a byte of the schema page, which no correct fix could accept. It now commits files that SQLite has written.
+`..._passes_a_single_commit_after_an_expiry_and_a_move` is the one for an expired version.

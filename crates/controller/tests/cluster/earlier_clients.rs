@@ -184,19 +184,63 @@ async fn feed_of_release_0_1_0_passes_moves_and_expired_versions_without_a_rewin
     }
 }
 
-/// A known issue: below format level 3, nothing tells the only commit of an epoch from a rewind.
+/// Runs `sql` on a copy of the SQLite database `file`, and commits the result in an epoch of its own.
+async fn commit_sql(database: &Database, file: &[u8], sql: &str) -> Vec<u8> {
+    let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+    std::fs::write(&path, file).unwrap();
+    let sql = format!("PRAGMA synchronous = OFF; {sql}");
+    rusqlite::Connection::open(&path).unwrap().execute_batch(&sql).unwrap();
+    let (file, mut records) = (std::fs::read(&path).unwrap(), RecordBatchBuilder::default());
+    for (page, data) in (0..).zip(file.chunks(512)) {
+        records.push(page, Operation::Image { data });
+    }
+    let writer = database.open_writer().await.unwrap();
+    let (lsn, page_count) = (writer.get_durable_lsn().next(), file.len() as u64 / 512);
+    writer.submit(lsn, page_count, records.finish()).unwrap().await.unwrap();
+    file
+}
+
+/// Commits an FTS5 table, then that with `old_settings`, and then that with `new_settings` instead.
+/// Returns the feed's error from the second version on, after a move.
+async fn get_fts5_feed_error(old_settings: &str, new_settings: &str) -> Option<ErrorCode> {
+    let (cluster, database) = start_database(FormatLevel::V2).await;
+    let file = commit_sql(&database, &[], "CREATE VIRTUAL TABLE notes USING fts5(body)").await;
+    for settings in [old_settings, new_settings] {
+        let sql = format!("INSERT INTO notes(notes, rank) VALUES {settings}");
+        commit_sql(&database, &file, &sql).await;
+    }
+    cluster.client.move_database(database.get_id(), get_server_id(1)).await.unwrap();
+    get_feed_error(&cluster, &database, 3).await
+}
+
+/// A known issue: the server does not tell a changed setting from one that a rewind has undone.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the healthy process is refused")]
 async fn feed_of_release_0_1_0_passes_a_changed_fts5_setting_after_a_move() {
+    let error = get_fts5_feed_error("('automerge', 6)", "('automerge', 6), ('automerge', 8)").await;
+    assert_eq!(error, None, "the healthy process is refused");
+}
+
+/// A connection that reloads the settings keeps a `rank` that they no longer have.
+#[tokio::test(start_paused = true)]
+async fn feed_of_release_0_1_0_ends_at_an_undone_fts5_rank_despite_a_higher_cookie() {
+    let rank = "('rank', 'bm25(9)')";
+    assert_eq!(get_fts5_feed_error(rank, rank).await, None);
+    let error = get_fts5_feed_error(rank, "('automerge', 6), ('automerge', 8)").await;
+    assert_eq!(error, Some(ErrorCode::InvalidArgument));
+}
+
+/// A known issue: below format level 3, nothing tells the only commit of an epoch from a rewind.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the healthy process is refused")]
+async fn feed_of_release_0_1_0_passes_a_single_commit_after_an_expiry_and_a_move() {
     let (cluster, database) = start_database(FormatLevel::V2).await;
     commit_schema(&database, 1, 1).await;
-    commit_schema(&database, 1, 2).await;
+    commit_schema(&database, 1, 1).await;
+    database.expire_versions(Lsn(3)).await.unwrap();
     cluster.client.move_database(database.get_id(), get_server_id(1)).await.unwrap();
-    assert_eq!(
-        get_feed_error(&cluster, &database, 2).await,
-        None,
-        "the healthy process is refused"
-    );
+    let error = get_feed_error(&cluster, &database, 2).await;
+    assert_eq!(error, None, "the healthy process is refused");
 }
 
 async fn commit_empty_version(database: &Database) {
