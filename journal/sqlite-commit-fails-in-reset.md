@@ -29,4 +29,11 @@ page access beside another running statement, which may be that of FTS5), the fa
 
 **What no fix can remove.** If such a driver runs no further transaction on the connection, no call is left whose result it heeds. Standard error has the message.
 The VFS gets no call between the last write and the close, and refusing blobs outside a transaction would break correct programs. `test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored` is expected to fail.
-So is `test_close_raises_the_failed_commit_of_an_unfinished_plain_cursor`: a cursor that bypasses the subclass, and outlives its connection, commits after the last call.
+
+**Three later gaps**, from the known issues and the leads of a tester, a model:
+
+| Gap | Fix | Test |
+|---|---|---|
+| `close` ignored the commit of an open blob, and an unfinished `sqlite3.Cursor(connection)` committed only after it. | If `PRAGMA pagestore_is_writing` says so, `close` finds both among the connection's referrers and closes them first. That costs one pragma, and only then a scan of the heap. | `test_close_raises_*`, `test_close_stores_*` |
+| A `factory` that is not a class lost all checks. | The class of a `functools.partial`, or of the result, is combined. A plain `sqlite3.Connection` cannot change its class, and is refused. | `test_a_factory_*` |
+| A backup did not report the kept error, since it runs outside a step. | The VFS also reports it if `sqlite3_backup_step` is on the stack. | `resets::a_backup_reports_a_commit_that_has_failed_in_a_reset` |

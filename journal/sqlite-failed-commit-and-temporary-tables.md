@@ -35,8 +35,10 @@ the VFS now invalidates that record in the journals of temporary databases. It c
 **An unfinished query.** SQLite refuses that restore while a query of the connection is unfinished, since every database of the transaction then keeps a read transaction. The tables remained for good.
 The restore now runs when SQLite unlocks the pagestore file, which follows the end of the last query and of the earlier databases' transactions (`..._beside_an_unfinished_query`).
 
-**Open.** Until that query ends, a statement that needs the schema gets the error of the commit, because SQLite reloads all schemas. A pragma such as `user_version` needs none, and
-shows the header of the failed transaction (`..._before_a_query_ends`, expected to fail). These designs were rejected by SQLite's source:
+**The header.** Until that query ends, a statement that needs the schema gets the error of the commit, because SQLite reloads all schemas. A pragma such as `user_version` needs none, and
+showed the header of the failed transaction. The extension's authorizer now denies those pragmas meanwhile, and is installed again to expire the prepared ones. A connection without that authorizer
+has its commit refused in the first phase if a query is unfinished, which costs a transaction that used to succeed. The tests are `..._before_a_query_ends` and
+`a_prepared_pragma_reads_no_header_of_a_failed_commit_beside_an_unfinished_query`. These designs were rejected by SQLite's source:
 
 | Design | Reason |
 |---|---|

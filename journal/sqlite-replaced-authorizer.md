@@ -14,10 +14,14 @@ and fails if the authorizer is gone. Giving the main database a method table wou
 
 **Test.** `attachments::an_authorizer_that_is_replaced_in_a_transaction_gives_no_stale_rows`.
 
-**Open.** SQLite never fetches the first page, so a statement that reads only that one still sees the old snapshot. So does any, if the application also resets `mmap_size`.
+**A reset of `mmap_size`** ended those checks. SQLite reports the new value to each file, even for a pragma without a schema name, so the VFS now sets it again in that callback
+(`a_replaced_authorizer_gives_no_stale_rows_after_a_reset_of_mmap_size`).
+
+**Open.** SQLite never fetches the first page, so a statement that reads only that one still sees the old snapshot. So does any, if an earlier authorizer has always denied the VFS its `mmap_size`.
 By SQLite's source, no callback is left for it. The pragma reaches only the file of the main database, which has none, and the authorizer. From then on the pager
 neither unlocks nor locks, and has the page in its cache. `cache_size=0` would force a read of every page, but the application can reset that too. The trace, progress
 and commit hooks have one owner each, like the authorizer, and a virtual table is told of a transaction's end only if that has written to it.
 
 Two more designs were rejected from reading. With `SQLITE_ENABLE_MEMORY_MANAGEMENT`, all caches share one limit, so `cache_size=0` does not evict the first page. A method table for the main file
 would make SQLite take a temporary database for one that it has already opened, and flush its pages to nowhere.
+The case cannot be refused either. The last callback precedes the replacement, and until then the connection acts like every correct one with a main database in memory.

@@ -5,6 +5,7 @@ reset. The `sqlite3` module ignores both results.
 """
 
 import functools
+import gc
 import itertools
 import re
 import sqlite3
@@ -40,6 +41,26 @@ def _check_commit(connection: sqlite3.Connection) -> None:
             raise
 
 
+def _finish_autocommit_writes(connection: sqlite3.Connection) -> None:
+    """Close the cursors and blobs of `connection` if one of them has yet to commit."""
+    try:
+        if connection.in_transaction:
+            return
+        with closing(sqlite3.Cursor(connection)) as cursor:
+            # The column is named after the value, and no `text_factory` converts that name.
+            description = cursor.execute("PRAGMA main.pagestore_is_writing").description
+    except sqlite3.DatabaseError:
+        return
+    if not description or description[0][0] != "1":
+        return
+    # `sqlite3.Cursor(connection)` calls no method of the connection that could register it.
+    for referrer in gc.get_referrers(connection):
+        if issubclass(type(referrer), sqlite3.Cursor) and referrer.connection is connection:
+            sqlite3.Cursor.close(referrer)
+        elif type(referrer) is getattr(sqlite3, "Blob", None):
+            referrer.close()
+
+
 @functools.cache
 def _is_size_zero_unlimited() -> bool:
     """Return whether `fetchmany(0)` returns all rows, which depends on the Python version."""
@@ -54,6 +75,9 @@ def _create_subclass(factory: Any, base: Any) -> type:
 
 def combine_factory(factory: Any, base: Any) -> Any:
     """Return a class with the methods of `factory` and then of `base`, if there can be one."""
+    if type(factory) is functools.partial:
+        function = combine_factory(factory.func, base)
+        return functools.partial(function, *factory.args, **factory.keywords)
     is_class = isinstance(factory, type)
     if not is_class or issubclass(factory, base):
         return factory
@@ -168,6 +192,7 @@ class Connection(sqlite3.Connection):
 
     def close(self) -> None:
         try:
+            _finish_autocommit_writes(self)
             _check_commit(self)
         finally:
             super().close()
@@ -190,3 +215,17 @@ class Connection(sqlite3.Connection):
             blob = getattr(super(), "blobopen")(*arguments, **options)  # noqa: B009
             # A blob that is opened in a transaction is closed before that can commit.
             return blob if self.in_transaction or options.get("readonly") else Blob(blob, self)
+
+
+def add_commit_checks(connection: sqlite3.Connection) -> None:
+    """Give the result of a `factory` that is not a class the methods of `Connection`."""
+    if isinstance(connection, Connection):
+        return
+    try:
+        connection.__class__ = combine_factory(type(connection), Connection)
+    except TypeError as error:
+        connection.close()
+        raise TypeError(
+            f"factory returned a {type(connection)}, which cannot report every failed commit; "
+            "return a pagestore.sqlite.Connection or another subclass of sqlite3.Connection"
+        ) from error

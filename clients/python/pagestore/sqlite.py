@@ -11,7 +11,7 @@ from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from pagestore._connection import Connection as Connection
-from pagestore._connection import combine_factory
+from pagestore._connection import add_commit_checks, combine_factory
 
 EXTENSION_PATH = Path(__file__).with_name("libpagestore_sqlite.so")
 """The loadable extension, for other bindings and for the `sqlite3` shell."""
@@ -53,6 +53,7 @@ def connect(
         raise ValueError("the name and the parameters must not contain a NUL character")
     options["factory"] = combine_factory(options.get("factory", Connection), Connection)
     connection: sqlite3.Connection = sqlite3.connect(uri, uri=True, **options)
+    add_commit_checks(connection)
     return connection
 
 

@@ -1,5 +1,6 @@
 """Statements that commit when they are closed, whose result the `sqlite3` module ignores."""
 
+import functools
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -210,7 +211,6 @@ def test_a_failed_commit_is_reported_if_the_authorizer_denies_functions(client, 
         write_blob_and_lose_write_lock(client, name, connection)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a known issue")
 def test_close_raises_the_failed_commit_of_an_unfinished_plain_cursor(client, name, connection):
     cursor = sqlite3.Cursor(connection).execute(INSERT)
     client.open_database(name).open_writer()
@@ -219,3 +219,48 @@ def test_close_raises_the_failed_commit_of_an_unfinished_plain_cursor(client, na
             connection.close()
     finally:
         del cursor  # The traceback would keep it until the cluster has stopped.
+
+
+def test_close_raises_the_failed_commit_of_an_open_blob(client, name, connection):
+    blob = connection.blobopen("items", "value", 1)
+    blob.write(b"new")
+    client.open_database(name).open_writer()
+    with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
+        connection.close()
+
+
+def test_close_stores_the_commit_of_an_unfinished_plain_cursor(name, connection):
+    writer = pagestore.sqlite.connect(name, isolation_level=None)
+    writer.text_factory = bytes
+    cursor = sqlite3.Cursor(writer).execute(INSERT)
+    writer.close()
+    rows = connection.execute("SELECT count(*) FROM items").fetchall()
+    del cursor
+    assert rows == [(4,)]
+
+
+class ApplicationConnection(sqlite3.Connection):
+    pass
+
+
+@pytest.mark.parametrize(
+    "factory",
+    [
+        functools.partial(sqlite3.Connection),
+        lambda *arguments, **options: ApplicationConnection(*arguments, **options),
+    ],
+)
+def test_a_factory_that_is_not_a_class_keeps_the_checks(client, name, connection, factory):
+    with (
+        closing(pagestore.sqlite.connect(name, factory=factory)) as writer,
+        pytest.raises(sqlite3.OperationalError, match="another writer has taken over"),
+    ):
+        write_blob_and_lose_write_lock(client, name, writer)
+
+
+def test_a_factory_whose_result_cannot_get_the_checks_is_refused(name):
+    def create_connection(*arguments, **options):
+        return sqlite3.Connection(*arguments, **options)
+
+    with pytest.raises(TypeError, match="cannot report every failed commit"):
+        pagestore.sqlite.connect(name, factory=create_connection)

@@ -62,6 +62,8 @@ struct Inner {
     stored_commit: Weak<()>,
     /// The failure of a commit whose result the driver may have ignored.
     unreported_failure: Option<Error>,
+    /// Whether a temporary database still has the header of a failed commit.
+    has_uncommitted_header: bool,
 }
 
 pub struct ConnectionState {
@@ -125,6 +127,14 @@ impl ConnectionState {
         self.inner.lock().may_lack_journal |= mode.starts_with(['o', 'O']);
     }
 
+    pub fn set_uncommitted_header(&self, has_uncommitted_header: bool) {
+        self.inner.lock().has_uncommitted_header = has_uncommitted_header;
+    }
+
+    pub fn has_uncommitted_header(&self) -> bool {
+        self.inner.lock().has_uncommitted_header
+    }
+
     /// Keeps the first of several errors, which has caused the others.
     pub fn record_unreported_failure(&self, error: Error) {
         self.inner.lock().unreported_failure.get_or_insert(error);
@@ -161,6 +171,10 @@ impl ConnectionState {
     pub fn register_read(self: &Arc<Self>) -> ReadRegistration {
         self.inner.lock().read_transaction_count += 1;
         ReadRegistration(self.clone())
+    }
+
+    pub fn has_write_transaction(&self) -> bool {
+        !self.inner.lock().write_journals.is_empty()
     }
 
     pub fn register_write(self: &Arc<Self>, connection: Connection) -> WriteRegistration {

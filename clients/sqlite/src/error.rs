@@ -51,6 +51,11 @@ pub enum Error {
     )]
     TemporaryChangesBeforeLockedDatabase,
     #[error(
+        "a failed COMMIT is not yet rolled back in a temporary database, or one in memory; finish \
+         the connection's running queries first"
+    )]
+    UncommittedHeader,
+    #[error(
         "locking_mode EXCLUSIVE is not supported by the pagestore VFS; for a local main database, \
          use PRAGMA main.locking_mode"
     )]

@@ -30,6 +30,9 @@ pub trait VirtualFile {
         Ok(())
     }
 
+    /// Is called when `mmap_size` has been set to zero.
+    fn restore_page_access_checks(&mut self) {}
+
     /// Follows `begin_read`. It is called again for each stronger lock.
     fn begin_write(&mut self) -> Result<()> {
         Ok(())

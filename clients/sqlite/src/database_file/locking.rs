@@ -221,7 +221,15 @@ impl DatabaseFile {
         let transaction = self.get_transaction()?;
         let phase = transaction.registration.choose_commit_phase(connection, super_journal_path)?;
         if phase == CommitPhase::Second {
-            transaction.new_temporary_databases = connection.list_earlier_new_temporary_databases();
+            let databases = connection.list_earlier_new_temporary_databases();
+            // After a failure, only the authorizer could hide their headers until the query ends.
+            if !databases.is_empty()
+                && connection.has_unfinished_query()
+                && !connection.has_own_authorizer()
+            {
+                return Err(Error::TemporaryChangesBeforeLockedDatabase);
+            }
+            transaction.new_temporary_databases = databases;
             return Ok(());
         }
         // SQLite itself shrinks the file only in the second phase.

@@ -226,7 +226,7 @@ impl VirtualFile for DatabaseFile {
         self.expire_prepared_pragmas();
         // Outside a step SQLite can discard the error, as in its schema check after a syntax error.
         if self.connection_state.has_unreported_failure()
-            && self.connection.is_in_step() != Some(false)
+            && (self.connection.is_in_step() != Some(false) || self.connection.is_in_backup_step())
         {
             self.report_earlier_failure()?;
         }
@@ -257,6 +257,12 @@ impl VirtualFile for DatabaseFile {
         match self.requires_authorizer && self.connection.lacks_authorizer() {
             true => Err(Error::UnobservedPragmas),
             false => Ok(()),
+        }
+    }
+
+    fn restore_page_access_checks(&mut self) {
+        if self.requires_authorizer && self.read_transaction.is_some() {
+            self.connection.report_page_accesses();
         }
     }
 
@@ -291,7 +297,13 @@ impl VirtualFile for DatabaseFile {
         match &mut self.write_state {
             WriteState::Writing(transaction) if transaction.has_changes() => {
                 let databases = std::mem::take(&mut transaction.new_temporary_databases);
-                self.send_commit().inspect_err(|_| self.databases_to_clear = databases)
+                self.send_commit().inspect_err(|_| {
+                    if !databases.is_empty() && self.connection.has_unfinished_query() {
+                        self.connection_state.set_uncommitted_header(true);
+                        self.connection.reauthorize_statements();
+                    }
+                    self.databases_to_clear = databases;
+                })
             }
             // Nothing may fail here, since another database may have stored the transaction.
             _ => Ok(()),
@@ -321,6 +333,7 @@ impl VirtualFile for DatabaseFile {
         // An unfinished query keeps every database of the transaction locked, and these precede this one.
         for database in std::mem::take(&mut self.databases_to_clear) {
             self.connection.clear_database(&database);
+            self.connection_state.set_uncommitted_header(false);
         }
         self.is_header_read = false;
         self.snapshot_copy = None;

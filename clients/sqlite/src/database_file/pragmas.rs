@@ -34,6 +34,10 @@ impl DatabaseFile {
                 self.connection_state.take_unreported_failure()?;
                 return Ok(PragmaResult::Value("ok".to_owned()));
             }
+            ("pagestore_is_writing", None) => {
+                let is_writing = self.connection_state.has_write_transaction();
+                return Ok(PragmaResult::Value(u8::from(is_writing).to_string()));
+            }
             ("pagestore_token", Some(token)) => {
                 let credentials =
                     Credentials { token: token.to_owned(), ..self.locator.credentials.clone() };

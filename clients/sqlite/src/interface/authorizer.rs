@@ -14,7 +14,11 @@ use super::{
     host::{Host, copy_string, record_error_message},
     local_files::LocalFileObserver,
 };
-use crate::connection_state::ConnectionState;
+use crate::{connection_state::ConnectionState, error::Error};
+
+/// The pragmas that use a field of the database header without loading the schema.
+const HEADER_PRAGMAS: [&str; 4] =
+    ["application_id", "freelist_count", "schema_version", "user_version"];
 
 thread_local! {
     static HAS_OBSERVED_PRAGMA: Cell<bool> = const { Cell::new(false) };
@@ -46,11 +50,19 @@ unsafe extern "C" fn authorize_action(
     }
     HAS_OBSERVED_PRAGMA.set(true);
     // SAFETY: SQLite passes null or NUL-terminated strings.
-    let pragma = unsafe { copy_string(argument).and_then(|text| Some((copy_string(name)?, text))) };
-    if let Some((name, argument)) = pragma
+    let (name, argument) = unsafe { (copy_string(name), copy_string(argument)) };
+    let name = name.unwrap_or_default().to_ascii_lowercase();
+    let find_state = || ConnectionState::find_by_id(connection.addr());
+    if HEADER_PRAGMAS.contains(&name.as_str())
+        && find_state().is_some_and(|state| state.has_uncommitted_header())
+    {
+        record_error_message(Error::UncommittedHeader.to_string());
+        return ffi::SQLITE_DENY;
+    }
+    if let Some(argument) = argument
         && schema.is_null()
-        && let Some(state) = ConnectionState::find_by_id(connection.addr())
-        && let Err(error) = state.check_local_pragma(&name.to_ascii_lowercase(), &argument)
+        && let Some(state) = find_state()
+        && let Err(error) = state.check_local_pragma(&name, &argument)
     {
         record_error_message(error.to_string());
         return ffi::SQLITE_DENY;

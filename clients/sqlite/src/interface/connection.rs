@@ -16,7 +16,7 @@ use std::{
 };
 
 use super::{
-    authorizer::take_pragma_observation,
+    authorizer::{install_authorizer, take_pragma_observation},
     call_stack::has_caller,
     default_vfs::GUARDED_VFS_NAME,
     ffi,
@@ -295,6 +295,26 @@ impl Connection {
         // While a schema is being loaded, SQLite calls no authorizer and refuses the schema name.
         self.prepare_statement(c"PRAGMA main.locking_mode").result_code == ffi::SQLITE_OK
             && !take_pragma_observation()
+    }
+
+    /// Returns whether the connection has the authorizer of this library.
+    pub fn has_own_authorizer(self) -> bool {
+        take_pragma_observation();
+        self.prepare_statement(c"PRAGMA main.locking_mode");
+        take_pragma_observation()
+    }
+
+    /// Makes each prepared statement pass the authorizer of this library again before its next run.
+    pub fn reauthorize_statements(self) {
+        if self.has_own_authorizer() {
+            // SAFETY: the calling thread is using the connection, which belongs to `host`.
+            unsafe { install_authorizer(self.host, self.pointer) };
+        }
+    }
+
+    /// Returns whether a statement besides the committing one has started and has not been reset.
+    pub fn has_unfinished_query(self) -> bool {
+        self.list_running_statements().count() > 1
     }
 
     /// Returns whether SQLite is reading a schema for a statement that it is preparing.
@@ -679,6 +699,12 @@ impl Connection {
             return Some(false);
         }
         self.query_text(NESTING_QUERY).map(|result| result != "0")
+    }
+
+    /// Returns whether `sqlite3_backup_step` is running, which returns the error of a lock.
+    pub fn is_in_backup_step(self) -> bool {
+        // SAFETY: every supported version has the routine.
+        has_caller(unsafe { self.host.api.backup_step() } as usize)
     }
 
     /// Computes the result of [`NESTING_QUERY`]. SQLite expands a nested statement as a comment.

@@ -29,8 +29,9 @@ unsafe extern "C" fn sqlite3_extension_init(
     error_message: *mut *mut c_char,
     api: ffi::ApiRoutines,
 ) -> c_int {
-    static REGISTRATION_LOCK: Mutex<()> = Mutex::new(());
-    let _registration = REGISTRATION_LOCK.lock();
+    /// The address of each `Host` that this copy of the library has registered.
+    static HOST_ADDRESSES: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+    let mut host_addresses = HOST_ADDRESSES.lock();
     // SAFETY: routines of later versions are called only after the version check.
     unsafe {
         let refuse_load = |message: &CStr| {
@@ -45,12 +46,18 @@ unsafe extern "C" fn sqlite3_extension_init(
         if system_vfs.is_null() {
             return refuse_load(c"the pagestore VFS requires the unix VFS");
         }
+        // Another copy of the library serves the VFS. The hooks of this one would not recognize its files.
+        if find_host(api).is_some_and(|host| !host_addresses.contains(&ptr::from_ref(host).addr()))
+        {
+            return ffi::SQLITE_OK_LOAD_PERMANENTLY;
+        }
         if api.auto_extension()(initialize_connection) != ffi::SQLITE_OK {
             return refuse_load(c"sqlite3_auto_extension failed");
         }
         let host = find_host(api).unwrap_or_else(|| {
             let is_shell = is_shell_connection(api, connection);
             let host = Box::leak(Box::new(Host { api, version_number, system_vfs, is_shell }));
+            host_addresses.push(ptr::from_ref(host).addr());
             api.vfs_register()(Box::leak(Box::new(create_vfs(host))), 0);
             guard_default_vfs(host);
             host

@@ -263,6 +263,19 @@ unsafe extern "C" fn control_file(
             ffi::SQLITE_FCNTL_VFSNAME => {
                 *argument.cast() = open_file.host.allocate_string("pagestore");
             }
+            // The argument is the new limit. A file that is not open yet has no transaction.
+            ffi::SQLITE_FCNTL_MMAP_SIZE
+                if *argument.cast::<i64>() == 0
+                    && matches!(
+                        open_file.content.try_borrow().as_deref(),
+                        Ok(Content::Open(_))
+                    ) =>
+            {
+                return run_method(file, ffi::SQLITE_IOERR, |file| {
+                    file.restore_page_access_checks();
+                    Ok(ffi::SQLITE_NOTFOUND)
+                });
+            }
             // The argument is the name of a super-journal, or null.
             ffi::SQLITE_FCNTL_SYNC => {
                 return run_write_method(file, ffi::SQLITE_IOERR_WRITE, |file| {

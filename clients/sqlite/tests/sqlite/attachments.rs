@@ -248,6 +248,45 @@ fn vacuum_into_fills_an_empty_file_that_the_application_has_open() {
     assert_integrity(&Connection::open(output.path()).unwrap());
 }
 
+#[test]
+fn a_replaced_authorizer_gives_no_stale_rows_after_a_reset_of_mmap_size() {
+    let cluster = TestCluster::start(1);
+    for sql in [
+        "PRAGMA mmap_size = 0; PRAGMA locking_mode = EXCLUSIVE; COMMIT",
+        "PRAGMA locking_mode = EXCLUSIVE; COMMIT; PRAGMA other.mmap_size = 0",
+    ] {
+        let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
+        connection.execute_batch("BEGIN; SELECT * FROM other.items").unwrap();
+        // SAFETY: the connection is open, and a null callback removes the authorizer.
+        unsafe { sqlite3_set_authorizer(connection.handle(), None, std::ptr::null_mut()) };
+        connection.execute_batch(sql).unwrap();
+        cluster.open_connection("first", "").execute_batch("INSERT INTO items VALUES (1)").unwrap();
+        assert_failure(&connection, "SELECT * FROM other.items", SQLITE_IOERR_READ);
+        assert_last_error(&connection, "has no authorizer");
+    }
+}
+
+#[test]
+fn a_second_copy_of_the_extension_leaves_the_first_in_use() {
+    if run_in_child_process(&[]) {
+        return;
+    }
+    let cluster = TestCluster::start(1);
+    let path = cluster.directory.path().join("libpagestore_sqlite.so");
+    std::fs::copy(get_library_path(), &path).unwrap();
+    let loader = Connection::open_in_memory().unwrap();
+    // SAFETY: the library is a copy of the one under test, and this connection runs no SQL.
+    unsafe {
+        loader.load_extension_enable().unwrap();
+        loader.load_extension(path, None::<&str>).unwrap();
+    }
+    assert_eq!(count_rows(&open_pair(":memory:", &cluster.create_uri("first", ""))), [0, 0]);
+    let connection = cluster.open_connection("first", "");
+    connection.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+    let lsn: i64 = query_value(&connection, "SELECT pagestore_lsn()");
+    assert_eq!(lsn as u64, get_lsn(&connection));
+}
+
 /// A known issue: SQLite makes no call to the VFS for the first page.
 #[test]
 #[should_panic(expected = "user_version is stale")]
@@ -412,12 +451,55 @@ fn a_failed_commit_keeps_no_first_table_of_a_temporary_database_beside_an_unfini
     }
 }
 
-/// A known issue: SQLite refuses to empty a database while a statement of its connection is reading.
 #[test]
-#[should_panic(expected = "user_version has committed")]
 fn a_failed_commit_restores_the_header_of_a_new_temporary_database_before_a_query_ends() {
     fail_commit_beside_query(":memory:", "other.items", |connection| {
         let version = connection.query_row("PRAGMA user_version", [], |row| row.get::<_, i64>(0));
         assert!(!matches!(version, Ok(1)), "user_version has committed");
     });
+}
+
+#[test]
+fn a_prepared_pragma_reads_no_header_of_a_failed_commit_beside_an_unfinished_query() {
+    let cluster = TestCluster::start(1);
+    let main_path = format!("{}/main.db", cluster.directory.path().display());
+    Connection::open(&main_path).unwrap().execute_batch("PRAGMA journal_mode = WAL").unwrap();
+    for (main_uri, schema, expected_code) in [
+        (":memory:", "main", SQLITE_IOERR_LOCK),
+        ("", "temp", SQLITE_IOERR_LOCK),
+        (main_path.as_str(), "temp", SQLITE_IOERR_COMMIT_ATOMIC),
+    ] {
+        let connection = open_with_empty_main_database(&cluster, main_uri);
+        let pragma = format!("PRAGMA {schema}.application_id");
+        let sql = format!("BEGIN IMMEDIATE; {pragma} = 1; INSERT INTO other.items VALUES (1)");
+        connection.execute_batch(&sql).unwrap();
+        assert_eq!(query_value::<i64>(&connection, &pragma), 1);
+        let mut query = connection.prepare("SELECT * FROM other.items").unwrap();
+        let mut rows = query.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
+        assert_failure(&connection, "COMMIT", expected_code);
+        let value = (connection.prepare_cached(&pragma))
+            .and_then(|mut statement| statement.query_row([], |row| row.get::<_, i64>(0)));
+        assert!(!matches!(value, Ok(1)), "application_id has committed with {main_uri:?}");
+        drop(rows);
+        assert_eq!(query_value::<i64>(&connection, &pragma), 0);
+        connection.execute_batch(&format!("{}; COMMIT", sql.replace(" IMMEDIATE", ""))).unwrap();
+    }
+}
+
+/// A known issue: the journal mode of the local database is unknown, so it counts as `OFF`.
+#[test]
+#[should_panic(expected = "the commit is refused")]
+fn a_changed_database_in_memory_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
+    let cluster = TestCluster::start(1);
+    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
+    let path = cluster.directory.path().join("local.db");
+    Connection::open(&path).unwrap().execute_batch("CREATE TABLE notes(text)").unwrap();
+    connection.execute_batch(&format!("ATTACH '{}' AS local", path.display())).unwrap();
+    set_pragma_denial(&connection);
+    let sql =
+        "BEGIN IMMEDIATE; INSERT INTO main.items VALUES (1); INSERT INTO other.items VALUES (1)";
+    connection.execute_batch(sql).unwrap();
+    connection.execute_batch("COMMIT").expect("the commit is refused");
 }

@@ -1,6 +1,6 @@
 //! Statements that commit in `sqlite3_reset`, whose result many drivers ignore.
 
-use rusqlite::{Connection, ffi::*};
+use rusqlite::{Connection, backup::Backup, ffi::*};
 
 use crate::support::*;
 
@@ -98,4 +98,15 @@ fn a_commit_that_fails_in_a_reset_on_a_page_read_is_reported() {
         let error = connection.execute_batch("PRAGMA pagestore_check_commit").expect_err(name);
         assert!(error.to_string().contains("a statement that was reset"), "{name}: {error}");
     }
+}
+
+#[test]
+fn a_backup_reports_a_commit_that_has_failed_in_a_reset() {
+    let cluster = TestCluster::start(1);
+    let (connection, mut copy) = (open_items(&cluster), Connection::open_in_memory().unwrap());
+    run_update(&cluster, &connection, true, true);
+    Backup::new(&connection, &mut copy).unwrap().step(-1).unwrap_err();
+    assert_last_error(&connection, "another writer has taken over");
+    Backup::new(&connection, &mut copy).unwrap().step(-1).unwrap();
+    assert_eq!(query_value::<i64>(&copy, SUM), 0);
 }
