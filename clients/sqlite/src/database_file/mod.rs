@@ -25,7 +25,7 @@ use crate::{
     connection_state::{ConnectionState, ReadRegistration},
     error::{Error, Result},
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
-    interface::{Connection, NewDatabase},
+    interface::{Connection, NewDatabase, set_failure_exit_code},
     options::OpenOptions,
     prefetch::SnapshotReader,
     process::DatabaseLocator,
@@ -279,8 +279,14 @@ impl VirtualFile for DatabaseFile {
 
     fn prepare_commit(&mut self, super_journal_path: Option<&str>) -> Result<()> {
         self.expire_prepared_pragmas();
-        self.run_first_commit_phase(super_journal_path)
-            .inspect_err(|_| self.connection.erase_super_journal_records())
+        self.run_first_commit_phase(super_journal_path).map_err(|error| {
+            self.connection.erase_super_journal_records();
+            // After `SQLITE_BUSY`, the shell would continue in a transaction that it has not noticed.
+            match self.connection.may_be_committing_shell_import() {
+                true => error.require_rollback(),
+                false => error,
+            }
+        })
     }
 
     fn commit_at_super_journal_deletion(&mut self) -> Result<()> {
@@ -312,9 +318,14 @@ impl VirtualFile for DatabaseFile {
 
     fn record_failure(&mut self, error: &Error, default_code: c_int, is_page_access: bool) {
         // After a stored commit, only its rollback can fail.
-        if matches!(self.write_state, WriteState::Writing(_))
-            && self.connection.may_be_committing_in_reset(is_page_access)
-        {
+        if !matches!(self.write_state, WriteState::Writing(_)) {
+            return;
+        }
+        if self.connection.may_be_committing_shell_import() {
+            set_failure_exit_code();
+            let failure = Error::FailedShellImport(error.to_string());
+            self.connection_state.record_unreported_failure(failure);
+        } else if self.connection.may_be_committing_in_reset(is_page_access) {
             self.connection_state.record_unreported_failure(Error::FailedCommitInReset {
                 result_code: error.get_result_code(default_code),
                 message: error.to_string(),

@@ -701,6 +701,11 @@ impl Connection {
         self.query_text(NESTING_QUERY).map(|result| result != "0")
     }
 
+    /// Returns whether the `sqlite3` shell may be committing an `.import`. A typed `COMMIT` has a semicolon.
+    pub fn may_be_committing_shell_import(self) -> bool {
+        self.host.is_shell && self.list_running_statements().any(|(sql, _)| sql == b"COMMIT")
+    }
+
     /// Returns whether `sqlite3_backup_step` is running, which returns the error of a lock.
     pub fn is_in_backup_step(self) -> bool {
         // SAFETY: every supported version has the routine.

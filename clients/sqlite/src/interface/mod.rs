@@ -10,8 +10,10 @@ mod functions;
 mod host;
 mod io_methods;
 mod local_files;
+mod shell;
 mod vfs;
 
 pub use connection::{Connection, JournalHandle, NewDatabase, OtherDatabase};
 pub use host::get_last_error;
 pub use local_files::LocalFileObserver;
+pub use shell::set_failure_exit_code;

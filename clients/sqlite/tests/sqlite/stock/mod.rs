@@ -54,6 +54,38 @@ fn the_shell_writes_where_it_was_asked_to_or_fails() {
 }
 
 #[test]
+#[ignore = "requires sqlite3"]
+fn the_shell_fails_if_the_commit_of_an_import_fails() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("notes", "");
+    connection.execute_batch("CREATE TABLE notes(text)").unwrap();
+    let load = format!(".load {}", get_library_path().display());
+    for (next_command, expected_output) in
+        [(".print end", "end\n"), ("SELECT count(*) FROM notes", "")]
+    {
+        let pipe = std::process::Stdio::piped;
+        let mut command = create_command(&cluster, "sqlite3");
+        command.args([
+            "-bail",
+            ":memory:",
+            &load,
+            ".open file:notes?vfs=pagestore",
+            ".timeout 120000",
+        ]);
+        command.args([".import /dev/stdin notes", next_command]).stdin(pipe()).stdout(pipe());
+        let mut shell = command.spawn().unwrap();
+        // This exceeds the pipe's buffer, so the shell has inserted rows when the call returns.
+        let rows = b"row\n".repeat(500_000);
+        std::io::Write::write_all(shell.stdin.as_mut().unwrap(), &rows).unwrap();
+        cluster.runtime.block_on(cluster.open_database("notes").open_writer()).unwrap();
+        let output = shell.wait_with_output().unwrap();
+        assert!(output.status.code().is_some_and(|code| code > 0), "{output:?}");
+        assert_eq!(String::from_utf8_lossy(&output.stdout), expected_output);
+        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 0);
+    }
+}
+
+#[test]
 #[ignore = "requires a Python that can load SQLite extensions, in $PYTHON"]
 fn python_interrupts_a_blocked_read() {
     let cluster = TestCluster::start(1);
