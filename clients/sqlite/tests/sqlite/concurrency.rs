@@ -294,3 +294,23 @@ fn an_interrupt_ends_a_blocked_read_and_a_wait_for_the_lock() {
     connection.execute_batch(INCREMENT).unwrap();
     assert_eq!(get_counter(&connection), 2);
 }
+
+/// A known issue: the controller refuses the token's lookup of the former database, so the open keeps
+/// trying the server that the process remembers.
+#[test]
+#[should_panic(expected = "the recreated database does not open")]
+fn a_token_opens_a_recreated_database_although_the_server_of_the_former_one_is_stopped() {
+    let cluster = TestCluster::start(2);
+    cluster.open_isolated_connection("counter", "").execute_batch(SCHEMA).unwrap();
+    let open_with_token = || {
+        let token = cluster.issue_token("counter", Access::Read, 3600);
+        Connection::open(cluster.create_uri_with_token("counter", &token, "&timeout_ms=5000"))
+    };
+    wait_until("the first open succeeds", || open_with_token().is_ok());
+    let database = cluster.open_database("counter");
+    let index = usize::from(database.get_server().id.as_str() == "server-1");
+    cluster.runtime.block_on(cluster.client.delete_database(database.get_id())).unwrap();
+    cluster.runtime.block_on(cluster.processes.get_server(index).stop()).unwrap();
+    cluster.open_isolated_connection("counter", "").execute_batch(SCHEMA).unwrap();
+    open_with_token().expect("the recreated database does not open");
+}

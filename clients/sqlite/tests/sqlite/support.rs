@@ -1,13 +1,14 @@
 //! A cluster of real processes, and SQLite connections to it.
 
 use std::{
+    collections::BTreeSet,
     env, fs,
     ops::Deref,
     os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::Command,
     sync::{
-        Once,
+        Mutex, Once,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     thread,
@@ -67,9 +68,27 @@ impl TestCluster {
         }
         adjust(&mut config);
         let runtime = create_runtime();
-        let processes = runtime.block_on(LocalCluster::start(config)).unwrap();
+        let processes = runtime.block_on(start_at_unused_url(config));
         let (url, token) = (processes.get_controller_url(), processes.get_admin_token().to_owned());
         Self { processes, access: ClusterAccess::new(url, token, runtime, directory) }
+    }
+}
+
+/// The extension remembers databases by URL and name for the whole process, so the cluster of one test
+/// must not get the controller port of an earlier one.
+async fn start_at_unused_url(config: ClusterConfig) -> LocalCluster {
+    static USED_URLS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
+    loop {
+        let processes = LocalCluster::start(config.clone()).await.unwrap();
+        if USED_URLS.lock().unwrap().insert(processes.get_controller_url()) {
+            return processes;
+        }
+        for node in processes.get_nodes() {
+            node.kill().await.unwrap();
+        }
+        drop(processes);
+        fs::remove_dir_all(&config.data_directory).unwrap();
+        fs::create_dir(&config.data_directory).unwrap();
     }
 }
 
