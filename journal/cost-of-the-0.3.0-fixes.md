@@ -220,3 +220,21 @@ exceeded its 2,048 MiB.** The cause was not determined. The other two:
 
 Not measured: commits after 92a6322, including 02f17a7, which serves late cold reads again; a failover with log servers, and so the seal's additional PUT; start-up;
 the last 35 s of the reference load; the disk workload on 5beb0d6; SQLite and TLS.
+
+## The watermark: 83a833b to 0f23911
+
+Without log servers, a small commit takes twice as long, because it [waits for the watermark](lost-last-write.md). `reference-resident` now misses its limit of 12 ms on those
+commits in every run. Its other 15 thresholds held in all three runs, and no run had a violation.
+
+Release builds ran alternately on an otherwise idle machine of the kind above, starting with 83a833b: three runs each of the full `reference-resident`, with its objects on tmpfs
+and its 5 ms of store latency. Cells have the median and the range, in ms.
+
+| Figure | 83a833b | 0f23911 | Ratio |
+|---|---|---|---|
+| `medium_commits`, p50 | 6.61 (6.60–6.82) | 13.0 (12.9–13.1) | 1.97 |
+| The same, p99 | 10.9 (10.9–13.2) | 17.1 (16.9–17.4) | 1.57 |
+| `large_reads`, p50 | 0.091 (0.090–0.094) | 0.091 (0.079–0.093) | 1.00 |
+| The same, p99 | 0.400 (0.370–0.425) | 0.339 (0.283–0.469) | 0.85 |
+| `small_reads`, p99 | 0.453 (0.412–0.537) | 0.405 (0.328–0.493) | 0.89 |
+
+`replicated-log/one-client` and `roofline/commit-latency` passed in every run of both commits.
