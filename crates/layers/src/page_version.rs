@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagestore_types::Lsn;
 
-use crate::{BaseKey, block::compress_chunk, decompress_chunk};
+use crate::{BaseKey, block::compress_chunk, decompress_chunk, page_replay::ZEROS};
 
 /// The content of a page. Clones share it.
 #[derive(Clone, Debug)]
@@ -42,7 +42,8 @@ impl PageImage {
     }
 }
 
-/// A page that exists and has this content from `start_lsn` through at least `end_lsn`.
+/// A page that has this content from `start_lsn` through at least `end_lsn`. If that is zeros, the
+/// page may be at or above the page count at any of these LSNs.
 #[derive(Clone, Debug)]
 pub struct PageVersion {
     pub image: PageImage,
@@ -75,4 +76,12 @@ pub struct Reconstruction {
     pub is_replayed: bool,
     /// The work of the replay, where that of applying one record is 1.
     pub work: usize,
+}
+
+impl Reconstruction {
+    /// If this is `false`, the page is below the page count at the LSN of the read.
+    #[inline]
+    pub fn has_only_zeros(&self) -> bool {
+        self.content == ZEROS[..self.content.len()]
+    }
 }

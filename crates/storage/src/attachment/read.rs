@@ -38,7 +38,9 @@ fn search_page(
     let maintained_reads_per_s = store.get_maintained_page_reads_per_s();
     source.keeps_bases = entry.is_newer_than(lsn) || maintained_reads_per_s.is_some();
     let result = map.reconstruct_from_version(source, page, lsn, version);
-    let is_known_to_exist = result.as_ref().is_some_and(|it| it.base == BaseOrigin::Version);
+    // A pruned delta can have an image of zeros for a page that a shrink has dropped.
+    let is_known_to_exist =
+        result.as_ref().is_some_and(|it| it.base == BaseOrigin::Version && !it.has_only_zeros());
     if !is_known_to_exist && page >= map.get_min_page_count(lsn) {
         let page_count = map.find_commit(source, |commit_lsn, _| commit_lsn <= lsn)?.page_count;
         if page >= page_count {

@@ -50,6 +50,26 @@ async fn a_version_does_not_survive_a_shrink_that_has_been_collected() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_version_from_a_pruned_delta_is_out_of_range_before_the_regrowth() {
+    let (cluster, _a, _, mut database) = start_cluster(create_config()).await;
+    database.commit(create_additions(1, 6, [0])).await;
+    database.attachment.flush().await.unwrap();
+    cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
+    database.attachment.evict().await.unwrap();
+    for (lsn, page_count, page) in [(2, 6, 5), (3, 2, 1), (4, 2, 1)] {
+        database.commit(create_additions(lsn, page_count, [page])).await;
+    }
+    database.attachment.expire_versions(Lsn(4)).await.unwrap();
+    // Pruning replaces the record of page 5 by an image of zeros at LSN 4, where `page_count` is 2.
+    database.attachment.compact().await.unwrap_err();
+    database.commit(create_additions(5, 2, [1])).await;
+    database.commit(create_additions(6, 6, [1])).await;
+    for lsn in [6, 5, 4] {
+        database.check_read(5, lsn, database.attachment.read_page(5, Lsn(lsn)).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_database_that_overwrites_itself_keeps_its_latest_pages_cached() {
     let (_cluster, a, _, mut database) = start_cluster(create_config()).await;
     for _ in 0..2 {
