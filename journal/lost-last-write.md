@@ -37,6 +37,6 @@ The store is the same in both. A must give an error and B must not, so the seale
 | `lost_last_segments_are_reported` | Its commits now wait until the injected failure of the watermarks ends. |
 | `commit_on_an_idle_log_takes_a_segment_a_watermark_and_no_timer`, `packs_are_paced_only_after_a_recent_small_commit`, `commits_fall_back_to_the_store_and_return_without_a_controller` | They count the round trips of a commit, and allow exactly one more. |
 | `a_replay_that_fails_in_its_last_batch_leaves_no_layer` | It skips watermarks when it selects the segment to corrupt. |
-| `a_branch_with_a_flush_and_its_first_status_take_under_ten_round_trips` | It has the same limits, but starts each creation between two renewals of the controller's lease. A creation that meets a renewal waits for that catalog write: 10 of 150 did, and took 189 to 219 ms. The test had passed only because of its start times. |
+| `a_branch_with_a_flush_and_its_first_status_take_under_ten_round_trips` | It has the same limits, but starts each creation between two renewals of the controller's lease. A creation that meets a renewal waits for that catalog write: 10 of 150 did, and took 189 to 219 ms. A first status likewise waits for an ownership check in flight: 3 of 320 exceeded the limit. So the test passes only because of its start times, as it did before. Two new tests cover every phase: an expected failure with these limits, and a test with one more round trip for each wait. The first wait cannot be avoided, because both writes are a CAS of one object. |
 
 The shift in time also exposed [a bug of the failure detector](bursts-of-reads-cause-failover.md).

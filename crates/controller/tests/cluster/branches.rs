@@ -80,6 +80,28 @@ async fn a_branch_reads_neither_earlier_nor_later_commits_of_its_parent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_branch_with_a_flush_and_its_first_status_take_under_ten_round_trips() {
+    check_branch_round_trips(Duration::from_millis(90), 7, 10).await;
+}
+
+/// A known issue: the creation waits for a lease renewal in flight, and the status for an ownership check.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the branch has exceeded its round trips")]
+async fn a_branch_takes_under_ten_round_trips_at_every_phase() {
+    for phase_ms in (0..500).step_by(10) {
+        check_branch_round_trips(Duration::from_millis(phase_ms), 7, 10).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lease_renewal_and_an_ownership_check_each_delay_a_branch_by_at_most_one_round_trip() {
+    for phase_ms in (0..500).step_by(10) {
+        check_branch_round_trips(Duration::from_millis(phase_ms), 8, 12).await;
+    }
+}
+
+/// Starts each creation `phase` after the start of a lease renewal, whose interval is 500 ms.
+/// `creation_limit` and `total_limit` are exclusive, in store round trips.
+async fn check_branch_round_trips(phase: Duration, creation_limit: u32, total_limit: u32) {
     let cluster = Cluster::start(1).await;
     let mut parent = cluster.create_counter("orders", 0).await;
     let latency = Duration::from_millis(30);
@@ -87,18 +109,21 @@ async fn a_branch_with_a_flush_and_its_first_status_take_under_ten_round_trips()
     for index in 0..20 {
         parent.verify().await;
         sleep(Duration::from_millis(137 * index)).await;
-        // Catalog writes are serial, so a lease renewal in flight would add up to one round trip.
         cluster.store.take_requests();
         while !cluster.store.take_requests().iter().any(|request| request.key == "catalog/head") {
-            sleep(latency).await;
+            sleep(Duration::from_millis(1)).await;
         }
-        sleep(2 * latency).await;
+        sleep(phase).await;
         let start_time = Instant::now();
         let branch = create_branch(&cluster, parent.id, &format!("branch-{index}"), None).await;
         let creation_time = start_time.elapsed();
         branch.get_status().await.unwrap();
         println!("created after {creation_time:?}; served after {:?}", start_time.elapsed());
-        assert!(creation_time < 7 * latency && start_time.elapsed() < 10 * latency);
+        assert!(
+            creation_time < creation_limit * latency
+                && start_time.elapsed() < total_limit * latency,
+            "the branch has exceeded its round trips at phase {phase:?}"
+        );
     }
 }
 
