@@ -7,5 +7,5 @@
 - **Rejected:** obeying refusals at any time, because one file from before a deliberate restore would stop the active controller of a working cluster.
 - **Cost:** one GET a second by each standby on a third-party store. While a node refuses that store, a standby cannot take over, just as it cannot start.
 - **Remains:** the time before the first server starts, in which no evidence exists. Also a server without a file that starts first: it confirms the copy, exactly as after a deliberate restore.
-  Stopping it at a later refusal would limit that loss but not prevent it, and was not built. `node_without_a_file_stops_at_a_later_refusal` is expected to fail.
+  [A later fix](empty-server-stays-on-refused-copy.md) stops it, and replaces the confirmation by the first heartbeat.
 - **Tests:** `refusal_stops_a_node_without_a_file_until_the_store_is_confirmed`, `recorded_sequence_of_another_location_refuses_all_starting_nodes`.

@@ -16,7 +16,10 @@ use std::{
 
 use tokio::time::Instant;
 
-use crate::{altered_upload::UnconfirmedUploads, evidence::Evidence, sentinel::Sentinels};
+use crate::{
+    altered_upload::UnconfirmedUploads, confirmation::Confirmation, evidence::Evidence,
+    sentinel::Sentinels,
+};
 
 /// A write that the store refuses is sent again within this time.
 const MAX_REFUSAL_AGE: Duration = Duration::from_secs(5);
@@ -52,6 +55,7 @@ pub(crate) struct StoreIdentity {
     /// The last response had no write sequence, so the store does not check requests itself.
     needs_check: AtomicBool,
     pub sentinels: Sentinels,
+    pub confirmation: parking_lot::Mutex<Confirmation>,
     pub evidence: Evidence,
     pub unconfirmed_uploads: UnconfirmedUploads,
     /// The last failure that a restart of the store may have caused.
@@ -75,6 +79,7 @@ impl Default for StoreIdentity {
             recorded_sequence: OnceLock::new(),
             needs_check: false.into(),
             sentinels: Sentinels::default(),
+            confirmation: parking_lot::Mutex::default(),
             evidence: Evidence::default(),
             unconfirmed_uploads: UnconfirmedUploads::default(),
             failure_time_us: 0.into(),

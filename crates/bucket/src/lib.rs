@@ -9,6 +9,7 @@ mod backend;
 mod bucket;
 mod cluster;
 mod config;
+mod confirmation;
 mod error;
 mod evidence;
 mod identity;
@@ -38,9 +39,10 @@ pub use memory::{
 };
 pub use object::{ListedObject, ObjectVersion, Payload, StoredObject, WriteOutcome};
 pub use request_context::{
-    CLUSTER_ID_HEADER, DIRECTORY_LOCATION_HEADER, RECORDED_SEQUENCE_HEADER, WRITE_SEQUENCE_HEADER,
+    CLUSTER_ID_HEADER, DIRECTORY_LOCATION_HEADER, RECORDED_SEQUENCE_HEADER, STORE_CONFIRMED_HEADER,
+    WRITE_SEQUENCE_HEADER,
 };
 pub use retry::RetryPolicy;
 pub use routing::LOG_PREFIX;
-pub use sentinel_file::RESTORE_ADVICE;
+pub use sentinel_file::{RESTORE_ADVICE, read_host_name};
 pub use statistics::{BucketStatistics, RequestStatistics};

@@ -2,54 +2,27 @@
 //!
 //! Without a sentinel file, the store's content cannot tell a new process. A node that misses its
 //! sentinel in a copy of its cluster's store therefore writes a refusal there every second, and no
-//! process creates its first sentinel while that object changes. A controller, which has no file and
-//! may have started first, treats such a change as an outage until a server has joined it.
+//! process creates its first sentinel while that object changes. For nodes that have started first, see
+//! `confirmation`.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use pagestore_types::ClusterId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 
 use crate::{
-    Bucket, BucketError, RequestKind, Result,
-    backend::{Precondition, RequestError},
-    routing::Endpoint,
-    sentinel::SENTINEL_PREFIX,
-    sentinel_file::RESTORE_ADVICE,
+    Bucket, BucketError, RequestKind, Result, backend::Precondition, routing::Endpoint,
+    sentinel::SENTINEL_PREFIX, sentinel_file::RESTORE_ADVICE,
 };
 
 /// Only a change of its content has a meaning, so it is written without a condition.
-const REFUSAL_KEY: &str = "sentinel-refusal";
+pub(crate) const REFUSAL_KEY: &str = "sentinel-refusal";
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The polls take at least a request timeout and a renewal interval, in which a running node
 /// notices that the store answers again.
 const POLL_COUNT: usize = 25;
 
-/// A refusing node stores the next refusal within this time.
-const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
-/// It bounds the delay of the next renewal.
-const POLL_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// What a running process without a data directory has read from [`REFUSAL_KEY`].
-#[derive(Default)]
-pub(crate) struct ObservedRefusal {
-    is_store_confirmed: bool,
-    /// The last content, and when it was first read.
-    last_change: Option<(String, Instant)>,
-}
-
-impl ObservedRefusal {
-    pub fn check_expired(&self) -> Result<(), RequestError> {
-        match &self.last_change {
-            Some((refusal, time)) if time.elapsed() < REFUSAL_PERIOD => {
-                Err(RequestError::Transient(describe_refusal(refusal)))
-            }
-            _ => Ok(()),
-        }
-    }
-}
-
-fn describe_refusal(refusal: &str) -> String {
+pub(crate) fn describe_refusal(refusal: &str) -> String {
     format!(
         "the store lacks the data of the cluster: a running node refuses it as an older copy \
          ({refusal}); start the store on the right disk or, {RESTORE_ADVICE}"
@@ -57,31 +30,6 @@ fn describe_refusal(refusal: &str) -> String {
 }
 
 impl Bucket {
-    /// Records that a node with a data directory has accepted the stores. This process then ignores
-    /// refusals, so that a file from before a restore cannot stop a running cluster.
-    pub fn confirm_stores(&self) {
-        for endpoint in self.routes.get_backends() {
-            endpoint.identity.sentinels.observed_refusal.lock().is_store_confirmed = true;
-        }
-    }
-
-    pub(crate) async fn poll_refusal(&self, endpoint: &Endpoint) {
-        let sentinels = &endpoint.identity.sentinels;
-        if sentinels.file_path.get().is_some()
-            || sentinels.observed_refusal.lock().is_store_confirmed
-        {
-            return;
-        }
-        let download = self.download_object(endpoint, REFUSAL_KEY, None);
-        let Ok(Ok(Some(object))) = timeout(POLL_TIMEOUT, download).await else { return };
-        let refusal = String::from_utf8_lossy(&object.content).into_owned();
-        let last_change = &mut sentinels.observed_refusal.lock().last_change;
-        if last_change.as_ref().is_none_or(|(last_refusal, _)| *last_refusal != refusal) {
-            *last_change = Some((refusal, Instant::now()));
-            endpoint.identity.record_failure();
-        }
-    }
-
     /// Stores a refusal if the store has the marker of `cluster_id` but not this process's sentinel.
     pub(crate) async fn refuse_older_copy(&self, endpoint: &Endpoint, cluster_id: ClusterId) {
         let Some(key) = endpoint.identity.sentinels.get_current_key() else { return };
@@ -90,7 +38,8 @@ impl Bucket {
         }
     }
 
-    /// Stores a refusal that names the missing `key`, if the store has the marker of `cluster_id`.
+    /// Stores a refusal that names this node and the missing `key`, if the store has the marker of
+    /// `cluster_id`.
     pub(crate) async fn store_refusal(
         &self,
         endpoint: &Endpoint,
@@ -98,7 +47,8 @@ impl Bucket {
         key: &str,
     ) {
         if self.check_marker(endpoint, cluster_id).await.is_ok() {
-            let content = format!("{key} is missing; {:016x}", rand::random::<u64>());
+            let node = endpoint.identity.sentinels.describe_node();
+            let content = format!("{key} is missing for {node}; {:016x}", rand::random::<u64>());
             let content = content.into_bytes().into();
             let upload = endpoint.backend.put(REFUSAL_KEY, &content, &Precondition::None);
             let upload = self.retry_policy.run_with_timeout(upload);

@@ -28,9 +28,8 @@ use crate::{
     Bucket, ListedObject, RequestKind, Result,
     backend::{Precondition, RequestError},
     identity::StoreIdentity,
-    refusal::ObservedRefusal,
     routing::Endpoint,
-    sentinel_file::{SentinelFileWriter, SentinelRecord},
+    sentinel_file::{SentinelFileWriter, SentinelRecord, read_host_name},
     store_check::{READ_HEDGE_DELAY, create_missing_data_error},
 };
 
@@ -67,7 +66,6 @@ pub(crate) struct Sentinels {
     pub has_read_failed: AtomicBool,
     /// Unset in a process without a data directory.
     pub file_path: OnceLock<PathBuf>,
-    pub observed_refusal: Mutex<ObservedRefusal>,
 }
 
 impl Default for Sentinels {
@@ -81,7 +79,6 @@ impl Default for Sentinels {
             prefers_listing: false.into(),
             has_read_failed: false.into(),
             file_path: OnceLock::new(),
-            observed_refusal: Mutex::default(),
         }
     }
 }
@@ -100,6 +97,16 @@ impl Sentinels {
     /// of a restart.
     pub fn fails_only_reads(&self) -> bool {
         self.prefers_listing.load(SeqCst) && self.has_read_failed.load(SeqCst)
+    }
+
+    /// Returns the host name, the operating system's process id and the sentinel file, in printable ASCII.
+    pub fn describe_node(&self) -> String {
+        let mut text =
+            format!("process {} on host {}", std::process::id(), read_host_name().trim());
+        if let Some(path) = self.file_path.get().and_then(|path| std::path::absolute(path).ok()) {
+            text += &format!(" with the file {}", path.display());
+        }
+        text.escape_default().to_string()
     }
 
     /// The order of the keys is that of the numbers.
@@ -150,6 +157,7 @@ impl Bucket {
             identity.sentinels.process_id.store(process_id, SeqCst);
             identity.sentinels.current_number.store(current, SeqCst);
             identity.sentinels.last_written_number.store(last + IMPORT_NUMBER_GAP, SeqCst);
+            identity.confirmation.lock().ignores_first_refusal = true;
         }
     }
 
@@ -210,7 +218,6 @@ impl Bucket {
                     swept_objects = sweep.await.unwrap_or_default();
                 }
                 renewal_count += 1;
-                self.poll_refusal(endpoint).await;
             } else {
                 self.refuse_older_copy(endpoint, cluster_id).await;
             }
@@ -394,19 +401,62 @@ mod tests {
         successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
     }
 
+    /// Returns how many of 200 writes succeed in 20 s of refusals, which begin 2 s earlier.
+    async fn count_writes_during_refusals(node: &Bucket) -> usize {
+        let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+        let (node, mut write_count) = (node.clone().with_retry_policy(policy), 0);
+        for index in 0..220 {
+            if index % 10 == 0 {
+                node.store_refusal(&node.routes.get_backends()[0], CLUSTER_ID, "key").await;
+            }
+            sleep(Duration::from_millis(100)).await;
+            match node.put("key", "content").await {
+                Ok(()) => write_count += usize::from(index >= 20),
+                Err(error) => assert!(error.to_string().contains(" on host "), "{error}"),
+            }
+        }
+        sleep(Duration::from_millis(6500)).await;
+        node.put("key", "content").await.unwrap();
+        write_count
+    }
+
+    fn spawn_monitor(node: &Bucket, confirmation_period: Option<Duration>) {
+        let node = node.clone();
+        tokio::spawn(async move {
+            tokio::join!(node.maintain_sentinels(), node.monitor_refusals(confirmation_period))
+        });
+    }
+
     #[tokio::test(start_paused = true)]
     async fn refusal_stops_a_node_without_a_file_until_the_store_is_confirmed() {
-        let store = MemoryStore::new();
-        let policy = crate::RetryPolicy { retry_period: Duration::ZERO, ..Default::default() };
-        let node = connect_node(&store).await.with_retry_policy(policy);
-        for is_confirmed in [false, true] {
-            node.store_refusal(&node.routes.get_backends()[0], CLUSTER_ID, "key").await;
-            run_nodes(&[&node], 1.5).await;
-            assert_eq!(node.put("key", "content").await.is_ok(), is_confirmed);
-            run_nodes(&[&node], 6.5).await;
-            node.put("key", "content").await.unwrap();
-            node.confirm_stores();
-        }
+        let node = connect_node(&MemoryStore::new()).await;
+        spawn_monitor(&node, None);
+        sleep(Duration::from_secs(1000)).await;
+        assert_eq!(count_writes_during_refusals(&node).await, 0);
+        node.confirm_stores();
+        assert_eq!(count_writes_during_refusals(&node).await, 200);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn confirmation_period_counts_only_time_without_refusals() {
+        let node = connect_node(&MemoryStore::new()).await;
+        spawn_monitor(&node, Some(Duration::from_secs(10)));
+        assert_eq!(count_writes_during_refusals(&node).await, 0);
+        assert!(node.has_unconfirmed_store());
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(count_writes_during_refusals(&node).await, 200);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn expired_refusal_does_not_stop_a_replaced_process_image() {
+        let node = connect_node(&MemoryStore::new()).await;
+        let endpoint = &node.routes.get_backends()[0];
+        node.store_refusal(endpoint, CLUSTER_ID, "key").await;
+        node.import_store_evidence(&node.export_store_evidence());
+        spawn_monitor(&node, None);
+        sleep(Duration::from_millis(2500)).await;
+        node.check_store(endpoint, CLUSTER_ID).await.unwrap();
+        assert_eq!(count_writes_during_refusals(&node).await, 0);
     }
 
     #[tokio::test(start_paused = true)]

@@ -113,7 +113,13 @@ impl Bucket {
 /// The end of each error about an older store.
 pub const RESTORE_ADVICE: &str = "after restoring a backup or losing a bucket, stop all \
     nodes, including the log servers, delete the files store-sentinel-* in their data directories, \
-    and then start them";
+    and then start them; if the store is right and a node has used another copy, stop only that \
+    node, delete its files store-sentinel-* if it has any, and start it";
+
+/// Returns the kernel's host name with its line feed, or an empty string.
+pub fn read_host_name() -> String {
+    fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default()
+}
 
 /// Writes on a thread of its own, so that a stuck disk delays no renewal.
 #[derive(Default)]

@@ -101,7 +101,7 @@ impl Bucket {
         cluster_id: ClusterId,
     ) -> Result<(), RequestError> {
         let sentinels = &endpoint.identity.sentinels;
-        sentinels.observed_refusal.lock().check_expired()?;
+        endpoint.identity.confirmation.lock().check_refusal()?;
         loop {
             let Some(key) = sentinels.get_current_key() else {
                 return self.check_marker(endpoint, cluster_id).await;

@@ -9,7 +9,7 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_node::{Acceptor, AuthenticatedConnection, ProcessMarker, create_monitoring_router};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Authenticator, CompletedCalls, ConnectionLimits, Request,
+    Authenticator, CompletedCalls, ConnectionLimits, Principal, Request,
     control::{ControllerRequest, DatabaseInfo, DatabaseSelector},
     serve_requests,
 };
@@ -30,6 +30,8 @@ use crate::{
 
 /// Without a resignation, a standby takes over when the lease has expired.
 const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// A server with a longer `store_read_stall_ms` may have confirmed a store that has since been replaced.
+const MAX_CONFIRMING_STALL_MS: u64 = 2000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ControllerError {
@@ -180,7 +182,9 @@ pub async fn start(
         stop.clone(),
     );
     let bucket = node.bucket.clone();
-    let sentinels = tokio::spawn(async move { bucket.maintain_sentinels().await });
+    let sentinels = tokio::spawn(async move {
+        tokio::join!(biased; bucket.maintain_sentinels(), bucket.monitor_refusals(None));
+    });
     tracing::info!(%cluster_id, address = local_address, "controller started");
     Ok(Controller {
         node,
@@ -243,6 +247,13 @@ impl Node {
                 && let ControllerRequest::Heartbeat(heartbeat) = &**message
             {
                 heartbeat_sender = Some(heartbeat.log_id);
+                // A standby needs this too, because a refusal would prevent its takeover.
+                if matches!(principal, Principal::Admin)
+                    && !heartbeat.has_unconfirmed_store
+                    && heartbeat.store_read_stall_ms.unwrap_or(0) < MAX_CONFIRMING_STALL_MS
+                {
+                    self.bucket.confirm_stores();
+                }
             }
             self.handle_request(principal, &lookup_permits, request)
         };

@@ -229,10 +229,7 @@ impl Node {
                 };
                 encode_result(finalization.finalize_cluster().await)
             }
-            Heartbeat(heartbeat) => {
-                let result = leader.fleet.handle_heartbeat(heartbeat).await;
-                encode_result(result.inspect(|_| leader.term.bucket.confirm_stores()))
-            }
+            Heartbeat(heartbeat) => encode_result(leader.fleet.handle_heartbeat(heartbeat).await),
             LogServer(request) => {
                 leader.log_servers.handle_request(request, &leader.term.catalog, fence).await
             }

@@ -26,7 +26,8 @@ use std::{
 use crc_fast::CrcAlgorithm;
 use hyper::HeaderMap;
 use pagestore_bucket::{
-    CLUSTER_ID_HEADER, CLUSTER_KEY, ClusterMarker, RECORDED_SEQUENCE_HEADER, WRITE_SEQUENCE_HEADER,
+    CLUSTER_ID_HEADER, CLUSTER_KEY, ClusterMarker, RECORDED_SEQUENCE_HEADER,
+    STORE_CONFIRMED_HEADER, WRITE_SEQUENCE_HEADER, read_host_name,
 };
 use pagestore_types::{ClusterId, envelope::StoredFormat};
 use parking_lot::RwLock;
@@ -43,8 +44,8 @@ const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
 /// executed. It is twice the longest retry delay, and twice the interval of a server's probes.
 const STARTUP_PERIOD: Duration = Duration::from_secs(1);
 
-/// When a node last reported a sequence number that the store lacks, and that number.
-type MissingWrite = RwLock<Option<(Instant, u64)>>;
+/// When a node last reported a sequence number that the store lacks, that number, and that node.
+type MissingWrite = RwLock<Option<(Instant, u64, String)>>;
 
 pub(crate) struct ContinuityCheck {
     /// The result of [`compute_location`].
@@ -58,10 +59,10 @@ pub(crate) struct ContinuityCheck {
     markers: RwLock<HashMap<String, (Version, Option<ClusterId>)>>,
     /// The report of a running node, which refuses all nodes.
     missing_write: MissingWrite,
-    /// The report of a starting node, which refuses starting nodes.
+    /// The report of a starting node, which refuses all nodes unless `is_confirmed`.
     missing_recorded_write: MissingWrite,
-    /// A node with a data directory is running. Until then, `missing_recorded_write` also refuses
-    /// running controllers. Afterwards a file from before a restore must not stop the cluster.
+    /// A running node has sent [`STORE_CONFIRMED_HEADER`]. A sentinel file from before a restore then
+    /// refuses only its own node.
     is_confirmed: AtomicBool,
 }
 
@@ -146,16 +147,21 @@ impl ContinuityCheck {
     fn check_sequence_headers(&self, store: &Store, headers: &HeaderMap) -> Result<(), S3Error> {
         let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
         if seen_sequence == 0 {
-            let record =
-                parse_recorded_sequence(headers).filter(|(_, location)| *location != self.location);
-            let recorded_sequence = record.map_or(0, |(sequence, _)| sequence);
-            self.check_sequence(store, recorded_sequence, &self.missing_recorded_write)?;
+            let record = parse_recorded_sequence(headers)
+                .filter(|(_, location, _)| *location != self.location);
+            let (recorded_sequence, _, node) = record.unwrap_or_default();
+            let own_report = MissingWrite::default();
+            let report = match self.is_confirmed.load(SeqCst) {
+                true => &own_report,
+                false => &self.missing_recorded_write,
+            };
+            self.check_sequence(store, recorded_sequence, node, report)?;
         }
-        self.check_sequence(store, seen_sequence, &self.missing_write)?;
+        self.check_sequence(store, seen_sequence, "a running one", &self.missing_write)?;
         if seen_sequence > 0 && !self.is_confirmed.load(SeqCst) {
-            match headers.contains_key(RECORDED_SEQUENCE_HEADER) {
+            match headers.contains_key(STORE_CONFIRMED_HEADER) {
                 true => self.is_confirmed.store(true, SeqCst),
-                false => self.check_sequence(store, 0, &self.missing_recorded_write)?,
+                false => self.check_sequence(store, 0, "", &self.missing_recorded_write)?,
             }
         }
         Ok(())
@@ -165,16 +171,17 @@ impl ContinuityCheck {
         &self,
         store: &Store,
         seen_sequence: u64,
+        node: &str,
         missing_write: &MissingWrite,
     ) -> Result<(), S3Error> {
         let stored_sequence = self.reported_sequence.load(SeqCst);
         if seen_sequence > stored_sequence || store.is_sequence_skipped(seen_sequence) {
-            *missing_write.write() = Some((Instant::now(), seen_sequence));
+            *missing_write.write() = Some((Instant::now(), seen_sequence, node.to_owned()));
         }
-        match *missing_write.read() {
-            Some((report_time, sequence)) if report_time.elapsed() < REFUSAL_PERIOD => {
+        match &*missing_write.read() {
+            Some((report_time, sequence, node)) if report_time.elapsed() < REFUSAL_PERIOD => {
                 Err(S3Error::ClusterDataMissing(format!(
-                    "it ends at write {stored_sequence}, but a node has seen write {sequence}, which it lacks"
+                    "it ends at write {stored_sequence}, but a node has seen write {sequence}, which it lacks (that node is {node})"
                 )))
             }
             _ => Ok(()),
@@ -185,17 +192,16 @@ impl ContinuityCheck {
 /// Returns a hash of the host name, the file system and the canonical path of `data_directory`.
 fn compute_location(data_directory: &Path) -> io::Result<u64> {
     let path = data_directory.canonicalize()?;
-    let host_name = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
+    let host_name = read_host_name();
     let file_system_id = rustix::fs::statvfs(&path).map_or(0, |statistics| statistics.f_fsid);
     let text =
         format!("{host_name} {file_system_id} {} {}", path.metadata()?.dev(), path.display());
     Ok(crc_fast::checksum(CrcAlgorithm::Crc64Nvme, text.as_bytes()))
 }
 
-fn parse_recorded_sequence(headers: &HeaderMap) -> Option<(u64, u64)> {
-    let (sequence, location) =
-        headers.get(RECORDED_SEQUENCE_HEADER)?.to_str().ok()?.split_once(',')?;
-    Some((sequence.parse().ok()?, location.parse().ok()?))
+fn parse_recorded_sequence(headers: &HeaderMap) -> Option<(u64, u64, &str)> {
+    let mut fields = headers.get(RECORDED_SEQUENCE_HEADER)?.to_str().ok()?.splitn(3, ',');
+    Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next()?))
 }
 
 fn parse_header<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
@@ -213,7 +219,7 @@ mod tests {
         let check = ContinuityCheck::new(&store, directory.path()).unwrap();
         for (location, is_accepted) in [(check.location, true), (!check.location, false)] {
             let mut headers = HeaderMap::new();
-            headers.insert(RECORDED_SEQUENCE_HEADER, format!("6,{location}").parse().unwrap());
+            headers.insert(RECORDED_SEQUENCE_HEADER, format!("6,{location},node").parse().unwrap());
             let mut controller_headers = HeaderMap::new();
             controller_headers.insert(WRITE_SEQUENCE_HEADER, 5.into());
             check.reported_sequence.store(5, SeqCst);
@@ -229,8 +235,8 @@ mod tests {
         let store = Store::open(directory.path(), 1).unwrap();
         let check = ContinuityCheck::new(&store, directory.path()).unwrap();
         check.reported_sequence.store(5, SeqCst);
-        check.check_sequence(&store, 6, &check.missing_write).unwrap_err();
+        check.check_sequence(&store, 6, "node", &check.missing_write).unwrap_err();
         check.missing_write.write().as_mut().unwrap().0 -= REFUSAL_PERIOD;
-        check.check_sequence(&store, 5, &check.missing_write).unwrap();
+        check.check_sequence(&store, 5, "node", &check.missing_write).unwrap();
     }
 }

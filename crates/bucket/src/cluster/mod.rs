@@ -121,6 +121,9 @@ pub async fn create_cluster_at_level(
     bucket.verify_pairing(marker.required_level).await?;
     bucket.raise_format_level(marker.format_level);
     bucket.create_sentinels(marker.cluster_id, !marker.is_complete).await?;
+    if !marker.is_complete {
+        bucket.confirm_stores();
+    }
     bucket.bind_to_cluster(marker.cluster_id);
     Ok(marker.cluster_id)
 }

@@ -32,7 +32,7 @@ use super::{
 use crate::{
     request_context::{
         CLUSTER_ID_HEADER, DIRECTORY_LOCATION_HEADER, RECORDED_SEQUENCE_HEADER, REQUEST_TARGET,
-        WRITE_SEQUENCE_HEADER,
+        STORE_CONFIRMED_HEADER, WRITE_SEQUENCE_HEADER,
     },
     upload_timeout::UploadProgress,
 };
@@ -160,11 +160,16 @@ impl Transport {
             let cluster_id = cluster_id.to_string().try_into().expect("an id is hexadecimal");
             let headers = request.headers_mut();
             headers.insert(CLUSTER_ID_HEADER, cluster_id);
-            headers.insert(WRITE_SEQUENCE_HEADER, identity.get_write_sequence().into());
-            if identity.sentinels.file_path.get().is_some() && !identity.needs_check() {
-                let (sequence, location) = identity.recorded_sequence.get().unwrap_or(&(0, 0));
-                let value = format!("{sequence},{location}").try_into().expect("it is ASCII");
-                headers.insert(RECORDED_SEQUENCE_HEADER, value);
+            let write_sequence = identity.get_write_sequence();
+            headers.insert(WRITE_SEQUENCE_HEADER, write_sequence.into());
+            if let (0, Some((sequence, location))) =
+                (write_sequence, identity.recorded_sequence.get())
+            {
+                let value = format!("{sequence},{location},{}", identity.sentinels.describe_node());
+                headers.insert(RECORDED_SEQUENCE_HEADER, value.try_into().expect("it is ASCII"));
+            }
+            if write_sequence > 0 && identity.confirmation.lock().is_confirmed {
+                headers.insert(STORE_CONFIRMED_HEADER, HeaderValue::from_static("1"));
             }
         }
         if let Some(digest) = request.extensions().get::<ContentDigest>().copied() {
@@ -200,6 +205,7 @@ impl Transport {
                 let location = get_header(response.headers(), DIRECTORY_LOCATION_HEADER);
                 let location = location.and_then(|text| text.parse().ok());
                 identity.directory_location.store(location.unwrap_or(0), SeqCst);
+                identity.confirmation.lock().has_accepted_request = true;
                 identity.raise_write_sequence(text.parse().unwrap_or(0));
             }
         }

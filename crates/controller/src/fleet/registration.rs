@@ -54,6 +54,7 @@ impl Fleet {
             needs_write_probe: self.health.lock().needs_write_probes(),
             write_sizes,
             format_level: self.term.bucket.get_format_level(),
+            has_unconfirmed_store: self.term.bucket.has_unconfirmed_store(),
         })
     }
 

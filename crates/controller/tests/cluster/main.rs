@@ -36,6 +36,7 @@ mod retention_versions;
 mod retries;
 mod route_repair;
 mod standby;
+mod store_confirmation;
 mod store_faults;
 mod token_rotation;
 mod tokens;

@@ -20,7 +20,7 @@ pub(crate) enum S3Error {
     BadDigest,
     #[error(
         "the data directory of the object server lacks data of this cluster: {0}; start the object \
-         server on the right directory and restart any node that has used a wrong one or, {advice}",
+         server on the right directory or, {advice}",
         advice = pagestore_bucket::RESTORE_ADVICE
     )]
     ClusterDataMissing(String),

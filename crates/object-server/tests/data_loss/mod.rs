@@ -115,7 +115,8 @@ async fn stopped_cluster_refuses_an_older_copy_of_the_directory() {
 }
 
 /// Returns whether a server and a controller that run on a copy can write after another node has refused it.
-async fn write_after_later_refusal() -> [bool; 2] {
+/// If `is_confirmed`, the server's confirmation period has ended before.
+async fn write_after_later_refusal(is_confirmed: bool) -> [bool; 2] {
     let (server, _) = start_with_copy().await;
     let directory = create_node_directory(&server).await;
     let server = switch_directory(server, "copy", |_| {}).await;
@@ -125,27 +126,43 @@ async fn write_after_later_refusal() -> [bool; 2] {
     controller.get("other").await.unwrap();
     running_node.get("other").await.unwrap();
     running_node.put("other", "content").await.unwrap();
-    start_node(&server, &directory).await.expect_err("the node accepts the older copy");
+    if is_confirmed {
+        running_node.monitor_refusals(Some(Duration::from_secs(1))).await;
+        running_node.get("other").await.unwrap();
+    }
+    let error = start_node(&server, &directory).await.expect_err("the node accepts the older copy");
+    assert!(error.to_string().contains(directory.path().to_str().unwrap()), "{error}");
+    assert!(error.to_string().contains("stop only that node"), "{error}");
     let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
     let can_write =
         async |node: Bucket| node.with_retry_policy(policy).put("other", "content").await.is_ok();
+    assert_eq!(can_write(connect_node(&server).await).await, is_confirmed, "a starting process");
     [can_write(running_node).await, can_write(controller).await]
 }
 
 #[tokio::test]
 async fn sentinel_file_refuses_a_copy_in_use_without_stopping_its_running_nodes() {
-    assert_eq!(write_after_later_refusal().await, [true; 2]);
+    assert_eq!(write_after_later_refusal(true).await, [true; 2]);
 }
 
-/// A known issue: the bucket cannot tell an empty data directory from the restore of the previous test.
 #[tokio::test]
-#[should_panic(expected = "the nodes keep writing to the older copy")]
 async fn node_without_a_file_stops_at_a_later_refusal() {
     assert_eq!(
-        write_after_later_refusal().await,
+        write_after_later_refusal(false).await,
         [false; 2],
         "the nodes keep writing to the older copy"
     );
+}
+
+/// A known issue: these are also the steps of a deliberate restore.
+#[tokio::test]
+#[should_panic(expected = "the node accepts the older copy")]
+async fn node_without_a_file_refuses_an_older_copy_before_any_other_node() {
+    let (server, _) = start_with_copy().await;
+    create_node_directory(&server).await;
+    let server = switch_directory(server, "copy", |_| {}).await;
+    let directory = TempDir::new().unwrap();
+    start_node(&server, &directory).await.expect_err("the node accepts the older copy");
 }
 
 #[tokio::test]

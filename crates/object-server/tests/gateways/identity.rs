@@ -442,6 +442,20 @@ async fn node_that_restarts_itself_refuses_an_older_copy() {
     successor.put("key", "content").await.unwrap();
 }
 
+/// A known issue: these are also the steps of a deliberate restore.
+#[tokio::test]
+#[should_panic(expected = "the node accepts the older copy")]
+async fn first_node_without_a_file_refuses_an_older_copy() {
+    let disk = TestServer::start().await;
+    let (store, config) = ThirdPartyStore::start(&disk).await;
+    let bucket = connect_node(&config).await;
+    let copy = copy_disk(&disk).await;
+    bucket.put("later", "content").await.unwrap();
+    store.set_disk(Some(&copy));
+    let result = verify_cluster(&Bucket::connect(&config).unwrap(), &Environment::system()).await;
+    result.expect_err("the node accepts the older copy");
+}
+
 #[tokio::test]
 async fn cluster_that_starts_on_an_older_copy_loses_no_write() {
     let (disk, directory) = (TestServer::start().await, tempfile::tempdir().unwrap());

@@ -462,6 +462,9 @@ pub struct Heartbeat {
     /// The level whose formats the server writes.
     #[serde(default)]
     pub format_level: FormatLevel,
+    /// The sender still treats a refusal of a store by another node as an outage.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unconfirmed_store: bool,
     pub load: ServerLoad,
     /// What the server was short of during the last second.
     #[serde(default)]
@@ -509,6 +512,7 @@ impl Heartbeat {
             format_level: FormatLevel::V1,
             load: ServerLoad::default(),
             shortages: Vec::new(),
+            has_unconfirmed_store: false,
             busiest_databases: None,
         }
     }
@@ -577,4 +581,7 @@ pub struct HeartbeatReply {
     /// The level that the cluster marker has at least.
     #[serde(default)]
     pub format_level: FormatLevel,
+    /// The sender still treats a refusal of a store by another node as an outage.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unconfirmed_store: bool,
 }

@@ -48,6 +48,9 @@ const MAX_REPLY_DELAY: Duration = Duration::from_millis(150);
 const MIN_MARKER_WRITE_INTERVAL: Duration = Duration::from_secs(5);
 /// How many probes of the store are sent at once after a slow one.
 const REPEATED_PROBE_COUNT: usize = 4;
+/// After a full stop, a node that refuses a store as an older copy stops the cluster if it starts within
+/// this time. It covers the reboot of a slow machine.
+const STORE_CONFIRMATION_PERIOD: Duration = Duration::from_secs(600);
 
 enum Registration {
     /// The first heartbeat is in flight.
@@ -164,6 +167,7 @@ impl Membership {
             biased;
             monitor.run_ownership_checks(),
             monitor.run_latency_probes(),
+            self.bucket.monitor_refusals(Some(STORE_CONFIRMATION_PERIOD)),
             self.store_reachability.run_probes(),
             store_heartbeats,
             monitor.probe_all_stores(&marker),
@@ -205,6 +209,9 @@ impl Membership {
                     interval = Duration::from_millis(reply.interval_ms);
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);
+                    if !reply.has_unconfirmed_store {
+                        self.bucket.confirm_stores();
+                    }
                     set_default_limits(reply.default_limits);
                     if let Some(time) = reply.time {
                         let (arrival_time, uncertainty) = (Instant::now(), start_time.elapsed());
@@ -290,6 +297,7 @@ impl Membership {
             stored_heartbeat_sequence: self.store_monitor.get_sequence(),
             supported_format_level: FormatLevel::LATEST,
             format_level: self.bucket.get_format_level(),
+            has_unconfirmed_store: self.bucket.has_unconfirmed_store(),
             load: ServerLoad {
                 store_bytes_per_s: self.store_monitor.measure_transfer_rate(),
                 ..report.load
