@@ -337,7 +337,13 @@ impl Backend for S3Backend {
         match self.payload_signing_client.put_opts(&key.into(), content.into(), options).await {
             Ok(_) => Ok(true),
             Err(error) => match find_error_response(&error) {
-                Some((status @ 400..500, _)) if !matches!(status, 404 | 408 | 429) => Ok(false),
+                Some((status @ 400..500, body))
+                    if !matches!(status, 404 | 408 | 409 | 429)
+                        && !body.contains("<Code>RequestTimeout<")
+                        && !body.contains("<Code>ExpiredToken<") =>
+                {
+                    Ok(false)
+                }
                 _ => Err(classify_error(error)),
             },
         }

@@ -146,39 +146,52 @@ async fn store_without_digests_is_refused_unless_the_transport_is_protected() {
         (true, false, usize::MAX),
         (false, true, 0),
     ] {
-        let (server, probe_count) = (TestServer::start().await, AtomicUsize::new(0));
-        let mut config = start_gateway(&server, move |mut exchange| {
-            let digest = STANDARD.encode(Md5::digest(exchange.request.body()));
-            let sent_digest = exchange.request.headers().get("content-md5");
-            let is_altered = sent_digest.is_some_and(|sent| *sent != digest);
-            let is_failing = is_altered && probe_count.fetch_add(1, SeqCst) < failure_count;
-            async move {
-                if is_failing {
-                    return create_response(502, "");
-                }
-                if verifies_md5 && is_altered {
-                    return create_response(400, "<Error><Code>BadDigest</Code></Error>");
-                }
-                exchange.remove_signed_header(CRC_HEADER);
-                let mut response = exchange.forward_request().await;
-                response.headers_mut().remove(CRC_HEADER);
-                response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
-                response
-            }
-        })
-        .await;
-        if !is_loopback {
-            // Linux connects this address to the local machine.
-            config.s3_endpoints[0] = config.s3_endpoints[0].replace("127.0.0.1", "0.0.0.0");
-        }
-        if verifies_md5 || is_loopback {
-            let bucket = Bucket::connect(&config).unwrap();
-            verify_cluster(&bucket, &Environment::system()).await.unwrap();
-        } else {
-            assert_startup_refused(&config, "a store that verifies a digest").await;
-        }
-        assert_eq!(server.connect().list("probes/").await.unwrap(), []);
+        check_digest_probe(verifies_md5, is_loopback, failure_count, (502, "")).await;
     }
+    for failure in [(400, "<Error><Code>RequestTimeout</Code></Error>"), (409, "")] {
+        check_digest_probe(false, false, 1, failure).await;
+    }
+}
+
+/// The first `failure_count` altered uploads get `status` and `body`.
+async fn check_digest_probe(
+    verifies_md5: bool,
+    is_loopback: bool,
+    failure_count: usize,
+    (status, body): (u16, &'static str),
+) {
+    let (server, probe_count) = (TestServer::start().await, AtomicUsize::new(0));
+    let mut config = start_gateway(&server, move |mut exchange| {
+        let digest = STANDARD.encode(Md5::digest(exchange.request.body()));
+        let sent_digest = exchange.request.headers().get("content-md5");
+        let is_altered = sent_digest.is_some_and(|sent| *sent != digest);
+        let is_failing = is_altered && probe_count.fetch_add(1, SeqCst) < failure_count;
+        async move {
+            if is_failing {
+                return create_response(status, body);
+            }
+            if verifies_md5 && is_altered {
+                return create_response(400, "<Error><Code>BadDigest</Code></Error>");
+            }
+            exchange.remove_signed_header(CRC_HEADER);
+            let mut response = exchange.forward_request().await;
+            response.headers_mut().remove(CRC_HEADER);
+            response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
+            response
+        }
+    })
+    .await;
+    if !is_loopback {
+        // Linux connects this address to the local machine.
+        config.s3_endpoints[0] = config.s3_endpoints[0].replace("127.0.0.1", "0.0.0.0");
+    }
+    if verifies_md5 || is_loopback {
+        let bucket = Bucket::connect(&config).unwrap();
+        verify_cluster(&bucket, &Environment::system()).await.unwrap();
+    } else {
+        assert_startup_refused(&config, "a store that verifies a digest").await;
+    }
+    assert_eq!(server.connect().list("probes/").await.unwrap(), []);
 }
 
 /// A known issue: only the node that has sent an upload knows its content.
