@@ -153,6 +153,13 @@ async fn store_without_digests_is_refused_unless_the_transport_is_protected() {
     }
 }
 
+/// A known issue: a gateway may also report a wrong digest with this status.
+#[tokio::test]
+#[should_panic(expected = "a store that verifies a digest: ")]
+async fn store_without_digests_is_refused_after_four_failed_probes() {
+    check_digest_probe(false, false, 4, (503, "")).await;
+}
+
 /// The first `failure_count` altered uploads get `status` and `body`.
 async fn check_digest_probe(
     verifies_md5: bool,
