@@ -50,7 +50,8 @@ pub enum LoadOutcome {
 
 /// Creates the database `name` with the pages of `source`. Repeating the call resumes it.
 ///
-/// The source determines `page_size` and `import_key` in `options`.
+/// The source determines `page_size` and `import_key` in `options`. The call fails with
+/// `already_exists` if another call has published the database without a setting of `options`.
 pub async fn load_database(
     client: &Client,
     name: DatabaseName,
@@ -82,6 +83,14 @@ pub async fn load_database(
             let update = DatabaseUpdate { publish: true, is_protected, ..Default::default() };
             client.update_database(id, update).await?;
         }
+    }
+    // The controller has compared the other settings, but `create_database` omitted this one.
+    if outcome == LoadOutcome::AlreadyLoaded
+        && is_protected.is_some()
+        && !client.get_database(id).await?.is_protected
+    {
+        let message = format!("database {name} exists without deletion protection");
+        return Err(ApiError::already_exists(message).into());
     }
     progress(source.get_byte_count());
     Ok(LoadReport { name, id, page_size, page_count: source.get_page_count(), outcome })

@@ -24,7 +24,7 @@ use crate::{
     },
 };
 
-/// An open file whose size is a whole number of pages.
+/// An open file that is read as a whole number of pages.
 #[derive(Clone, Debug)]
 pub struct PageFile {
     file: Arc<File>,
@@ -54,7 +54,8 @@ impl PageFile {
     }
 
     /// Like [`Self::open`], but for a comparison with a database of `page_size`. SQLite may use pages
-    /// of another size in it.
+    /// of another size in it. If they end within a page of `page_size`, that page is padded with zeros,
+    /// as the SQLite extension stores it.
     pub async fn open_for_comparison(path: &Path, page_size: PageSize) -> Result<Self> {
         Self::open_file(path, |_| Ok(page_size)).await
     }
@@ -86,13 +87,15 @@ impl PageFile {
         let header = read_header(&file, path)?;
         let page_size = select_page_size(header.as_ref().map(|header| header.page_size))
             .map_err(|reason| TransferError::refuse_file(path, reason))?;
-        if !metadata.len().is_multiple_of(page_size.into()) {
+        let header_page_size = header.as_ref().map_or(page_size, |header| header.page_size);
+        let file_page_size = u64::from(header_page_size).min(page_size.into());
+        if !metadata.len().is_multiple_of(file_page_size) {
             return refuse(format!(
-                "has {} bytes, which is not a multiple of page_size {page_size}",
+                "has {} bytes, which is not a multiple of page_size {file_page_size}",
                 metadata.len()
             ));
         }
-        let page_count = metadata.len() / u64::from(page_size);
+        let page_count = metadata.len().div_ceil(page_size.into());
         if let Some(SqliteHeader { page_size, page_count: Some(expected_count) }) = header
             && let page_count = metadata.len() / u64::from(page_size)
             && expected_count > page_count
@@ -127,9 +130,10 @@ impl PageFile {
     async fn read_chunk(&self, index: u64) -> Result<(Vec<u8>, blake3::Hash)> {
         let (file, offset) = (self.file.clone(), index * CHUNK_BYTES as u64);
         let byte_count = (self.get_byte_count() - offset).min(CHUNK_BYTES as u64);
+        let unpadded_byte_count = byte_count.min(self.change_stamp.byte_count - offset);
         let result = run_blocking(move || {
             let mut content = vec![0; byte_count as usize];
-            file.read_exact_at(&mut content, offset)?;
+            file.read_exact_at(&mut content[..unpadded_byte_count as usize], offset)?;
             let hash = blake3::hash(&content);
             Ok((content, hash))
         });

@@ -259,11 +259,8 @@ async fn id_of_an_unfinished_import_yields_no_partial_copy() {
     assert_eq!(fixture.list_names("--all").await, ["input"]);
 }
 
-#[tokio::test]
-async fn verify_accepts_an_export_whose_sqlite_page_size_differs_from_the_stored_one() {
-    let fixture = Fixture::start(1).await;
-    create_sqlite_file(&fixture.get_path("input"), "PRAGMA page_size = 16384");
-    let content = fs::read(fixture.get_path("input")).unwrap();
+/// Creates the database `notes` with `content` in pages of 4,096 bytes.
+async fn create_notes_database(fixture: &Fixture, content: &[u8]) {
     fixture.run_command("create notes --page-size 4096").await;
     let mut records = RecordBatchBuilder::default();
     (0..)
@@ -271,7 +268,56 @@ async fn verify_accepts_an_export_whose_sqlite_page_size_differs_from_the_stored
         .for_each(|(page, data)| records.push(page, Operation::Image { data }));
     let writer = fixture.open_database("notes").await.open_writer().await.unwrap();
     writer.submit(Lsn(1), content.len() as u64 / 4096, records.finish()).unwrap().await.unwrap();
+}
+
+#[tokio::test]
+async fn verify_accepts_an_export_whose_sqlite_page_size_differs_from_the_stored_one() {
+    let fixture = Fixture::start(1).await;
+    create_sqlite_file(&fixture.get_path("input"), "PRAGMA page_size = 16384");
+    create_notes_database(&fixture, &fs::read(fixture.get_path("input")).unwrap()).await;
     fixture.run_command("verify notes input").await;
+}
+
+#[tokio::test]
+async fn verify_pads_an_sqlite_file_that_ends_within_a_stored_page() {
+    let fixture = Fixture::start(1).await;
+    create_sqlite_file(&fixture.get_path("input"), "PRAGMA page_size = 4096")
+        .execute_batch("PRAGMA page_size = 512; VACUUM")
+        .unwrap();
+    let mut content = fs::read(fixture.get_path("input")).unwrap();
+    let file_size = content.len();
+    assert_ne!(file_size % 4096, 0);
+    content.resize(file_size.next_multiple_of(4096), 0);
+    create_notes_database(&fixture, &content).await;
+    let report = fixture.run_command("verify notes input").await;
+    assert_eq!(report["blake3"], blake3::hash(&content).to_string());
+
+    fs::write(fixture.get_path("partial"), &content[..file_size + 1]).unwrap();
+    fixture.expect_failure("verify notes partial", "not a multiple").await;
+    fs::write(fixture.get_path("truncated"), &content[..file_size - 512]).unwrap();
+    fixture.expect_failure("verify notes truncated", "is truncated").await;
+    fixture.create_file("raw", file_size);
+    fixture.expect_failure("verify notes raw", "not a multiple").await;
+
+    fixture.run_command("delete notes").await;
+    content[file_size] = 1;
+    create_notes_database(&fixture, &content).await;
+    let expected_text = format!("page {} at offset {}", file_size / 4096, file_size % 4096);
+    fixture.expect_failure("verify notes input", &expected_text).await;
+}
+
+#[tokio::test]
+async fn repeated_import_or_restore_refuses_settings_that_the_database_lacks() {
+    let fixture = Fixture::start(1).await;
+    fixture.create_file("input", 8192);
+    for (command, name) in [("import input", "input"), ("restore input copy", "copy")] {
+        fixture.run_command(&format!("{command} --retention 1h")).await;
+        fixture.expect_failure(&format!("{command} --retention 2h"), "with retention_s 3600").await;
+        let protected_command = format!("{command} --protected");
+        fixture.expect_failure(&protected_command, "exists without deletion protection").await;
+        fixture.run_command(&format!("update {name} --protected true")).await;
+        assert_eq!(fixture.run_command(&protected_command).await["outcome"], "already_loaded");
+    }
 }
 
 #[tokio::test]
