@@ -121,9 +121,13 @@ impl Connection {
         header: Option<CallHeader>,
     ) -> Result<(), ApiError> {
         if request.get_required_permission(database_id) != Permission::Admin {
+            let opens_writer = matches!(request, ServerRequest::OpenWriter { .. });
             let (response, heap_bytes) =
                 create_query(&self.server, self.principal, database_id, request, header);
-            return self.respond_later(request_id, heap_bytes, response);
+            return match opens_writer {
+                true => self.respond_after_completion(request_id, heap_bytes, response),
+                false => self.respond_later(request_id, heap_bytes, response),
+            };
         }
         let server = self.server.clone();
         let key = header.map(|header| CallKey::new(header.call_id, &(database_id, &request)));

@@ -1,8 +1,8 @@
 //! The requests that wait for an LSN, an attach or another runtime. Each is charged for its memory,
-//! and ends when its token expires or is revoked.
+//! and normally ends when its token expires or is revoked.
 
 use futures::TryFutureExt;
-use pagestore_protocol::{RequestId, Response};
+use pagestore_protocol::{Principal, RequestId, Response};
 use pagestore_types::ApiError;
 
 use super::{Connection, Event};
@@ -22,13 +22,24 @@ impl Connection {
         heap_bytes: usize,
         operation: impl Future<Output = Result<Event, ApiError>> + Send + 'static,
     ) -> Result<(), ApiError> {
+        self.start_wait_as(self.principal, request_id, heap_bytes, operation)
+    }
+
+    /// Like [`Self::start_wait`], but the wait ends with the token of `principal`.
+    fn start_wait_as(
+        &mut self,
+        principal: Principal,
+        request_id: RequestId,
+        heap_bytes: usize,
+        operation: impl Future<Output = Result<Event, ApiError>> + Send + 'static,
+    ) -> Result<(), ApiError> {
         let resource = &self.server.resources.wait_memory;
         let byte_count = size_of_val(&operation) + heap_bytes + WAIT_OVERHEAD_BYTES;
         let permit = resource.try_acquire(self.consumer, byte_count as u64);
         let permit = permit.ok_or_else(|| resource.record_refusal())?;
         // Without the box, each enclosing future would have room for another copy.
         let operation = Box::pin(operation);
-        let (server, principal) = (self.server.clone(), self.principal);
+        let server = self.server.clone();
         self.pending.push(Box::pin(async move {
             let result = run_while_token_is_valid(principal, &server, operation).await;
             drop(permit);
@@ -46,6 +57,18 @@ impl Connection {
     ) -> Result<(), ApiError> {
         let event = response.map_ok(move |response| Event::QueryResult(request_id, response));
         self.start_wait(request_id, heap_bytes, event)
+    }
+
+    /// Like [`Self::respond_later`], for an operation that acquires a token permit before its effect.
+    /// Its result is sent even if the token ends afterwards, so `unauthenticated` means no effect.
+    pub(super) fn respond_after_completion(
+        &mut self,
+        request_id: RequestId,
+        heap_bytes: usize,
+        response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
+    ) -> Result<(), ApiError> {
+        let event = response.map_ok(move |response| Event::Response(request_id, Ok(response)));
+        self.start_wait_as(Principal::Admin, request_id, heap_bytes, event)
     }
 
     /// Every query can be repeated, so a large `response` is refused if there is no memory for it.

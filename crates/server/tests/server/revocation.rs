@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use pagestore_protocol::{CommitRequest, Request};
+use pagestore_protocol::{CommitRequest, Request, WriterState};
 use pagestore_types::{
-    Commit, DatabaseId, ErrorCode, Lsn, ReservationOutcome, StreamId, StreamState,
+    Commit, DatabaseId, ErrorCode, Lsn, ReservationOutcome, StreamId, StreamState, WriterToken,
 };
 use serde_json::{Value, from_value, json};
 use tokio::time::{sleep, timeout};
@@ -88,6 +88,36 @@ async fn revocation_returns_after_the_admitted_commits_are_durable() {
         drop(failpoint);
         administrator.receive(request_id).await.unwrap();
         assert_eq!(administrator.get_durable_lsn(id).await, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_admitted_conditional_writer_gets_its_epoch_although_its_token_has_ended() {
+    for is_revoked in [true, false] {
+        let (node, id) = start_server().await;
+        let mut client = connect_with_claims(&node, id, 0, Lsn::ZERO).await;
+        let create_request = |token, epoch| {
+            let token = WriterToken(token);
+            create_message(
+                id,
+                json!({"type": "open_writer", "token": token, "expected_epoch": epoch}),
+            )
+        };
+        sleep(TOKEN_LIFETIME - 2 * SECOND).await;
+        let failpoint = node.pause_at("ingest.before_apply", id);
+        let request_id = client.send(create_request(7, EPOCH)).await;
+        sleep(SECOND).await;
+        tokio::join!(end_token(&node, id, is_revoked), async {
+            sleep(2 * SECOND).await;
+            drop(failpoint);
+        });
+        let state: WriterState = client.receive(request_id).await.unwrap().decode_json().unwrap();
+        assert!(state.epoch > EPOCH);
+
+        // The refused request starts no epoch, so the administrator's condition holds.
+        let outcome = client.call(create_request(8, state.epoch)).await;
+        assert_error(outcome, ErrorCode::Unauthenticated, "the token");
+        node.connect().await.call(create_request(9, state.epoch)).await.unwrap();
     }
 }
 
