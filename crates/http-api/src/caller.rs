@@ -1,6 +1,7 @@
 //! Maps the bearer token of a request to a client that presents it.
 
 use std::{
+    fmt::Debug,
     future::pending,
     thread::{self, ThreadId},
     time::Duration,
@@ -145,13 +146,21 @@ impl FromRequestParts<ApiState> for Caller {
         })?;
         let (client, principal) = state.clients.get_client(token)?;
         parts.extensions.insert(principal);
-        let call_id = parts.headers.get("idempotency-key").map(|key| {
-            let hash = blake3::hash(key.as_bytes());
-            u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
-        });
+        let call_id = parts.headers.get("idempotency-key").map(|key| compute_id(key.as_bytes()));
         let client = call_id.map(|call_id| client.with_call_id(call_id)).unwrap_or(client);
         Ok(Self { client, call_id, principal, local_lookup: state.local_lookup.clone() })
     }
+}
+
+fn compute_id(content: &[u8]) -> u64 {
+    let hash = blake3::hash(content);
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Returns the default `request_id` of a call with an `Idempotency-Key`. The controller identifies a
+/// retry by `request_id` and the name alone, so another `request` with the same key needs another id.
+pub(crate) fn derive_request_id(call_id: Option<u64>, request: impl Debug) -> Option<u64> {
+    call_id.map(|call_id| compute_id(format!("{call_id} {request:?}").as_bytes()))
 }
 
 fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {

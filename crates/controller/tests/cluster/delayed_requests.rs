@@ -430,3 +430,23 @@ async fn concurrent_attempts_of_a_call_have_one_outcome() {
         tokio::join!(send_attempt(0), send_attempt(200), end_protection);
     assert_eq!([first_code, second_code], ["permission_denied"; 2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn different_calls_with_one_idempotency_key_all_take_effect() {
+    let cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    let deleted_id = cluster.create_counter("deleted", 0).await.id;
+    cluster.client.delete_database(deleted_id).await.unwrap();
+    for (name, creation) in [
+        ("branch", ("POST", "/v1/databases/orders/branches", r#"{"name": "branch"}"#)),
+        ("deleted", ("POST", "/v1/databases/deleted/undelete", "{}")),
+    ] {
+        let uri = &format!("/v1/databases/{name}");
+        let protection = ("PATCH", uri.as_str(), r#"{"is_protected": true}"#);
+        for call in [creation, protection, ("PATCH", uri, r#"{"is_pinned": true}"#), creation] {
+            assert_eq!(send_keyed_call(&cluster, "key", call).await, "ok", "{call:?}");
+        }
+        let info = cluster.client.get_database(parse_name(name)).await.unwrap();
+        assert!(info.is_protected && info.is_pinned, "{info:?}");
+    }
+}

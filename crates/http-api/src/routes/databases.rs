@@ -16,7 +16,7 @@ use utoipa::ToSchema;
 use super::Empty;
 use crate::{
     body::JsonBody,
-    caller::Caller,
+    caller::{Caller, derive_request_id},
     error::HttpResult,
     models::{DatabaseDetails, DatabaseListing, DatabaseSummary},
     parameters::{DatabaseParameters, Parameters},
@@ -172,7 +172,7 @@ pub(super) async fn get_database(
 }
 
 /// An absent field keeps its value.
-#[derive(Deserialize, ToSchema)]
+#[derive(Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct UpdateRequest {
     /// The new name. The id and the tokens stay valid.
@@ -225,6 +225,10 @@ pub(super) async fn update_database(
     parameters: Parameters,
     JsonBody { value: request, .. }: JsonBody<UpdateRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
+    let selector = parameters.into_database()?;
+    // With an id, the retry of a rename may have either name in its path.
+    let default_request_id =
+        derive_request_id(call_id, (selector.id.ok_or(&selector.name), &request));
     let UpdateRequest {
         max_size_bytes,
         max_reads_per_s,
@@ -239,7 +243,7 @@ pub(super) async fn update_database(
     let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
     limits.validate_values()?;
     let retention_condition = create_retention_condition(retention_s, expected_retention_version)?;
-    let (selector, request_id) = (parameters.into_database()?, request_id.or(call_id));
+    let request_id = request_id.or(default_request_id);
     // The controller remembers a `request_id` with the name that it has bound, even an unchanged one.
     let name = name.or(request_id.and(selector.name.clone()));
     let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };

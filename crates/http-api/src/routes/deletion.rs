@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use super::Empty;
 use crate::{
     body::JsonBody,
-    caller::Caller,
+    caller::{Caller, derive_request_id},
     error::HttpResult,
     models::{DatabaseDetails, DeletedDatabaseListing, Deletion},
     parameters::{DatabaseParameters, Parameters},
@@ -42,7 +42,7 @@ pub(super) async fn delete_database(
     Ok(Json(client.delete_database_with_mode(database, mode).await?.into()))
 }
 
-#[derive(Deserialize, ToSchema)]
+#[derive(Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct UndeleteRequest {
     /// The former id. The default is the most recently deleted database of the name.
@@ -69,7 +69,7 @@ pub(super) async fn undelete_database(
 ) -> HttpResult<Json<DatabaseDetails>> {
     let name = parameters.take_required::<String>("name")?.parse()?;
     parameters.refuse_remaining()?;
-    let request_id = request.request_id.or(call_id);
+    let request_id = request.request_id.or(derive_request_id(call_id, (&name, &request)));
     let info = client.undelete_database_once(name, request.id, request.name, request_id).await?;
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::{
     body::JsonBody,
-    caller::Caller,
+    caller::{Caller, derive_request_id},
     error::HttpResult,
     models::{DatabaseDetails, parse_time},
     parameters::{DatabaseParameters, Parameters},
@@ -22,7 +22,7 @@ fn parse_version(lsn: Option<u64>, time: Option<&str>) -> Result<Option<VersionQ
 }
 
 /// Without `lsn` and `time`, the branch starts at the latest commit.
-#[derive(Deserialize, ToSchema)]
+#[derive(Debug, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub(super) struct BranchRequest {
     /// The name of the branch.
@@ -47,7 +47,8 @@ pub(super) async fn create_branch(
     JsonBody { value: request, .. }: JsonBody<BranchRequest>,
 ) -> HttpResult<Json<DatabaseDetails>> {
     let version = parse_version(request.lsn, request.time.as_deref())?;
-    let (parent, request_id) = (parameters.into_database()?, request.request_id.or(call_id));
+    let parent = parameters.into_database()?;
+    let request_id = request.request_id.or(derive_request_id(call_id, (&parent, &request)));
     let info = client.create_branch_once(parent, request.name, version, request_id).await?;
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
