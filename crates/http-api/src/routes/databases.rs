@@ -214,6 +214,11 @@ pub(super) fn create_retention_condition(
     Ok(retention_s.map(|_| RetentionCondition { expected_version }))
 }
 
+/// A controller before release 0.3.0 reports no `process_id`.
+pub(super) async fn is_leader_of_earlier_release(client: &Client) -> Result<bool, ApiError> {
+    Ok(client.get_cluster().await?.process_id.is_none())
+}
+
 /// Changes the name, the retention, the limits, the deletion protection or the pin of a database.
 #[utoipa::path(
     patch, path = "/v1/databases/{name}", params(DatabaseParameters),
@@ -247,6 +252,18 @@ pub(super) async fn update_database(
     // The controller remembers a `request_id` with the name that it has bound, even an unchanged one.
     let name = name.or(request_id.and(selector.name.clone()));
     let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
+    // Such a controller would change the name and the flags before the owner checks the condition.
+    if name.is_some()
+        && (name != selector.name || flags != DatabaseUpdate::default())
+        && retention_condition.is_some_and(|it| it.may_refuse_change(retention_s.flatten()))
+        && is_leader_of_earlier_release(&client).await?
+    {
+        return Err(ApiError::invalid_argument(
+            "the active controller runs a release before 0.3.0, which cannot change retention_s \
+             together with name, is_protected or is_pinned; send retention_s in a separate call",
+        )
+        .into());
+    }
     let update = match name {
         Some(_) => {
             let owner_settings =

@@ -6,7 +6,7 @@ use pagestore_types::{ApiError, LimitsUpdate, deserialize_present};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-use super::databases::create_retention_condition;
+use super::databases::{create_retention_condition, is_leader_of_earlier_release};
 use crate::{
     body::JsonBody,
     caller::Caller,
@@ -89,9 +89,9 @@ pub(super) async fn update_defaults(
     } = request;
     let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
     let retention_condition = create_retention_condition(retention_s, expected_retention_version)?;
-    // A controller of an earlier release ignores the condition, and reports no `process_id`.
+    // A controller of an earlier release ignores the condition.
     if retention_condition.is_some_and(|it| it.may_refuse_change(retention_s.flatten()))
-        && client.get_cluster().await?.process_id.is_none()
+        && is_leader_of_earlier_release(&client).await?
     {
         return Err(ApiError::invalid_argument(
             "the active controller runs a release before 0.3.0, which cannot keep a delayed call \
