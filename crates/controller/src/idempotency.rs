@@ -13,11 +13,12 @@ use pagestore_types::{ApiError, DatabaseId, envelope::FormatLevel};
 use crate::{catalog::Change, leader::Leader};
 
 /// Returns `None` for a call that is not recorded. An update has a `request_id` instead, and a deletion an
-/// id, whose lookup is recorded.
+/// id, whose lookup is recorded. A second finalization changes nothing.
 pub(crate) fn find_call_digest(header: CallHeader, request: &ControllerRequest) -> Option<u128> {
     use ControllerRequest::*;
-    (header.is_idempotency_key && !matches!(request, UpdateDatabase { .. } | DeleteDatabase { .. }))
-        .then(|| compute_call_digest(header.call_id, request))
+    (header.is_idempotency_key
+        && !matches!(request, UpdateDatabase { .. } | DeleteDatabase { .. } | FinalizeCluster))
+    .then(|| compute_call_digest(header.call_id, request))
 }
 
 impl Leader {

@@ -59,10 +59,12 @@ impl CallHeader {
         }
     }
 
-    /// Adds the header to `request` if that changes a setting, or selects the database of a call with an
-    /// idempotency key.
+    /// Adds the header to `request` if that changes a setting, or if the header has an idempotency key under
+    /// which the controller records the outcome of `request`.
     pub fn create_attempt(self, request: Request) -> Request {
-        match request.needs_call_id() || self.is_idempotency_key && request.is_catalog_lookup() {
+        match request.needs_call_id()
+            || self.is_idempotency_key && request.needs_only_idempotency_key()
+        {
             true => Request::Call { header: self, request: Box::new(request) },
             false => request,
         }
@@ -85,9 +87,13 @@ impl CallHeader {
 }
 
 impl Request {
-    fn is_catalog_lookup(&self) -> bool {
+    fn needs_only_idempotency_key(&self) -> bool {
         let Self::Controller(request) = self else { return false };
-        matches!(**request, ControllerRequest::GetDatabase { is_catalog_only: true, .. })
+        matches!(
+            **request,
+            ControllerRequest::GetDatabase { is_catalog_only: true, .. }
+                | ControllerRequest::FinalizeCluster
+        )
     }
 
     /// Returns whether this request could undo a later one if it arrived late.
@@ -126,7 +132,7 @@ impl Request {
 
     /// Adds the header that `json`, the encoding of this control message, may have.
     pub(crate) fn decode_call_header(self, json: &[u8]) -> Result<Self, ApiError> {
-        if (self.needs_call_id() || self.is_catalog_lookup())
+        if (self.needs_call_id() || self.needs_only_idempotency_key())
             && let CallMessage {
                 call_id: Some(call_id),
                 fencing_number,

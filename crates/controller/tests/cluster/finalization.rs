@@ -85,6 +85,23 @@ async fn finalization_is_refused_until_the_last_old_server_is_down() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_delayed_attempt_of_a_refused_finalization_has_no_effect() {
+    let (mut cluster, environment) = start_unfinalized_cluster().await;
+    let log = create_old_log(&cluster, environment).await;
+    send_old_heartbeat(&cluster, &log).await;
+    let [refused_client, later_client] = [1, 2].map(|id| cluster.client.with_call_id(id));
+    let error = refused_client.finalize_cluster().await.unwrap_err();
+    cluster.wait_for_state(OLD_SERVER_INDEX, ServerState::Down).await;
+    assert_eq!(refused_client.finalize_cluster().await.unwrap_err(), error);
+    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [1, 1]);
+    for _ in 0..2 {
+        let result = later_client.finalize_cluster().await.unwrap();
+        assert_eq!(result.format_level, FormatLevel::LATEST);
+        cluster.restart_controller().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_standby_resumes_a_finalization_and_fences_an_unregistered_server_first() {
     let (mut cluster, environment) = start_unfinalized_cluster().await;
     cluster.start_controller(STANDBY).await;
