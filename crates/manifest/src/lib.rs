@@ -15,8 +15,8 @@ mod restored_settings;
 mod store;
 
 pub use branch::{
-    MAX_BRANCH_COUNT, MIN_UNDELETE_HOLD_S, NewDatabase, compute_epoch_bound, generate_first_epoch,
-    has_had_no_writer,
+    MAX_BRANCH_COUNT, MIN_UNDELETE_HOLD_S, NewDatabase, compute_epoch_bound,
+    compute_min_generation, generate_first_epoch, has_had_no_writer,
 };
 pub use copy::{
     ManifestCopy, find_latest_copy_version, get_copy_key, may_precede_restore, parse_copy_version,

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use pagestore_manifest::{
-    LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, may_precede_restore,
-    read_manifest_copy,
+    LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, compute_min_generation,
+    may_precede_restore, read_manifest_copy,
 };
 use pagestore_types::{Generation, Lsn, PageSize, ServerAddress, envelope::FormatLevel};
 
@@ -144,6 +144,14 @@ impl DatabaseRecovery<'_> {
                 .chain(stream.map(|(generation, _)| generation))
                 .chain(current.map(|manifest| manifest.generation))
                 .fold(manifest.generation, Generation::max);
+            // The generation bounds the lost epochs, which can continue those of another database.
+            if let Some(latest) = latest.filter(|_| manifest.generation > Generation::ZERO) {
+                let now = self.cluster.environment.get_wall_time();
+                let min_generation = compute_min_generation(latest.get_writer_epoch(), now);
+                if min_generation.0 < RESTORED_GENERATION.0 / 2 {
+                    manifest.generation = manifest.generation.max(min_generation);
+                }
+            }
         }
         // The next owner deletes them, and only a lost copy would show that they are a whole commit.
         for key in self.list_unlisted_objects(&manifest).await?.keys() {

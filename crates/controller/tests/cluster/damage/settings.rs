@@ -10,7 +10,7 @@ use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::control::{DatabaseUpdate, DefaultsUpdate};
 use pagestore_recovery::Outcome;
-use pagestore_types::{DatabaseId, envelope::FormatLevel};
+use pagestore_types::{DatabaseId, Lsn, envelope::FormatLevel};
 use tokio::time::{sleep, timeout};
 
 use super::snapshot::*;
@@ -188,7 +188,7 @@ async fn a_second_recovery_at_format_level_2_repeats_no_retention_version() {
     check_unstored_retention_versions(2).await;
 }
 
-async fn check_epoch_after_rebuild(is_branch: bool) {
+async fn check_epoch_after_rebuild(is_branch: bool, has_unflushed_commit: bool) {
     let cluster = Cluster::start(2).await;
     let mut id = cluster.create_counter("orders", 0).await.id;
     let open_epoch = async |cluster: &Cluster, id: DatabaseId| {
@@ -203,8 +203,18 @@ async fn check_epoch_after_rebuild(is_branch: bool) {
     if is_branch {
         id = cluster.client.create_branch(id, parse_name("branch"), None).await.unwrap().id;
     }
-    let epoch = open_epoch(&cluster, id).await;
-    cluster.client.open_database(id).await.unwrap().detach().await.unwrap();
+    let database = cluster.client.open_database(id).await.unwrap();
+    let writer = database.open_writer().await.unwrap();
+    let epoch = writer.get_epoch();
+    if has_unflushed_commit {
+        writer.submit(Lsn(101), 1, Vec::new()).unwrap().await.unwrap();
+        database.flush().await.unwrap();
+        // The entry of `epoch` is trimmed from the log.
+        sleep(Duration::from_secs(120)).await;
+        writer.submit(Lsn(102), 1, Vec::new()).unwrap().await.unwrap();
+    } else {
+        database.detach().await.unwrap();
+    }
     let mut snapshot = Snapshot::default();
     snapshot.capture_state(&cluster);
     snapshot.objects.remove(&get_manifest_key(id));
@@ -217,11 +227,16 @@ async fn check_epoch_after_rebuild(is_branch: bool) {
 
 #[tokio::test(start_paused = true)]
 async fn the_epoch_rises_after_the_rebuild_of_a_manifest() {
-    check_epoch_after_rebuild(false).await;
+    check_epoch_after_rebuild(false, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_epoch_rises_after_the_rebuild_of_the_manifest_of_a_branch() {
+    check_epoch_after_rebuild(true, false).await;
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the epoch has fallen")]
-async fn the_epoch_rises_after_the_rebuild_of_the_manifest_of_a_branch() {
-    check_epoch_after_rebuild(true).await;
+async fn the_epoch_rises_after_the_rebuild_of_a_branch_with_an_unflushed_commit() {
+    check_epoch_after_rebuild(true, true).await;
 }
