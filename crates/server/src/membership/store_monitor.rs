@@ -253,7 +253,10 @@ impl StoreMonitor {
     pub async fn probe_layer_writes(&self, environment: &Environment) {
         loop {
             sleep_until(Instant::now() + LAYER_PROBE_INTERVAL).await;
-            let bytes = self.bucket.get_refused_database_write_bytes().min(MAX_SPACE_PROBE_BYTES);
+            // A refused layer grows with each commit, and a larger probe would restart the stall.
+            let max_bytes =
+                self.refused_layer_probe.lock().map_or(MAX_SPACE_PROBE_BYTES, |(.., bytes)| bytes);
+            let bytes = self.bucket.get_refused_database_write_bytes().min(max_bytes);
             let probe_time = Instant::now();
             let is_refused =
                 bytes > 0 && !self.bucket.probe_free_space(environment, bytes as usize).await;
@@ -416,6 +419,34 @@ mod tests {
             monitor.set_cluster_write_sizes(WriteSizes { accepted_bytes: u64::MAX, ..sizes });
             sleep_until(Instant::now() + LAYER_PROBE_INTERVAL * 2).await;
             assert_eq!(monitor.measure_layer_stall(), Duration::ZERO);
+        };
+        tokio::select! {
+            biased;
+            () = check_stall => {}
+            () = monitor.probe_layer_writes(&environment) => {}
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_layer_that_grows_does_not_restart_the_stall() {
+        let stores = [MemoryStore::new()];
+        let (monitor, _) = create_monitor(&stores, Instant::now()).await;
+        let environment = Environment::simulated(&SimulatedNetwork::new(0), "server");
+        let filter = RequestFilter::new(RequestKind::Put, "/layers/");
+        let _refusal = stores[0].intercept_requests(filter, Interception::RefuseAbove(0));
+        let check_stall = async {
+            let mut stall = Duration::ZERO;
+            for byte_count in 1..=40 {
+                let layer = vec![0; byte_count];
+                monitor.bucket.put("databases/1/layers/1.delta", layer).await.unwrap_err();
+                // Like a heartbeat, after which another server stores a probe of the reported size.
+                stall = monitor.measure_layer_stall();
+                let sizes = monitor.get_write_sizes();
+                let accepted_bytes = sizes.refused_bytes;
+                monitor.set_cluster_write_sizes(WriteSizes { accepted_bytes, ..sizes });
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+            assert!(stall >= 2 * LAYER_PROBE_INTERVAL, "stall is {stall:?}");
         };
         tokio::select! {
             biased;
