@@ -87,8 +87,14 @@ async fn a_move_does_not_end_the_period_for_resending_a_hold() {
         let a = cluster.crash_and_restart(&a, true).await;
         database.attach(&a).await;
         database.move_between(&a, &b).await;
+        sleep(7 * SECOND).await;
+        // An attach after a release expires history at once, so only the stored hold retains LSN 0.
+        database.move_between(&b, &a).await;
+        let manifest = cluster.read_manifest(&database).await;
+        assert_eq!(manifest.oldest_lsn, Lsn(0));
+        assert_eq!(Vec::from_iter(manifest.version_holds.iter().map(|hold| hold.lsn)), [Lsn(0)]);
         let compaction = database.start_compaction();
-        sleep(8 * SECOND).await;
+        sleep(SECOND).await;
         assert_eq!(database.attachment.get_status().await.unwrap().oldest_lsn, Lsn(0));
         if is_resent {
             database.attachment.hold_version(1, Lsn(1), HOLD_DURATION, None).await.unwrap();
