@@ -15,4 +15,5 @@ On real processes, 22 pauses of the only server failed 2 commits before the fix,
 **Cost.** A server that cannot move a database with an open write transaction exits up to 3 s later, and new write transactions on it wait meanwhile.
 
 **What remains.** With a second server, a pause of 2 s causes a failover, which drops the lock as documented. The SQLite test also failed once after a plain move, at a load average above 150.
-That was not reproduced. A test process that gets no CPU for 3 s would explain it.
+That was not reproduced. A renewal that is 3 s late would explain it, and also one failure of `requests::writers_get_the_lock_in_their_order_of_arrival`, whose log has a gap of 5.5 s.
+All tests of a process share the extension's event loop, in which a timer was up to 1.2 s late at a load average of 120. Five tests with competing writers therefore run in their own processes.

@@ -59,6 +59,8 @@ impl Holder {
         max_wait: Duration,
     ) -> Result<Option<Reservation>> {
         let database = &self.database;
+        // It outlives its iteration, because its release would also end the next grant to `self.id`.
+        let mut reservation: Option<Reservation> = None;
         loop {
             let base = database.get_base_version();
             if required_snapshot.is_some_and(|snapshot| snapshot != base.snapshot) {
@@ -77,12 +79,20 @@ impl Holder {
                     writer_token: generate_writer_token(database),
                 }),
             };
-            let reply = database.remote.request_reservation(request).await?;
+            let reply = database.remote.request_reservation(request).await;
+            // A request that has timed out may have been granted.
+            if reply.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
+                self.start_release(base.snapshot.lsn)?;
+            }
+            let reply = reply?;
             let outcome = reply.outcome;
             if let Some(epoch) = reply.opened_epoch {
                 record_epoch(database, epoch, outcome.durable_lsn);
             }
-            let reservation = outcome.is_granted.then(|| Reservation {
+            if let Some(superseded) = &mut reservation {
+                superseded.renewal = None;
+            }
+            reservation = outcome.is_granted.then(|| Reservation {
                 renewal: Some(self.start_renewal(outcome.durable_lsn)),
                 holder: self.clone(),
                 previous_lsn: outcome.durable_lsn,

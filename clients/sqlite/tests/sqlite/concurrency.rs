@@ -48,6 +48,9 @@ fn a_transaction_keeps_its_snapshot_and_a_stale_upgrade_is_busy() {
 
 #[test]
 fn the_write_lock_excludes_writers_and_not_readers() {
+    if run_with_own_event_loop() {
+        return;
+    }
     test_connection_pairs(|first, second| {
         for (end, expected_value) in [("ROLLBACK", 1), ("COMMIT", 3)] {
             let initial_value = get_counter(first);
@@ -64,6 +67,9 @@ fn the_write_lock_excludes_writers_and_not_readers() {
 
 #[test]
 fn concurrent_writers_with_a_busy_timeout_all_succeed() {
+    if run_with_own_event_loop() {
+        return;
+    }
     let cluster = TestCluster::start(1);
     thread::scope(|scope| {
         for index in 0..6 {
@@ -207,6 +213,9 @@ fn move_counter(cluster: &TestCluster) {
 
 #[test]
 fn a_move_keeps_the_write_lock() {
+    if run_with_own_event_loop() {
+        return;
+    }
     let cluster = TestCluster::start(2);
     let [holder, other] = [(); 2].map(|()| cluster.open_isolated_connection("counter", ""));
     holder.execute_batch(SCHEMA).unwrap();
@@ -224,6 +233,9 @@ fn a_move_keeps_the_write_lock() {
 fn moves_and_a_rolling_restart_fail_no_transaction() {
     static IS_STOPPING: AtomicBool = AtomicBool::new(false);
     static COMMIT_COUNT: AtomicI64 = AtomicI64::new(0);
+    if run_with_own_event_loop() {
+        return;
+    }
     let cluster = TestCluster::start(2);
     cluster.open_connection("counter", "").execute_batch(SCHEMA).unwrap();
     let writers = [(); 3].map(|()| {

@@ -31,7 +31,10 @@ struct Proxy {
     /// Makes the next commit lose its response, and sets `is_partitioned`.
     loses_commit_response: AtomicBool,
     is_partitioned: AtomicBool,
+    /// Makes the next request close its connection.
+    closes_next_connection: AtomicBool,
     drops_status_requests: AtomicBool,
+    drops_lock_requests: AtomicBool,
     /// Holds back a large frame, and with it the rest of its connection.
     delays_large_frames: AtomicBool,
     /// The client's port for each large frame.
@@ -117,11 +120,12 @@ impl Proxy {
                 _ if !is_observed => None,
                 _ if self.is_partitioned.load(SeqCst) => return Ok(()),
                 1 | 2 => None,
+                _ if self.closes_next_connection.swap(false, SeqCst) => return Ok(()),
                 3 => Some("pages"),
                 6 => Some("commit"),
                 8 if payload.contains("read_changes") => Some("changes"),
-                8 if payload.contains(r#""wait_ms":60000"#) => Some("wait"),
-                8 if payload.contains("wait_ms") => Some("lock"),
+                8 if payload.contains(r#""wait_ms":0"#) => Some("lock"),
+                8 if payload.contains("wait_ms") => Some("wait"),
                 8 if payload.contains(r#""duration_ms":0"#) => Some("unlock"),
                 // A slow transaction sends renewals and checks the retention, in the background.
                 8 if payload.contains("reserve_commit") => None,
@@ -135,6 +139,9 @@ impl Proxy {
             if name == Some("commit") && self.loses_commit_response.swap(false, SeqCst) {
                 self.is_partitioned.store(true, SeqCst);
                 client.shutdown(Shutdown::Write)?;
+            }
+            if name == Some("lock") && self.drops_lock_requests.load(SeqCst) {
+                continue;
             }
             if !(is_observed && frame[4] == 7 && self.drops_status_requests.load(SeqCst)) {
                 server.write_all(&frame)?;
@@ -198,6 +205,9 @@ fn a_read_takes_one_round_trip_a_write_two_and_a_new_connection_one() {
 
 #[test]
 fn writers_get_the_lock_in_their_order_of_arrival() {
+    if run_with_own_event_loop() {
+        return;
+    }
     let (cluster, proxy) = Proxy::start_cluster();
     let holder = cluster.open_isolated_connection("items", "");
     holder.execute_batch("BEGIN; DELETE FROM items").unwrap();
@@ -218,6 +228,53 @@ fn writers_get_the_lock_in_their_order_of_arrival() {
     short_waiter.execute_batch(UPDATE).unwrap();
     let values: String = query_value(&holder, "SELECT group_concat(value) FROM items");
     assert_eq!(values, "1,2,3,4,5,6,7");
+}
+
+#[test]
+fn a_lock_request_that_is_repeated_after_a_history_change_keeps_its_grant() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let token = cluster.issue_token("items", Access::Write, 3600);
+    let uri = cluster.create_uri_with_token("items", &token, "");
+    let [writer, reader] = [(); 2].map(|()| Connection::open(&uri).unwrap());
+    let database = cluster.open_database("items");
+    let reserve_commit =
+        |duration| cluster.runtime.block_on(database.reserve_commit(1, Lsn(1), duration)).unwrap();
+    assert!(reserve_commit(Duration::from_secs(60)).is_granted);
+    writer.busy_timeout(Duration::from_secs(120)).unwrap();
+    let transaction = thread::spawn(move || writer.execute_batch("BEGIN IMMEDIATE; ROLLBACK"));
+    wait_until("the writer waits", || proxy.take_requests().contains(&"wait"));
+    // After a reconnection, the cache discards its history if the server no longer knows its epoch.
+    for _ in 0..16 {
+        let tasks = [(); 100].map(|()| {
+            let database = database.clone();
+            cluster.runtime.spawn(async move { drop(database.open_writer().await.unwrap()) })
+        });
+        tasks.into_iter().for_each(|task| cluster.runtime.block_on(task).unwrap());
+    }
+    proxy.closes_next_connection.store(true, SeqCst);
+    assert_eq!(query_value::<i64>(&reader, "SELECT value FROM items"), 0);
+    wait_until("the request is resent", || proxy.take_requests().contains(&"wait"));
+    reserve_commit(Duration::ZERO);
+    transaction.join().unwrap().unwrap();
+    // The repeated request, and the release by `ROLLBACK`.
+    assert_eq!(proxy.take_requests(), ["wait", "unlock"]);
+}
+
+#[test]
+fn a_lock_request_that_times_out_releases_a_possible_grant() {
+    if run_with_own_event_loop() {
+        return;
+    }
+    let (cluster, proxy) = Proxy::start_cluster();
+    let token = cluster.issue_token("items", Access::Write, 3600);
+    let uri = cluster.create_uri_with_token("items", &token, "&timeout_ms=1000");
+    proxy.drops_lock_requests.store(true, SeqCst);
+    // On a loaded machine, an earlier request or the release can time out too.
+    let is_released = (0..20).any(|_| {
+        Connection::open(&uri).and_then(|connection| connection.execute_batch(UPDATE)).unwrap_err();
+        proxy.take_requests().contains(&"unlock")
+    });
+    assert!(is_released, "no release follows a lock request that has timed out");
 }
 
 #[test]

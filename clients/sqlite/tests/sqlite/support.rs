@@ -217,6 +217,12 @@ pub fn run_in_child_process(variables: &[(&str, &str)]) -> bool {
     true
 }
 
+/// [`run_in_child_process`] for a test that fails if a write lock expires. All tests of a process share
+/// the extension's single-threaded event loop, where their tasks delay the lock's renewals.
+pub fn run_with_own_event_loop() -> bool {
+    run_in_child_process(&[])
+}
+
 #[track_caller]
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let is_met = |_| {
