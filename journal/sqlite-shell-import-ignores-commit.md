@@ -6,8 +6,15 @@ Found by the tester of the clients, a model.
 
 **Cause.** The shell ignores the result of that `COMMIT`, and `SQLITE_BUSY` leaves the transaction open.
 
-**Fix.** In the shell, the failure of a `COMMIT` without a semicolon rolls back, fails the next transaction, and makes the exit code 1 through `atexit`. An exit at once was rejected, since it would end an interactive shell.
+**Fix.** In the shell, the failure of a `COMMIT` without a semicolon rolls back, and any failure within a write transaction turns an exit code of 0 into 1 through `on_exit`.
+An exit at once was rejected, since it would end an interactive shell.
 
-**Cost.** A failed `COMMIT` that is a command-line argument without a semicolon also exits with 1, instead of its result code.
+**What failed.** A second tester, a model, broke the first fix in three ways:
 
-**Test.** `stock::the_shell_fails_if_the_commit_of_an_import_fails`.
+- It also failed the next transaction, to stop a script with `-bail`. A repeated `.import` then lost its first row, and committed each other row separately. That part is removed.
+- `.clone` ends with `COMMIT;`, which it did not match.
+- A failed read within `.import` rolled back the earlier rows without any `COMMIT`.
+
+**What remains.** As with a local file, the shell runs its later commands.
+
+**Tests.** In `stock`: `the_shell_fails_if_the_commit_of_an_import_fails`, `the_shell_fails_if_a_read_error_rolls_back_an_import` and `a_failed_commit_fails_a_clone_and_keeps_the_exit_code_of_a_statement`.

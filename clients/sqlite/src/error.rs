@@ -55,8 +55,6 @@ pub enum Error {
          the connection's running queries first"
     )]
     UncommittedHeader,
-    #[error("the COMMIT of a shell command, such as .import, has failed: {0}")]
-    FailedShellImport(String),
     #[error(
         "locking_mode EXCLUSIVE is not supported by the pagestore VFS; for a local main database, \
          use PRAGMA main.locking_mode"

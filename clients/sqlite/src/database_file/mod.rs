@@ -321,11 +321,10 @@ impl VirtualFile for DatabaseFile {
         if !matches!(self.write_state, WriteState::Writing(_)) {
             return;
         }
-        if self.connection.may_be_committing_shell_import() {
+        if self.connection.is_in_shell() {
             set_failure_exit_code();
-            let failure = Error::FailedShellImport(error.to_string());
-            self.connection_state.record_unreported_failure(failure);
-        } else if self.connection.may_be_committing_in_reset(is_page_access) {
+        }
+        if self.connection.may_be_committing_in_reset(is_page_access) {
             self.connection_state.record_unreported_failure(Error::FailedCommitInReset {
                 result_code: error.get_result_code(default_code),
                 message: error.to_string(),

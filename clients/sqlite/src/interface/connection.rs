@@ -701,6 +701,10 @@ impl Connection {
         self.query_text(NESTING_QUERY).map(|result| result != "0")
     }
 
+    pub fn is_in_shell(self) -> bool {
+        self.host.is_shell
+    }
+
     /// Returns whether the `sqlite3` shell may be committing an `.import`. A typed `COMMIT` has a semicolon.
     pub fn may_be_committing_shell_import(self) -> bool {
         self.host.is_shell && self.list_running_statements().any(|(sql, _)| sql == b"COMMIT")

@@ -4,9 +4,13 @@ mod bank;
 mod recipes;
 
 use std::{
+    fs,
+    io::Write,
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
+
+use pagestore_client::LimitsUpdate;
 
 use crate::support::*;
 
@@ -53,35 +57,88 @@ fn the_shell_writes_where_it_was_asked_to_or_fails() {
     assert_eq!(run_command(&mut create_shell("backup.db", ".tables")), "notes\n");
 }
 
+fn create_shell_command(cluster: &TestCluster) -> Command {
+    let mut command = create_command(cluster, "sqlite3");
+    command.args(["-bail", ":memory:", &format!(".load {}", get_library_path().display())]);
+    command
+}
+
+/// Calls `inject_fault` in the transaction of an `.import` into `notes`, whose input ends with `last_rows`.
+/// Asserts that the shell fails, and returns the output of `next_command`.
+fn run_failing_import(
+    cluster: &TestCluster,
+    inject_fault: impl FnOnce(),
+    last_rows: &str,
+    next_command: &str,
+) -> String {
+    let mut command = create_shell_command(cluster);
+    command.args([".open file:notes?vfs=pagestore", ".timeout 120000"]);
+    command.args([".import /dev/stdin notes", next_command]);
+    let mut shell = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    // This exceeds the pipe's buffer, so the shell has inserted rows when the call returns.
+    shell.stdin.as_mut().unwrap().write_all(&b"row\n".repeat(500_000)).unwrap();
+    inject_fault();
+    writeln!(shell.stdin.as_mut().unwrap(), "{last_rows}").unwrap();
+    let output = shell.wait_with_output().unwrap();
+    assert!(output.status.code().is_some_and(|code| code > 0), "{output:?}");
+    String::from_utf8(output.stdout).unwrap()
+}
+
 #[test]
 #[ignore = "requires sqlite3"]
 fn the_shell_fails_if_the_commit_of_an_import_fails() {
     let cluster = TestCluster::start(1);
     let connection = cluster.open_connection("notes", "");
     connection.execute_batch("CREATE TABLE notes(text)").unwrap();
-    let load = format!(".load {}", get_library_path().display());
-    for (next_command, expected_output) in
-        [(".print end", "end\n"), ("SELECT count(*) FROM notes", "")]
+    fs::write(cluster.directory.path().join("rows.csv"), "a\nb\nc\n").unwrap();
+    let fence_writer =
+        || drop(cluster.runtime.block_on(cluster.open_database("notes").open_writer()).unwrap());
+    let count_query = "SELECT count(*) FROM notes";
+    for (next_command, expected_output, expected_row_count) in
+        [(".print end", "end\n", 0), (".import rows.csv notes", "", 3), (count_query, "3\n", 3)]
     {
-        let pipe = std::process::Stdio::piped;
-        let mut command = create_command(&cluster, "sqlite3");
-        command.args([
-            "-bail",
-            ":memory:",
-            &load,
-            ".open file:notes?vfs=pagestore",
-            ".timeout 120000",
-        ]);
-        command.args([".import /dev/stdin notes", next_command]).stdin(pipe()).stdout(pipe());
-        let mut shell = command.spawn().unwrap();
-        // This exceeds the pipe's buffer, so the shell has inserted rows when the call returns.
-        let rows = b"row\n".repeat(500_000);
-        std::io::Write::write_all(shell.stdin.as_mut().unwrap(), &rows).unwrap();
-        cluster.runtime.block_on(cluster.open_database("notes").open_writer()).unwrap();
-        let output = shell.wait_with_output().unwrap();
-        assert!(output.status.code().is_some_and(|code| code > 0), "{output:?}");
-        assert_eq!(String::from_utf8_lossy(&output.stdout), expected_output);
-        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 0);
+        let output = run_failing_import(&cluster, fence_writer, "row", next_command);
+        assert_eq!(output, expected_output);
+        assert_eq!(query_value::<i64>(&connection, count_query), expected_row_count);
+    }
+    assert_eq!(get_lsn(&connection), 2);
+}
+
+#[test]
+#[ignore = "requires sqlite3"]
+fn the_shell_fails_if_a_read_error_rolls_back_an_import() {
+    let cluster = TestCluster::start(1);
+    let schema = "CREATE TABLE notes(text); CREATE TABLE blobs AS SELECT randomblob(4e6) AS value;
+        CREATE TRIGGER read_blob AFTER INSERT ON notes WHEN new.text = 'read'
+        BEGIN SELECT hex(value) FROM blobs; END";
+    cluster.open_connection("notes", "").execute_batch(schema).unwrap();
+    let database = cluster.open_database("notes");
+    let expire_snapshot = || {
+        cluster.runtime.block_on(async {
+            let page_count = database.get_status().await.unwrap().page_count;
+            let writer = database.open_writer().await.unwrap();
+            let lsn = writer.get_durable_lsn().next();
+            writer.submit(lsn, page_count, Vec::new()).unwrap().await.unwrap();
+            database.expire_versions(lsn).await.unwrap();
+        })
+    };
+    run_failing_import(&cluster, expire_snapshot, "read\nrow", ".print end");
+}
+
+#[test]
+#[ignore = "requires sqlite3"]
+fn a_failed_commit_fails_a_clone_and_keeps_the_exit_code_of_a_statement() {
+    let cluster = TestCluster::start(1);
+    cluster.open_connection("notes", "").execute_batch("CREATE TABLE notes(text)").unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(100_000)), ..Default::default() };
+    cluster.runtime.block_on(cluster.open_database("notes").update_limits(update)).unwrap();
+    let creation = "CREATE TABLE blobs AS SELECT zeroblob(200000) AS value";
+    for (commands, expected_code) in [
+        ([".open file:notes?vfs=pagestore", creation], rusqlite::ffi::SQLITE_FULL),
+        ([creation, ".clone file:notes?vfs=pagestore"], 1),
+    ] {
+        let output = create_shell_command(&cluster).args(commands).output().unwrap();
+        assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
     }
 }
 
