@@ -16,6 +16,7 @@ from typing import Any, Literal
 # Every statement that changes rows has one of these reserved words.
 _WRITE_KEYWORD = re.compile(r"\b(?:INTO|UPDATE|DELETE)\b", re.IGNORECASE)
 _FAILED_COMMIT_MESSAGE = "the commit of a statement that was reset, or of a closed blob, has failed"
+_CHECK_PRAGMAS = ("pagestore_check_commit", "pagestore_is_writing")
 _LITERALS_AND_COMMENTS = re.compile(
     r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)""", re.DOTALL
 )
@@ -197,6 +198,16 @@ class Connection(sqlite3.Connection):
         finally:
             super().close()
 
+    def set_authorizer(self, authorizer_callback: Any) -> None:
+        """Set an authorizer that is not called for the pragmas that detect a failed commit."""
+
+        def authorize_action(action: int, name: str | None, *arguments: str | None) -> Any:
+            if action == sqlite3.SQLITE_PRAGMA and name in _CHECK_PRAGMAS:
+                return sqlite3.SQLITE_OK
+            return authorizer_callback(action, name, *arguments)
+
+        super().set_authorizer(None if authorizer_callback is None else authorize_action)
+
     def cursor(self, factory: Any = Cursor) -> Any:
         return super().cursor(combine_factory(factory, Cursor))
 
@@ -227,5 +238,6 @@ def add_commit_checks(connection: sqlite3.Connection) -> None:
         connection.close()
         raise TypeError(
             f"factory returned a {type(connection)}, which cannot report every failed commit; "
-            "return a pagestore.sqlite.Connection or another subclass of sqlite3.Connection"
+            "return a pagestore.sqlite.Connection or a subclass of sqlite3.Connection "
+            "without __slots__"
         ) from error

@@ -3,7 +3,7 @@
 import functools
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -209,6 +209,18 @@ def test_a_failed_commit_is_reported_if_the_authorizer_denies_functions(client, 
     connection.set_authorizer(lambda action, *_: int(action == sqlite3.SQLITE_FUNCTION))
     with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
         write_blob_and_lose_write_lock(client, name, connection)
+
+
+@pytest.mark.parametrize("result", [sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE])
+def test_a_failed_commit_is_reported_if_the_authorizer_denies_pragmas(
+    client, name, connection, result
+):
+    connection.set_authorizer(lambda action, *_: result if action == sqlite3.SQLITE_PRAGMA else 0)
+    with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
+        write_blob_and_lose_write_lock(client, name, connection)
+    with suppress(sqlite3.DatabaseError):
+        assert connection.execute("PRAGMA user_version").fetchall() == []
+    test_close_raises_the_failed_commit_of_an_open_blob(client, name, connection)
 
 
 def test_close_raises_the_failed_commit_of_an_unfinished_plain_cursor(client, name, connection):
