@@ -335,7 +335,7 @@ async fn execute_request(
             encode_result(Ok(state))
         }
         ServerRequest::FinishStream { stream_id, part_count } => {
-            let attachment = get_attachment().await?;
+            let (attachment, _permit) = get_writable_attachment().await?;
             let state = attachment.finish_stream(stream_id, part_count).await?;
             let merge_queue_progress = attachment.get_merge_queue_progress(stream_id);
             encode_result(Ok(StreamProgress { state, merge_queue_progress }))

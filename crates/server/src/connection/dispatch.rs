@@ -121,10 +121,13 @@ impl Connection {
         header: Option<CallHeader>,
     ) -> Result<(), ApiError> {
         if request.get_required_permission(database_id) != Permission::Admin {
-            let opens_writer = matches!(request, ServerRequest::OpenWriter { .. });
+            let runs_to_completion = matches!(
+                request,
+                ServerRequest::OpenWriter { .. } | ServerRequest::FinishStream { .. }
+            );
             let (response, heap_bytes) =
                 create_query(&self.server, self.principal, database_id, request, header);
-            return match opens_writer {
+            return match runs_to_completion {
                 true => self.respond_after_completion(request_id, heap_bytes, response),
                 false => self.respond_later(request_id, heap_bytes, response),
             };

@@ -45,6 +45,10 @@ fn create_stream_start(id: DatabaseId, lsn: u64) -> Request {
     create_message(id, message)
 }
 
+fn create_stream_finish(id: DatabaseId) -> Request {
+    create_message(id, json!({"type": "finish_stream", "stream_id": StreamId(1), "part_count": 0}))
+}
+
 #[tokio::test(start_paused = true)]
 async fn revocation_ends_a_finished_stream_only_if_it_revokes_its_token() {
     for (token_generation, expected_lsn) in [(Some(0), 1), (Some(1), 2), (None, 2)] {
@@ -55,8 +59,7 @@ async fn revocation_ends_a_finished_stream_only_if_it_revokes_its_token() {
         };
         let failpoint = node.pause_at("stream.before_manifest", id);
         client.call(create_stream_start(id, 2)).await.unwrap();
-        let finish = json!({"type": "finish_stream", "stream_id": StreamId(1), "part_count": 0});
-        let state = client.call(create_message(id, finish)).await.unwrap().decode_json();
+        let state = client.call(create_stream_finish(id)).await.unwrap().decode_json();
         assert_eq!(state, Ok(StreamState::Open));
 
         let mut administrator = node.connect().await;
@@ -119,6 +122,44 @@ async fn an_admitted_conditional_writer_gets_its_epoch_although_its_token_has_en
         assert_error(outcome, ErrorCode::Unauthenticated, "the token");
         node.connect().await.call(create_request(9, state.epoch)).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_admitted_finish_stream_reports_its_commit_although_its_token_has_ended() {
+    for is_revoked in [true, false] {
+        let (node, id) = start_server().await;
+        let mut client = connect_with_claims(&node, id, 0, Lsn::ZERO).await;
+        // The first commit is flushed meanwhile, so the next manifest update is that of the stream.
+        sleep(TOKEN_LIFETIME - if is_revoked { 60 * SECOND } else { SECOND }).await;
+        client.call(create_stream_start(id, 2)).await.unwrap();
+        let failpoint = node.pause_at("manifest.after_publish", id);
+        let request_id = client.send(create_stream_finish(id)).await;
+        sleep(SECOND / 2).await;
+        tokio::join!(end_token(&node, id, is_revoked), async {
+            sleep(SECOND).await;
+            drop(failpoint);
+        });
+        assert_eq!(node.connect().await.get_durable_lsn(id).await, 2);
+        let state = client.receive(request_id).await.and_then(|response| response.decode_json());
+        let expected_state = StreamState::Committed { durable_lsn: Lsn(2) };
+        assert_eq!(state, Ok(expected_state), "is_revoked is {is_revoked}");
+        let outcome = client.call(create_stream_finish(id)).await;
+        assert_error(outcome, ErrorCode::Unauthenticated, "the token");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_finish_stream_commits_nothing_after_the_revocation() {
+    let (node, id) = start_server().await;
+    let mut client = connect_with_claims(&node, id, 0, Lsn::ZERO).await;
+    let failpoint = node.pause_at("stream.before_manifest", id);
+    client.call(create_stream_start(id, 2)).await.unwrap();
+    client.send(create_stream_finish(id)).await;
+    sleep(SECOND / 2).await;
+    timeout(2 * SECOND, end_token(&node, id, true)).await.unwrap();
+    drop(failpoint);
+    sleep(10 * SECOND).await;
+    assert_eq!(node.connect().await.get_durable_lsn(id).await, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -237,6 +278,28 @@ async fn reserve_commit(
     });
     let response = client.call(create_message(id, message)).await.unwrap();
     response.decode_json::<ReservationOutcome>().unwrap().is_granted
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the refused reserve_commit has fenced the writer")]
+async fn a_refused_reserve_commit_fences_no_writer() {
+    let (node, id) = start_server().await;
+    let mut client = connect_with_claims(&node, id, 0, Lsn::ZERO).await;
+    let transaction =
+        json!({"accepts_later_lsn": true, "wait_ms": 0, "writer_token": WriterToken(7)});
+    let message = json!({
+        "type": "reserve_commit", "holder_id": 1, "previous_lsn": 1,
+        "duration_ms": 60_000, "transaction": transaction,
+    });
+    sleep(TOKEN_LIFETIME - SECOND).await;
+    let failpoint = node.pause_at("ingest.before_apply", id);
+    let request_id = client.send(create_message(id, message)).await;
+    end_token(&node, id, false).await;
+    drop(failpoint);
+    let is_refused = client.receive(request_id).await.is_err();
+    let outcome = node.connect().await.call(create_commit(id, 2, 1)).await;
+    let is_fenced = outcome.is_err_and(|error| error.code == ErrorCode::WriterFenced);
+    assert!(!(is_refused && is_fenced), "the refused reserve_commit has fenced the writer");
 }
 
 #[tokio::test(start_paused = true)]
