@@ -154,6 +154,17 @@ async fn node_without_a_file_stops_at_a_later_refusal() {
     );
 }
 
+/// A known issue: a sentinel file from before a deliberate restore causes the same refusal.
+#[tokio::test]
+#[should_panic(expected = "the nodes keep writing to the older copy")]
+async fn node_without_a_file_stops_at_a_refusal_after_its_confirmation_period() {
+    assert_eq!(
+        write_after_later_refusal(true).await,
+        [false; 2],
+        "the nodes keep writing to the older copy"
+    );
+}
+
 /// A known issue: these are also the steps of a deliberate restore.
 #[tokio::test]
 #[should_panic(expected = "the node accepts the older copy")]

@@ -4,11 +4,16 @@ use std::time::Duration;
 
 use pagestore_backup::{BackupId, RestoreOptions};
 use pagestore_client::{CreateOptions, Database, DatabaseUpdate, Lsn};
-use pagestore_manifest::{Manifest, RESTORED_GENERATION, read_existing_manifest, replace_manifest};
+use pagestore_manifest::{
+    Manifest, RESTORED_GENERATION, get_manifest_key, read_existing_manifest, replace_manifest,
+};
 use tokio::time::sleep;
 
 use super::*;
-use crate::branches::{add_value, create_branch, read_value};
+use crate::{
+    branches::{add_value, create_branch, read_value},
+    damage::snapshot::Snapshot,
+};
 
 /// Longer than the controller needs to delete the layers that nothing refers to.
 const CLEANUP_DURATION: Duration = Duration::from_secs(120);
@@ -423,4 +428,27 @@ async fn a_database_that_replaces_layers_faster_than_they_are_copied_is_backed_u
         // No hold remains.
         database.expire_versions(Lsn::MAX).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the epoch has fallen")]
+async fn the_epoch_rises_after_the_rebuild_of_a_branch_of_a_restored_and_rebuilt_database() {
+    let open_epoch = async |cluster: &Cluster, name: &str| {
+        let database = open_database(cluster, name).await;
+        let epoch = database.open_writer().await.unwrap().get_epoch();
+        database.detach().await.unwrap();
+        (database.get_id(), epoch)
+    };
+    let (backups, cluster) = back_up_family().await;
+    backups.restore_databases(&cluster, "restore", select_database("orders")).await.unwrap();
+    let (source_id, _) = open_epoch(&cluster, "orders").await;
+    // The source and the target of the restore have used the seeds up to 2.
+    let mut snapshot = Snapshot { start_count: 2, ..Snapshot::default() };
+    let cluster = snapshot.recover_from_loss(&cluster, &[get_manifest_key(source_id)]).await;
+    open_epoch(&cluster, "orders").await;
+    create_branch(&cluster, source_id, "branch", None).await;
+    let (branch_id, epoch) = open_epoch(&cluster, "branch").await;
+    let cluster = snapshot.recover_from_loss(&cluster, &[get_manifest_key(branch_id)]).await;
+    let (_, new_epoch) = open_epoch(&cluster, "branch").await;
+    assert!(new_epoch > epoch, "the epoch has fallen from {epoch} to {new_epoch}");
 }

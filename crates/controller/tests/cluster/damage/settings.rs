@@ -10,7 +10,7 @@ use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::control::{DatabaseUpdate, DefaultsUpdate};
 use pagestore_recovery::Outcome;
-use pagestore_types::{DatabaseId, Lsn, envelope::FormatLevel};
+use pagestore_types::{DatabaseId, Lsn, WriterEpoch, envelope::FormatLevel};
 use tokio::time::{sleep, timeout};
 
 use super::snapshot::*;
@@ -188,18 +188,24 @@ async fn a_second_recovery_at_format_level_2_repeats_no_retention_version() {
     check_unstored_retention_versions(2).await;
 }
 
-async fn check_epoch_after_rebuild(is_branch: bool, has_unflushed_commit: bool) {
-    let cluster = Cluster::start(2).await;
-    let mut id = cluster.create_counter("orders", 0).await.id;
-    let open_epoch = async |cluster: &Cluster, id: DatabaseId| {
-        let database = cluster.client.open_database(id).await.unwrap();
-        database.open_writer().await.unwrap().get_epoch()
-    };
-    // Each attachment puts the epochs further ahead of the time.
+async fn open_epoch(cluster: &Cluster, id: DatabaseId) -> WriterEpoch {
+    let database = cluster.client.open_database(id).await.unwrap();
+    database.open_writer().await.unwrap().get_epoch()
+}
+
+/// Each attachment puts the epochs further ahead of the time.
+async fn create_database_with_many_attachments(cluster: &Cluster) -> DatabaseId {
+    let id = cluster.create_counter("orders", 0).await.id;
     for index in 0..20 {
         cluster.client.move_database(id, get_server_id(index % 2)).await.unwrap();
-        open_epoch(&cluster, id).await;
+        open_epoch(cluster, id).await;
     }
+    id
+}
+
+async fn check_epoch_after_rebuild(is_branch: bool, has_unflushed_commit: bool) {
+    let cluster = Cluster::start(2).await;
+    let mut id = create_database_with_many_attachments(&cluster).await;
     if is_branch {
         id = cluster.client.create_branch(id, parse_name("branch"), None).await.unwrap().id;
     }
@@ -215,12 +221,7 @@ async fn check_epoch_after_rebuild(is_branch: bool, has_unflushed_commit: bool) 
     } else {
         database.detach().await.unwrap();
     }
-    let mut snapshot = Snapshot::default();
-    snapshot.capture_state(&cluster);
-    snapshot.objects.remove(&get_manifest_key(id));
-    snapshot.run_recovery(false).await.unwrap();
-    let mut cluster = snapshot.create_cluster();
-    snapshot.start_nodes(&mut cluster).await.unwrap();
+    let cluster = Snapshot::default().recover_from_loss(&cluster, &[get_manifest_key(id)]).await;
     let new_epoch = open_epoch(&cluster, id).await;
     assert!(new_epoch > epoch, "the epoch has fallen from {epoch} to {new_epoch}");
 }
@@ -239,4 +240,20 @@ async fn the_epoch_rises_after_the_rebuild_of_the_manifest_of_a_branch() {
 #[should_panic(expected = "the epoch has fallen")]
 async fn the_epoch_rises_after_the_rebuild_of_a_branch_with_an_unflushed_commit() {
     check_epoch_after_rebuild(true, true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the epoch has fallen")]
+async fn the_epoch_rises_after_the_loss_of_a_manifest_and_its_copies() {
+    let cluster = Cluster::start(2).await;
+    let id = create_database_with_many_attachments(&cluster).await;
+    let epoch = open_epoch(&cluster, id).await;
+    cluster.client.open_database(id).await.unwrap().detach().await.unwrap();
+    // The entry of `epoch` is trimmed from the log.
+    sleep(Duration::from_secs(120)).await;
+    let mut lost_keys = cluster.store.list_keys(&format!("databases/{id}/"));
+    lost_keys.retain(|key| key.ends_with("manifest"));
+    let cluster = Snapshot::default().recover_from_loss(&cluster, &lost_keys).await;
+    let new_epoch = open_epoch(&cluster, id).await;
+    assert!(new_epoch > epoch, "the epoch has fallen from {epoch} to {new_epoch}");
 }

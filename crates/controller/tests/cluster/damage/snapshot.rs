@@ -32,7 +32,7 @@ pub struct Snapshot {
     pub objects: Objects,
     pub disks: [MemoryDisk; 2],
     /// Seeds the next start, so that no process repeats the random ids of an earlier one.
-    start_count: u64,
+    pub start_count: u64,
 }
 
 fn copy_objects(store: &MemoryStore) -> Objects {
@@ -177,6 +177,16 @@ impl Snapshot {
         let findings = recover_cluster(&cluster, is_dry_run, None).await;
         self.capture_state(&cluster);
         findings
+    }
+
+    /// Removes the objects `lost_keys` from a copy of `cluster`, recovers that copy and starts it.
+    pub async fn recover_from_loss(&mut self, cluster: &Cluster, lost_keys: &[String]) -> Cluster {
+        self.capture_state(cluster);
+        self.objects.retain(|key, _| !lost_keys.contains(key));
+        self.run_recovery(false).await.unwrap();
+        let mut cluster = self.create_cluster();
+        self.start_nodes(&mut cluster).await.unwrap();
+        cluster
     }
 
     pub fn create_cluster(&mut self) -> Cluster {
