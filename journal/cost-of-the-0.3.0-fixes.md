@@ -238,3 +238,21 @@ and its 5 ms of store latency. Cells have the median and the range, in ms.
 | `small_reads`, p99 | 0.453 (0.412–0.537) | 0.405 (0.328–0.493) | 0.89 |
 
 `replicated-log/one-client` and `roofline/commit-latency` passed in every run of both commits.
+
+## Later fixes: 92a6322 to b7eb7ae
+
+This range includes the watermark, the later changes of SQLite's commit and lock requests, and the comparison of a cached page with zeros in each read. Commits without log servers
+are slower by the watermark's round trip. The ranges of the other figures below overlap. The method is that of the first section, with `SELECT` and `UPDATE` only.
+No run had a violation. Cells have the median and the range of three alternating runs, in ms.
+
+| Figure | 92a6322 | b7eb7ae | Ratio |
+|---|---|---|---|
+| SQLite `SELECT`, p50 | 0.330 (0.271–0.332) | 0.348 (0.315–0.356) | 1.05 |
+| SQLite `UPDATE` with log servers, p50 | 1.09 (0.941–1.17) | 1.13 (1.11–1.21) | 1.04 |
+| The same, p99 | 1.55 (1.34–1.87) | 1.63 (1.57–1.79) | 1.05 |
+| Reference: `large_reads`, p50 | 0.094 (0.093–0.103) | 0.091 (0.091–0.095) | 0.97 |
+| The same, p99 | 2.71 (2.23–115) | 0.750 (0.381–3.96) | 0.28 |
+| Reference: `medium_commits`, p50 | 6.75 (6.65–6.82) | 13.2 (13.1–13.2) | 1.96 |
+| Reference: `busy_commits`, p50 | 17.8 (17.4–17.9) | 23.8 (23.6–24.0) | 1.34 |
+
+Not measured: the token permit of `finish_stream`, peak ingest rates, and the sentinel checks on third-party stores.
