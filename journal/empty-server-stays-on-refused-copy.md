@@ -9,5 +9,6 @@
 - **Cost:** a leftover file in the first 10 minutes after a full stop causes an outage until its node is stopped. The errors name its host and file. In that time, one GET a second per node and third-party store.
   One optional field in a heartbeat and in its reply; a node of an earlier release counts as confirmed.
 - **Remains:** the commits before the first refusal and up to about 1 s after it, and a first refusal after 10 minutes. Before a refusal, every disk and message equals those of a deliberate restore.
+  [Commits to log servers](log-servers-commit-during-refusal.md) also continue.
 - **Tests:** `node_without_a_file_stops_at_a_later_refusal`, the scenario `empty_server_on_older_copy`, `confirmation_period_counts_only_time_without_refusals`,
   `a_confirmation_survives_a_rolling_restart_but_no_full_stop`. `node_without_a_file_refuses_an_older_copy_before_any_other_node` and `first_node_without_a_file_refuses_an_older_copy` are expected to fail.

@@ -18,6 +18,8 @@ TIMEOUT_S = 600
 RUN_COUNT = 3
 # The output by which the scenario of each open issue fails.
 KNOWN_FAILURES = {
+    "empty_log_servers_on_older_copy": "a commit is acknowledged during the refusal",
+    "standby_behind_load_balancer": "the refusal prevents the takeover by the standby",
     "undelete_hold_after_rollback": "is above the held LSN",
 }
 
