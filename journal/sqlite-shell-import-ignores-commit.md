@@ -15,6 +15,10 @@ An exit at once was rejected, since it would end an interactive shell.
 - `.clone` ends with `COMMIT;`, which it did not match.
 - A failed read within `.import` rolled back the earlier rows without any `COMMIT`.
 
-**What remains.** As with a local file, the shell runs its later commands.
+A third tester, a model, got exit code 0 after an outage outside a write transaction: in `.dump`, in `.clone` from pagestore, and at the first row of `.import`.
+Now every failed read or lock counts, except `SQLITE_BUSY`, which may be retried, and an interrupt.
+
+**What remains.** As with a local file, the shell runs its later commands, and stores the rows after a rollback. An explicit `BEGIN` does not prevent the latter, since the rollback ends it.
 
 **Tests.** In `stock`: `the_shell_fails_if_the_commit_of_an_import_fails`, `the_shell_fails_if_a_read_error_rolls_back_an_import` and `a_failed_commit_fails_a_clone_and_keeps_the_exit_code_of_a_statement`.
+`clients/python/tests/test_shell.py` has `test_the_shell_fails_after_a_failed_read_or_lock` and the expected failures.

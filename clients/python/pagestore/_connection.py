@@ -228,10 +228,30 @@ class Connection(sqlite3.Connection):
             return blob if self.in_transaction or options.get("readonly") else Blob(blob, self)
 
 
+def _denies_check_pragmas(connection: sqlite3.Connection) -> bool:
+    """Return whether the authorizer of `connection` denies or ignores `_CHECK_PRAGMAS`."""
+    try:
+        with closing(sqlite3.Cursor(connection)) as cursor:
+            for name in _CHECK_PRAGMAS:
+                cursor.execute(f"PRAGMA main.{name}")
+            # With any VFS, only `SQLITE_IGNORE` leaves this pragma without a column.
+            return not (cursor.description or cursor.execute("PRAGMA busy_timeout").description)
+    except sqlite3.DatabaseError as error:
+        return "not authorized" in str(error)
+
+
 def add_commit_checks(connection: sqlite3.Connection) -> None:
     """Give the result of a `factory` that is not a class the methods of `Connection`."""
     if isinstance(connection, Connection):
         return
+    # `sqlite3` cannot return an existing authorizer, so `Connection` cannot wrap it.
+    if _denies_check_pragmas(connection):
+        connection.close()
+        raise TypeError(
+            "factory returned a connection whose authorizer denies the pragmas that report a "
+            "failed commit; return a pagestore.sqlite.Connection, or call set_authorizer after "
+            "connect"
+        )
     try:
         connection.__class__ = combine_factory(type(connection), Connection)
     except TypeError as error:

@@ -5,6 +5,7 @@ import subprocess
 import sysconfig
 import time
 import uuid
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
@@ -20,9 +21,8 @@ def executable():
     return Path(sysconfig.get_path("scripts")) / "pagestore"
 
 
-@pytest.fixture(scope="session", autouse=True)
-def cluster(executable, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("cluster")
+@contextmanager
+def run_cluster(executable, directory):
     description_path = directory / "pagestore-data" / "cluster.json"
     command = [executable, "dev", "--servers=2", "--port=0"]
     with subprocess.Popen(command, cwd=directory) as process, pytest.MonkeyPatch.context() as patch:
@@ -39,6 +39,12 @@ def cluster(executable, tmp_path_factory):
             yield description
         finally:
             process.terminate()
+
+
+@pytest.fixture(scope="session", autouse=True)
+def cluster(executable, tmp_path_factory):
+    with run_cluster(executable, tmp_path_factory.mktemp("cluster")) as description:
+        yield description
 
 
 @pytest.fixture

@@ -270,6 +270,27 @@ def test_a_factory_that_is_not_a_class_keeps_the_checks(client, name, connection
         write_blob_and_lose_write_lock(client, name, writer)
 
 
+@pytest.mark.parametrize("result", [sqlite3.SQLITE_DENY, sqlite3.SQLITE_IGNORE])
+def test_the_authorizer_of_a_factory_function_hides_no_failed_commit(
+    client, name, connection, result
+):
+    def open_connection(connection_class):
+        def create_connection(*arguments, **options):
+            writer = connection_class(*arguments, **options)
+            writer.set_authorizer(lambda action, *_: result * (action == sqlite3.SQLITE_PRAGMA))
+            return writer
+
+        return pagestore.sqlite.connect(name, factory=create_connection)
+
+    with pytest.raises(TypeError, match="authorizer denies the pragmas"):
+        open_connection(ApplicationConnection)
+    with (
+        closing(open_connection(pagestore.sqlite.Connection)) as writer,
+        pytest.raises(sqlite3.OperationalError, match="another writer has taken over"),
+    ):
+        write_blob_and_lose_write_lock(client, name, writer)
+
+
 def test_a_factory_whose_result_cannot_get_the_checks_is_refused(name):
     def create_connection(*arguments, **options):
         return sqlite3.Connection(*arguments, **options)

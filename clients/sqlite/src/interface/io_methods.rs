@@ -127,6 +127,29 @@ fn run_method(
     file.host.run_callback(default_code, || file.use_content(body))
 }
 
+/// Like [`run_method`], for a read or a lock, whose failure some commands of the `sqlite3` shell ignore.
+#[inline]
+fn run_access_method(
+    file: *mut ffi::File,
+    default_code: c_int,
+    body: impl FnOnce(&mut dyn VirtualFile) -> Result<c_int>,
+) -> c_int {
+    let result_code = run_method(file, default_code, body);
+    let is_failure = !matches!(
+        result_code,
+        ffi::SQLITE_OK
+            | ffi::SQLITE_IOERR_SHORT_READ
+            | ffi::SQLITE_BUSY
+            | ffi::SQLITE_BUSY_SNAPSHOT
+            | ffi::SQLITE_INTERRUPT
+    );
+    // SAFETY: see the module documentation.
+    if is_failure && unsafe { &*file.cast::<OpenFile>() }.host.is_shell {
+        super::set_failure_exit_code();
+    }
+    result_code
+}
+
 /// Like [`run_method`], for a truncation or a phase of a commit.
 #[inline]
 fn run_write_method(
@@ -155,7 +178,7 @@ unsafe extern "C" fn read_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    run_method(file, ffi::SQLITE_IOERR_READ, |file| {
+    run_access_method(file, ffi::SQLITE_IOERR_READ, |file| {
         // SAFETY: `buffer` has `length` writable bytes, which are only written here.
         let buffer = unsafe { slice::from_raw_parts_mut(buffer.cast(), length as usize) };
         let available_length = file.get_size().saturating_sub(offset as u64).min(length as u64);
@@ -225,9 +248,13 @@ unsafe extern "C" fn get_file_size(file: *mut ffi::File, size: *mut i64) -> c_in
 
 unsafe extern "C" fn lock_file(file: *mut ffi::File, level: c_int) -> c_int {
     if level == ffi::SQLITE_LOCK_SHARED {
-        run_method(file, ffi::SQLITE_IOERR_READ, |file| file.begin_read().map(|()| ffi::SQLITE_OK))
+        run_access_method(file, ffi::SQLITE_IOERR_READ, |file| {
+            file.begin_read().map(|()| ffi::SQLITE_OK)
+        })
     } else {
-        run_method(file, ffi::SQLITE_IOERR_LOCK, |file| file.begin_write().map(|()| ffi::SQLITE_OK))
+        run_access_method(file, ffi::SQLITE_IOERR_LOCK, |file| {
+            file.begin_write().map(|()| ffi::SQLITE_OK)
+        })
     }
 }
 

@@ -1,4 +1,4 @@
-//! The exit code of the `sqlite3` shell, whose `.import` and `.clone` ignore the failure of their transaction.
+//! The exit code of the `sqlite3` shell, whose `.import`, `.clone` and `.dump` ignore I/O errors.
 
 use std::{
     ffi::{c_int, c_void},

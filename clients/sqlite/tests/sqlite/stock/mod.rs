@@ -104,9 +104,9 @@ fn the_shell_fails_if_the_commit_of_an_import_fails() {
     assert_eq!(get_lsn(&connection), 2);
 }
 
-/// Fails a read in the last but one row of an `.import`. Returns the output of the next command, and the
-/// number of stored rows.
-fn run_import_with_read_error() -> (String, i64) {
+#[test]
+#[ignore = "requires sqlite3"]
+fn the_shell_fails_if_a_read_error_rolls_back_an_import() {
     let cluster = TestCluster::start(1);
     let schema = "CREATE TABLE notes(text); CREATE TABLE blobs AS SELECT randomblob(4e6) AS value;
         CREATE TRIGGER read_blob AFTER INSERT ON notes WHEN new.text = 'read'
@@ -122,30 +122,7 @@ fn run_import_with_read_error() -> (String, i64) {
             database.expire_versions(lsn).await.unwrap();
         })
     };
-    let output = run_failing_import(&cluster, expire_snapshot, "read\nrow", ".print end");
-    (output, query_value(&cluster.open_connection("notes", ""), "SELECT count(*) FROM notes"))
-}
-
-#[test]
-#[ignore = "requires sqlite3"]
-fn the_shell_fails_if_a_read_error_rolls_back_an_import() {
-    run_import_with_read_error();
-}
-
-#[test]
-#[ignore = "requires sqlite3"]
-#[should_panic(expected = "the shell has run a command after the failed import")]
-fn the_shell_runs_no_command_after_a_failed_import() {
-    let (output, _) = run_import_with_read_error();
-    assert_eq!(output, "", "the shell has run a command after the failed import");
-}
-
-#[test]
-#[ignore = "requires sqlite3"]
-#[should_panic(expected = "the import has stored rows after its rollback")]
-fn an_import_stores_no_row_after_a_read_error() {
-    let (_, row_count) = run_import_with_read_error();
-    assert_eq!(row_count, 0, "the import has stored rows after its rollback");
+    run_failing_import(&cluster, expire_snapshot, "read\nrow", ".print end");
 }
 
 #[test]
