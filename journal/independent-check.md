@@ -92,7 +92,7 @@ These rows of `docs/testing.md` were replaced. Their runs were on ten machines.
 | Lookups of a recreated name on both controllers, under faults | `b6bc1ee` | No deleted id in 30,014 answers |
 | The same | `f72ae84` | No deleted id in 11,243 answers |
 | The same | `4c93d0d` | No deleted id in 22,166 answers |
-| Lookups by a deleted id | `b6bc1ee` | 389 of 59,049 answers are the outdated route, which is [a hint](controller.md#standby). All come from a former leader, within 4 s of a takeover. |
+| Lookups by a deleted id | `b6bc1ee` | 389 of 59,049 answers are the outdated route, which is [a hint](../docs/controller.md#standby). All come from a former leader, within 4 s of a takeover. |
 | The same | `4c93d0d` | 74 of 44,510, all from a former leader, within 1.5 s of a takeover |
 | The checker itself | `b6bc1ee` | It reports all 44 falsified histories, and a rollback of the object store to an old copy. |
 | The same | `4c93d0d` | It reports all 40 falsified histories. |

@@ -6,7 +6,7 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::{future::join_all, join, try_join};
+use futures::{FutureExt, future::join_all, join, try_join};
 use pagestore_platform::Environment;
 
 use crate::{Bucket, BucketError, RetryPolicy, WriteOutcome, s3::RangeIgnored};
@@ -25,6 +25,7 @@ const MAX_DELETION_COUNT: usize = 3;
 const MAX_ALTERED_UPLOAD_COUNT: usize = 4;
 /// Older objects belong to a probe that was interrupted. It is far above any usable clock error.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(24 * 60 * 60);
+const SPACE_PROBE_CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A property of a store that makes it unsafe for a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -137,13 +138,10 @@ pub(super) async fn probe_store(
 ) -> Result<(), ProbeError> {
     let now_s = get_time_s(environment);
     // The listing comes first, so that nothing is written through a wrong endpoint URL.
-    let (mut expired_keys, space_probe_keys) =
-        try_join!(list_keys(store, PROBE_PREFIX), list_keys(store, SPACE_PROBE_PREFIX))?;
-    expired_keys.extend(space_probe_keys);
-    expired_keys.retain(|key| {
-        parse_creation_time_s(key)
-            .is_some_and(|time_s| now_s.saturating_sub(time_s) > MAX_PROBE_AGE.as_secs())
-    });
+    let (expired_keys, ()) = try_join!(
+        list_expired_keys(store, PROBE_PREFIX, now_s),
+        delete_expired_space_probes(store, now_s).map(Ok)
+    )?;
 
     let prefix = generate_prefix(PROBE_PREFIX, environment);
     let keys = DIRECTORY_NAMES.map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
@@ -169,6 +167,28 @@ pub(super) async fn probe_store(
         store.delete(&keys).await?;
     }
     check_deletion(store, &prefix, &keys[0]).await
+}
+
+async fn list_expired_keys(
+    store: &Bucket,
+    prefix: &str,
+    now_s: u64,
+) -> Result<Vec<String>, ProbeError> {
+    let mut keys = list_keys(store, prefix).await?;
+    keys.retain(|key| {
+        parse_creation_time_s(key)
+            .is_some_and(|time_s| now_s.saturating_sub(time_s) > MAX_PROBE_AGE.as_secs())
+    });
+    Ok(keys)
+}
+
+/// Ignores failures, because a node must start while the keys of databases are unavailable.
+async fn delete_expired_space_probes(store: &Bucket, now_s: u64) {
+    let deletion = async {
+        let keys = list_expired_keys(store, SPACE_PROBE_PREFIX, now_s).await.unwrap_or_default();
+        if keys.is_empty() { Ok(()) } else { store.delete(&keys).await }
+    };
+    let _ = tokio::time::timeout(SPACE_PROBE_CLEANUP_TIMEOUT, deletion).await;
 }
 
 async fn check_deletion(store: &Bucket, prefix: &str, key: &str) -> Result<(), ProbeError> {

@@ -166,6 +166,19 @@ async fn removes_the_objects_of_old_probes_only() {
     assert_eq!(store.list_keys("databases/"), [""; 0]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn start_succeeds_while_the_keys_of_databases_are_unavailable() {
+    for interception in [Interception::Stall, Interception::Fail] {
+        let store = MemoryStore::new();
+        let filter = RequestFilter::new(RequestKind::List, "databases/");
+        let _fault = store.intercept_requests(filter, interception);
+        let stores = [&store];
+        let verification = verify_stores(&stores, &[]);
+        let result = tokio::time::timeout(std::time::Duration::from_secs(20), verification).await;
+        result.expect("the start waits for a listing below databases/").unwrap();
+    }
+}
+
 struct FaultyBackend {
     inner: Arc<dyn Backend>,
     ignored_header: &'static str,
