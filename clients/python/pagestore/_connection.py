@@ -237,6 +237,9 @@ def _denies_check_pragmas(connection: sqlite3.Connection) -> bool:
             # With any VFS, only `SQLITE_IGNORE` leaves this pragma without a column.
             return not (cursor.description or cursor.execute("PRAGMA busy_timeout").description)
     except sqlite3.DatabaseError as error:
+        # The pragmas report a failed commit only once.
+        if _FAILED_COMMIT_MESSAGE in str(error):
+            raise
         return "not authorized" in str(error)
 
 

@@ -297,3 +297,13 @@ def test_a_factory_whose_result_cannot_get_the_checks_is_refused(name):
 
     with pytest.raises(TypeError, match="cannot report every failed commit"):
         pagestore.sqlite.connect(name, factory=create_connection)
+
+
+def test_connect_raises_a_failed_commit_of_its_factory_function(client, name, connection):
+    def create_connection(*arguments, **options):
+        writer = ApplicationConnection(*arguments, **options)
+        write_blob_and_lose_write_lock(client, name, writer)
+        return writer
+
+    with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
+        pagestore.sqlite.connect(name, factory=create_connection)

@@ -110,3 +110,15 @@ def test_an_import_stores_no_row_after_a_read_error(executable, name, tmp_path, 
         assert shell.returncode > 0
         if row_count := count_notes(name):
             raise KnownIssueError(f"the import has stored {row_count} rows after its rollback")
+
+
+@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a known issue")
+def test_the_shell_changes_the_journal_mode_with_a_read_token(client, name):
+    create_tables(name)
+    token = client.issue_token(name, can_write=False)
+    pragmas = ["PRAGMA journal_mode=truncate", "PRAGMA journal_mode=delete"]
+    with start_import(name, f"token={token}", [*TEMPORARY_IMPORT, *pragmas]) as shell:
+        output, _ = shell.communicate(timeout=HANG_TIMEOUT_S)
+    assert output == "truncate\ndelete\n"
+    if shell.returncode:
+        raise KnownIssueError(f"the exit code is {shell.returncode}")
