@@ -4,8 +4,8 @@ Three cases are slower than in 0.2.0, with ranges that do not overlap. Each figu
 
 | Case | 0.2.0 | With the fixes | Likeliest cause |
 |---|---|---|---|
-| SQLite: open, `SELECT` and close, p50 | 0.75 ms | 1.28 ms | [A round trip in each open](sqlite-rename-after-open.md) |
-| One client's commit on an object server on the disk, p50 and p99 | 0.80 and 1.53 ms | 1.06 and 2.25 ms | [A second `fdatasync` in each PUT](lost-last-write.md) |
+| SQLite: open, `SELECT` and close, p50 | 0.75 ms | 1.28 ms | [A round trip in each open](bugs/sqlite-rename-after-open.md) |
+| One client's commit on an object server on the disk, p50 and p99 | 0.80 and 1.53 ms | 1.06 and 2.25 ms | [A second `fdatasync` in each PUT](bugs/lost-last-write.md) |
 | SQLite: one-row `UPDATE`, p50 | 1.06 ms | 1.20 ms | Not determined |
 
 SQLite's `SELECT` was 10% slower at p50 and 18% at p99, with overlapping ranges. For commits on log servers, and for the reference load's p99 of reads and
@@ -29,7 +29,7 @@ The reference load was shortened from 60 s to 25 s, so none of its runs counts a
 The SQLite cases ran in Python's `sqlite3` module, with the extension's default settings, the admin token and autocommit. The table `t(id INTEGER PRIMARY KEY, n, v)`
 had 20,000 rows, with 100 random bytes in `v`. Each case ran 2,000 times in sequence, with `id` = 7,919 × i mod 20,000: `SELECT n FROM t WHERE id = ?`, then
 `UPDATE t SET n = n + 1 WHERE id = ?`, then that `SELECT` on a new connection while the first stayed open. This is not `scripts/measure-sqlite`, so the figures
-are not comparable with those in [the manual](../docs/sqlite.md#performance).
+are not comparable with those in [the manual](../docs/guides/sqlite.md#performance).
 
 ## Every run
 
@@ -104,30 +104,30 @@ Both commits missed the 12 ms limit on the p99 of `medium_commits` in their firs
 
 | Path | Added work |
 |---|---|
-| Every commit | [An XXH3 pass](different-commit-acknowledged-as-resend.md) and [a capacity check](requests-in-outage-exceed-memory.md) |
-| Reads | [A comparison with the lease, and a clock read per socket write](former-owner-serves-indefinitely.md); [two checks if the read is queued](revoked-token-queued-reads.md) |
-| Connections | [An atomic load per turn](legal-requests-exceed-memory.md) |
-| Object store requests | [A semaphore](store-connections-exhaust-descriptors.md) and [a byte counter](transfers-fence-server.md) |
-| Log in object storage | [A second `fdatasync` per PUT of the object server, and up to four watermark PUTs a second](lost-last-write.md) |
-| Attach, and so each move | [One more PUT, for which the first commit waits](older-manifest-hides-logged-commits.md) |
+| Every commit | [An XXH3 pass](bugs/different-commit-acknowledged-as-resend.md) and [a capacity check](bugs/requests-in-outage-exceed-memory.md) |
+| Reads | [A comparison with the lease, and a clock read per socket write](bugs/former-owner-serves-indefinitely.md); [two checks if the read is queued](bugs/revoked-token-queued-reads.md) |
+| Connections | [An atomic load per turn](bugs/legal-requests-exceed-memory.md) |
+| Object store requests | [A semaphore](bugs/store-connections-exhaust-descriptors.md) and [a byte counter](bugs/transfers-fence-server.md) |
+| Log in object storage | [A second `fdatasync` per PUT of the object server, and up to four watermark PUTs a second](bugs/lost-last-write.md) |
+| Attach, and so each move | [One more PUT, for which the first commit waits](bugs/older-manifest-hides-logged-commits.md) |
 | Create | One more sequential PUT, for the copy of the manifest |
-| Writers with a large backlog | [A second connection](reads-queued-in-the-client.md) |
-| SQLite | [A round trip per open](sqlite-rename-after-open.md); lists of the connection's databases [at each lock](sqlite-unobserved-local-database.md) and [each commit](sqlite-stored-commit-reported-as-failed.md) |
+| Writers with a large backlog | [A second connection](bugs/reads-queued-in-the-client.md) |
+| SQLite | [A round trip per open](bugs/sqlite-rename-after-open.md); lists of the connection's databases [at each lock](bugs/sqlite-unobserved-local-database.md) and [each commit](bugs/sqlite-stored-commit-reported-as-failed.md) |
 
 ## Not measured
 
 - Any fix by itself. Commits after 94731ea have [their own section](#later-fixes-de01b1a-to-9c42fd7).
 - The last 35 s of the reference load, which include the move of a busy database. Its objects were on tmpfs, so it does not show the second `fdatasync` under load.
 - `reference-disk`, cold reads, peak read and ingest rates, failovers, restarts and TLS.
-- Third-party stores, with their [identity checks](one-endpoint-returns-empty.md) and [upload digests](altered-upload-accepted.md).
-- The [checks of database tokens](revoked-token-commits.md) by themselves, and the [pacing during a long compaction](long-image-stops-commits.md).
-- SQLite with several writers, [large commits](sqlite-write-lock-starvation.md), snapshot holds, `max_lag_ms`, or [an in-memory main database](sqlite-replaced-authorizer.md).
+- Third-party stores, with their [identity checks](bugs/one-endpoint-returns-empty.md) and [upload digests](bugs/altered-upload-accepted.md).
+- The [checks of database tokens](bugs/revoked-token-commits.md) by themselves, and the [pacing during a long compaction](bugs/long-image-stops-commits.md).
+- SQLite with several writers, [large commits](bugs/sqlite-write-lock-starvation.md), snapshot holds, `max_lag_ms`, or [an in-memory main database](bugs/sqlite-replaced-authorizer.md).
 
 ## Later fixes: de01b1a to 9c42fd7
 
 Two cases are more than 1.3 times slower with ranges that do not overlap, each by the time of one store round trip: the first read of a cold database with log
 servers, and a version hold or its release. A move with log servers takes one more too. The likeliest causes are
-[the manifest copy in an attach](older-manifest-hides-logged-commits.md) and [fencing numbers](retransmitted-request.md); no fix was timed by itself.
+[the manifest copy in an attach](bugs/older-manifest-hides-logged-commits.md) and [fencing numbers](bugs/retransmitted-request.md); no fix was timed by itself.
 
 Release builds ran alternately on an otherwise idle machine of the kind above, each with its own generator and nodes. Cells have the median and the range of the
 runs, in ms unless noted. The reference load, the commits of one client and SQLite ran as above. No workload had a violation. The other cases were:
@@ -223,7 +223,7 @@ the last 35 s of the reference load; the disk workload on 5beb0d6; SQLite and TL
 
 ## The watermark: 83a833b to 0f23911
 
-Without log servers, a small commit takes twice as long, because it [waits for the watermark](lost-last-write.md). `reference-resident` now misses its limit of 12 ms on those
+Without log servers, a small commit takes twice as long, because it [waits for the watermark](bugs/lost-last-write.md). `reference-resident` now misses its limit of 12 ms on those
 commits in every run. Its other 15 thresholds held in all three runs, and no run had a violation.
 
 Release builds ran alternately on an otherwise idle machine of the kind above, starting with 83a833b: three runs each of the full `reference-resident`, with its objects on tmpfs

@@ -77,7 +77,7 @@ databases, three moves of the busy one, and then a restart of one of the 15 serv
 | Slowest commit of the busy database | 4.1 s | 6.3 s |
 | Read p99: all / worst second / worst database | 32 / 212 / 589 ms | 37 / 141 / 190 ms |
 | Pages compared with the reference replay | 191,823 | 110,653 |
-| [History checker](../docs/testing.md#faults-in-real-processes): commits, moves, violations | 130,391, 3,219, 0 | 128,547, 3,278, 0 |
+| [History checker](../docs/internals/testing.md#faults-in-real-processes): commits, moves, violations | 130,391, 3,219, 0 | 128,547, 3,278, 0 |
 
 **The 40 MB/s database has almost no headroom on this network.** Its sender is open loop, so it falls seconds
 behind beside a starved object server, and needs 20 s or more to catch up. In run A it was also 1 to 2 s behind
@@ -202,7 +202,7 @@ to 125 ms, so the server's share of them is not known.
 
 ## Running it
 
-[benchmarking.md](../docs/benchmarking.md#existing-clusters-and-several-machines) explains the options. The runs on one
+[benchmarking.md](../docs/operations/benchmarking.md#existing-clusters-and-several-machines) explains the options. The runs on one
 machine start the nodes by hand and pass `--controller`, `--node-command` and `--read-rate-scale 0.25`. For the
 15-server runs, set `rate_per_s` of the `commits` stream to 15000, and on generator I run:
 

@@ -21,7 +21,7 @@ commit and again on every resume.
 
 ## Measurements
 
-The current figures are in `docs/import-export.md`. Export and a directory import on tmpfs pass 500 MB/s. **One file does not**, except in
+The current figures are in `docs/guides/import-export.md`. Export and a directory import on tmpfs pass 500 MB/s. **One file does not**, except in
 single runs (682 and 595 MB/s). The machine was shared and busy throughout.
 
 | Observation, for 1 GiB | Conclusion |

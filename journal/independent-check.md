@@ -1,7 +1,7 @@
 # The independent check
 
 The project's own fault tests share the reference model and the client library with the code under test. The independent check
-shares nothing: its client follows `docs/protocol.md` and the HTTP API. [docs/testing.md](../docs/testing.md#independent-check)
+shares nothing: its client follows `docs/reference/protocol.md` and the HTTP API. [docs/internals/testing.md](../docs/internals/testing.md#independent-check)
 has the method and the current results.
 
 ## Earlier runs
@@ -69,7 +69,7 @@ A model that wrote neither change reviewed two test changes, by reading only:
 - **The second `tracing` subscriber** in `remove_packs_during_merge` is as strict. No assertion changed, and events still go to
   the thread's own subscriber. With one subscriber, `tracing-core` 0.1.37 caches a callsite's interest from the thread that
   reaches it first. That could also make the two assertions of an empty log pass vacuously.
-- **The replaced outage probe** is as strict for what `docs/controller.md` promises: the same page comparison with `?id=`, and a
+- **The replaced outage probe** is as strict for what `docs/internals/controller.md` promises: the same page comparison with `?id=`, and a
   new assertion that a name alone is refused retryably. The promise itself is narrower since `1593cd4`.
 
 ## Changes for `65c113b`
@@ -85,14 +85,14 @@ server made the partitions. The loads aim at replayed images, long reads, pack p
   is always `disabled`, so it flagged 2,210 answers, from the first seconds and before any fault. Only the second run, with
   `--rebalance`, counts for that row.
 
-These rows of `docs/testing.md` were replaced. Their runs were on ten machines.
+These rows of `docs/internals/testing.md` were replaced. Their runs were on ten machines.
 
 | Further check | Commit | Result |
 |---|---|---|
 | Lookups of a recreated name on both controllers, under faults | `b6bc1ee` | No deleted id in 30,014 answers |
 | The same | `f72ae84` | No deleted id in 11,243 answers |
 | The same | `4c93d0d` | No deleted id in 22,166 answers |
-| Lookups by a deleted id | `b6bc1ee` | 389 of 59,049 answers are the outdated route, which is [a hint](../docs/controller.md#standby). All come from a former leader, within 4 s of a takeover. |
+| Lookups by a deleted id | `b6bc1ee` | 389 of 59,049 answers are the outdated route, which is [a hint](../docs/internals/controller.md#standby). All come from a former leader, within 4 s of a takeover. |
 | The same | `4c93d0d` | 74 of 44,510, all from a former leader, within 1.5 s of a takeover |
 | The checker itself | `b6bc1ee` | It reports all 44 falsified histories, and a rollback of the object store to an old copy. |
 | The same | `4c93d0d` | It reports all 40 falsified histories. |
@@ -125,7 +125,7 @@ them, so this is not an independent check. In 300 s it had 98 faults, 1,124,010 
 2,172 deletes. No commit was lost, no page was wrong, and no object leaked. One server process replayed 532 long pages during ingest.
 
 **The checker reported one violation:** a route lookup by id returned a database 0.2 s after its deletion had been acknowledged. The logs show that
-a former leader answered it, 0.6 to 0.9 s after the takeover and before it had noticed. `docs/controller.md` allows that for a route, and the separate
+a former leader answered it, 0.6 to 0.9 s after the takeover and before it had noticed. `docs/internals/controller.md` allows that for a route, and the separate
 probe has always seen it (137 times in this run). The checker does not, and earlier runs had not hit it. Neither the system nor the checker has been changed.
 
 ## Results of the first checker, through `65c113b`
@@ -167,7 +167,7 @@ the directed runs do not check that.
 | The same after SIGTERM of a leader that gets no response to its resignation | `b6bc1ee` | No deleted id in 6 runs |
 | Database lists, and lookups by a deleted id with `requires_lease` | `65c113b` | No deleted database in 9,943 and 18,830 answers |
 | The cluster status, while rebalancing is paused and resumed | `65c113b` | No outdated state in 4,593 answers |
-| Lookups by a deleted id without `requires_lease` | `65c113b` | 162 of 18,992 answers are the outdated route, which is [a hint](../docs/controller.md#standby). All come from a former leader that is partitioned from the store. |
+| Lookups by a deleted id without `requires_lease` | `65c113b` | 162 of 18,992 answers are the outdated route, which is [a hint](../docs/internals/controller.md#standby). All come from a former leader that is partitioned from the store. |
 | P3, with inotify and the request log on one machine | `b6bc1ee` | No file access after any of 300 moves and deletes, and no layer request after a delete |
 | SIGTERM during an object store outage | `b6bc1ee` | The servers exit in 13.3 s, and the acknowledged commit is readable afterwards. |
 | The checker itself | `65c113b` | It reports all 24 falsified histories. |
@@ -216,7 +216,7 @@ commits above 16 MiB, 128,406 successful reads of 33 to 128 pages, and 24,184 sh
 
 - **A partitioned former owner serves reads of a deleted database.** 1,757 reads that started after the acknowledgement succeeded, all with
   exact pages, and all while their server could reach neither the store nor a controller. The latest was 2 s after the deletion, which is
-  when the client stops sending. A read needs no confirmation, so this follows from the design. At `782555b`, `docs/guarantees.md` says
+  when the client stops sending. A read needs no confirmation, so this follows from the design. At `782555b`, `docs/reference/guarantees.md` says
   without that exception that the answer after a deletion is `database_not_found`.
 - **Both object servers ran out of file descriptors** around the end of the 33 s outage, at a limit of 20,000. They logged 167 failed disk
   operations within 8 s and recovered without a restart. The default of 8,192 connections, with up to 6 descriptors each, exceeds that limit.
@@ -311,7 +311,7 @@ Other jobs saturated the machine, so the durations are not benchmarks.
 
 ### What cannot be detected
 
-These cases leave the same objects as a legitimate state, and [docs/recovery.md](../docs/recovery.md#what-cannot-be-detected) now lists them:
+These cases leave the same objects as a legitimate state, and [docs/operations/recovery.md](../docs/operations/recovery.md#what-cannot-be-detected) now lists them:
 a server on an outdated copy without a controller, a controller on an empty store, a tombstone replaced by a manifest whose layers all
 exist, and a manifest rolled back over a streamed commit before the next flush or compaction. The last lowered the durable LSN from 2 to 1.
 
@@ -353,7 +353,7 @@ power loss. Nobody else has reviewed its two fixes.
 
 ## The replicated log and streamed commits on separate machines
 
-Another reviewer who wrote none of the code wrote a Python client from `docs/protocol.md`, and a checker. Debug builds ran on eleven virtual
+Another reviewer who wrote none of the code wrote a Python client from `docs/reference/protocol.md`, and a checker. Debug builds ran on eleven virtual
 machines: three servers, four log servers in three zones, two controllers, one object server with a median latency of 10 ms, and the clients.
 About 200 databases had competing writers, resends, moves, drains, and deletes with recreation. Commits had up to about 300 MB. Former owners got
 requests too. All requests and responses, also late ones, were recorded on one monotonic clock.
@@ -383,7 +383,7 @@ client had interleaved with those of other commits.
 | A power loss, with one journal erased and another truncated | `data_corrupt` names both. After `cluster recover`, up to 128 pages of each of 158 databases match a prefix of its log. The report names all 52 that lost commits. |
 | Three streams without a part, on a server with 6 GiB | **They blocked every other stream for 60 s,** also after their writers were fenced. At `c9b140a`, 30 block none. A client that keeps sending parts still keeps its memory. |
 
-A former owner also serves exact reads of a deleted database directly after a suspension, which `docs/guarantees.md` now says. A review of the
+A former owner also serves exact reads of a deleted database directly after a suspension, which `docs/reference/guarantees.md` now says. A review of the
 owner, sealer and member code against the model's rules found no deviation that affects safety.
 
 The check does not cover P3, P5, leaks, listings, holds, the change feed, TLS, tokens, mixed releases, memory snapshots, a failed `fdatasync` or a
@@ -409,7 +409,7 @@ those on real processes on one machine. The last load run and the second SQLite 
 
 ### What held
 
-Six clients, written from `docs/protocol.md`, each kept a model of a family of databases. They sent all five record kinds, shrinks and streamed commits, overwrote
+Six clients, written from `docs/reference/protocol.md`, each kept a model of a family of databases. They sent all five record kinds, shrinks and streamed commits, overwrote
 small databases many times a second, and set retentions of 1 to 4 s. In between they flushed, compacted, evicted, moved, renamed and purged. A second thread read current and
 past LSNs, and pages above the page count. Layers had from 64 KiB to the default size. Five of seven runs killed, paused, erased and restarted nodes.
 

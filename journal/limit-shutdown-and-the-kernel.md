@@ -1,6 +1,6 @@
 # What a shutdown cannot take back from the kernel
 
-A model checked the three limits of [P3 and P4](../docs/guarantees.md) that remain. A process can remove none of them.
+A model checked the three limits of [P3 and P4](../docs/reference/guarantees.md) that remain. A process can remove none of them.
 
 - **An operation in the kernel or on the network.** Linux cannot cancel a blocked file system call, and S3 cannot withdraw a request. A request that is lost and one that lands after
   31 s look the same for 30 s. Waiting breaks P4 in the first history, and returning lets the second complete late. So the shutdown returns, no task starts anything further, and a late

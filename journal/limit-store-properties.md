@@ -1,6 +1,6 @@
 # Stores that break an assumption
 
-[The guarantees](../docs/guarantees.md) "assume that the object store keeps what it has acknowledged, reads its own writes, and enforces conditional writes atomically".
+[The guarantees](../docs/reference/guarantees.md) "assume that the object store keeps what it has acknowledged, reads its own writes, and enforces conditional writes atomically".
 Each case below breaks that assumption, so none breaks a promise. This file records how much of each can be detected.
 
 ## Conditions without a lock
@@ -19,8 +19,8 @@ A check after each response would catch an exchange that lasts, at a second roun
 
 ## Rollbacks while all nodes are stopped
 
-Each rollback in [Recovery](../docs/recovery.md#what-cannot-be-detected) leaves the objects of an earlier state, in which all nodes could have crashed. If the data directories are
-empty, which is always allowed, no node can tell the two histories apart. With their data directories, [a restore still looks like an accident](node-starts-on-older-copy.md#without-a-running-node).
+Each rollback in [Recovery](../docs/operations/recovery.md#what-cannot-be-detected) leaves the objects of an earlier state, in which all nodes could have crashed. If the data directories are
+empty, which is always allowed, no node can tell the two histories apart. With their data directories, [a restore still looks like an accident](bugs/node-starts-on-older-copy.md#without-a-running-node).
 
 ## A node from before a deliberate restore
 
@@ -29,6 +29,6 @@ would lose their commits. The error names the step that ends the wait. "Everythi
 
 ## One slow store of several
 
-Keys "are spread by hash and not replicated, so all stores must be available" ([Object storage](../docs/object-storage.md#client-configuration)), and a commit is durable only after
+Keys "are spread by hash and not replicated, so all stores must be available" ([Object storage](../docs/operations/object-storage.md#client-configuration)), and a commit is durable only after
 all earlier segments. A segment cannot move to a faster store, because the create-if-absent at its one key is what fences the owner. P5 isolates databases from each other's load,
-not from the store. With log servers, small commits wait for no store. The false failovers in such a fault are [fixed](shared-store-latency-fenced-servers.md).
+not from the store. With log servers, small commits wait for no store. The false failovers in such a fault are [fixed](bugs/shared-store-latency-fenced-servers.md).

@@ -34,7 +34,7 @@ free space, as in the dynamic thresholds of a switch's shared buffer.
 
 ## Measurements
 
-`docs/commit-log.md` has the current figures. These are the steps on `reference-s3`, from the runs with under 3 s of steal time.
+`docs/internals/commit-log.md` has the current figures. These are the steps on `reference-s3`, from the runs with under 3 s of steal time.
 Runs with 57 to 115 s of it had a small-commit p99 of 11 to 219 ms.
 
 | Version | Small commits, p50 and p99 in ms | Store requests/s | PUT/s of the cluster at 5,000 small commits/s alone |

@@ -8,7 +8,7 @@ is saturated, reads fall behind and bulk commits time out. No report shows a wro
 
 The machine is a virtual machine with 32 AMD EPYC vCPUs, 125 GiB of memory, one virtual disk and Linux 6.18. It ran nothing else,
 but its host has other tenants; *CPU wait* is the time for which they kept its vCPUs from running. Each server has 8 CPUs, and all traffic uses loopback. The servers and the object server share the
-disk unless a table says tmpfs. Checksums and authentication are on, and latency is open loop. [Benchmarking](../docs/benchmarking.md)
+disk unless a table says tmpfs. Checksums and authentication are on, and latency is open loop. [Benchmarking](../docs/operations/benchmarking.md)
 describes the runner. Figures are of commit 782555b unless they name another. **A cell lists every run, in order, separated by semicolons.**
 
 ```sh

@@ -16,7 +16,7 @@ Flags, environment variables and a TOML file must set the same options on three 
 ## Decision
 
 Option 3, in `crates/cli/src/options.rs`. A node crate declares only a clap struct. The appended flags exist only in memory, so a secret
-from a file never reaches the process list. The tables in `docs/configuration.md` come from the same definition, and a test compares them.
+from a file never reaches the process list. The tables in `docs/reference/configuration.md` come from the same definition, and a test compares them.
 
 The TOML parser's own error message quotes the offending line, which may be `admin_token = ...` without its quotes. Only the line number
 and the reason are printed.

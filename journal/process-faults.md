@@ -1,7 +1,7 @@
 # Faults in real processes
 
 The simulation cannot show what real threads, sockets and disks do. The fault runner and the stuck-task
-tests cover those. [docs/testing.md](../docs/testing.md) has the method and the current results.
+tests cover those. [docs/internals/testing.md](../docs/internals/testing.md) has the method and the current results.
 
 ## Decisions
 
@@ -34,7 +34,7 @@ No run found a lost commit, a wrong page or a backward durable LSN.
   (6 to 20 tasks). Its first replacement compared only the highest count of each role. A model that did not
   write it found that weaker: the standby could leak 26 tasks, and a server could hide behind another. Now
   each server is compared with itself again, and the controllers by rank, lower with lower and higher with
-  higher. The large runs in `docs/testing.md` predate this.
+  higher. The large runs in `docs/internals/testing.md` predate this.
 - One set of 14 runs (1,330 faults) is void: the executable was replaced after about 185 s by one with
   another layer format under the same version number. It gave 3,923 `data_corrupt` errors, none before
   187 s, and no wrong page. The same seeds then ran clean on one executable.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A race test that passes proves little unless it would fail on the race. For each of R1 to R5 in `docs/guarantees.md`, the protection
+A race test that passes proves little unless it would fail on the race. For each of R1 to R5 in `docs/reference/guarantees.md`, the protection
 was removed from `crates/storage` or `crates/layers` at commit b30fb67, and its tests were run. All of them pass with no change. The
 debug-build check of the layer map was turned off, so that the tests had to find the fault through their own assertions.
 

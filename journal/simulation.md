@@ -63,7 +63,7 @@ share few of their store round trips.
 A model that did not make that change compared the two versions. The pages and versions that are read, their comparison with the
 reference and the 180 s limit of the check are the same, and the clients that run during the faults keep the scenario's timeout of
 1 to 30 s. So the check of correctness is as strict as before. One implicit condition is gone: that a single request for every
-page completes within the scenario's timeout. No document promises that, and `docs/client.md` has the 30 s default.
+page completes within the scenario's timeout. No document promises that, and `docs/guides/client.md` has the 30 s default.
 
 ## Long runs
 

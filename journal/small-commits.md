@@ -73,4 +73,4 @@ The changes were not measured separately. The table has the peak resident size o
 | `final_flush_bytes` equals the budget for unflushed commits | 1,923; 1,958; 1,955 | 15,927 |
 | **It is a sixteenth of the memory, and at most 512 MiB** | 1,920; 1,950 | 15,252 |
 
-The 10-minute run was [repeated later](memory-after-long-outage.md).
+The 10-minute run was [repeated later](bugs/memory-after-long-outage.md).

@@ -13,7 +13,7 @@ from .host import CONTROLLER_PORT, SERVER_COUNT, Host
 
 WORKLOAD_DIRECTORY = Path(__file__).resolve().parents[2] / "workloads" / "fleet"
 IDLE_DATABASE_COUNT, ACTIVE_DATABASE_COUNT = 195_000, 5_000
-# See docs/protocol.md.
+# See docs/reference/protocol.md.
 MAGIC, FRAME_HEADER = b"\x89PGS", struct.Struct("<IIQ")
 HELLO_KIND, CONTROL_KIND, ERROR_KIND = 1, 9, 128
 MAX_REQUESTS_PER_CONNECTION = 2000

@@ -1,4 +1,4 @@
-//! A loadable SQLite VFS that keeps databases in pagestore. `docs/sqlite.md` describes its use.
+//! A loadable SQLite VFS that keeps databases in pagestore. `docs/guides/sqlite.md` describes its use.
 //!
 //! | Layer | Modules |
 //! |---|---|

@@ -1,4 +1,4 @@
-//! Copies whole databases between files and a cluster. `docs/import-export.md` describes its use.
+//! Copies whole databases between files and a cluster. `docs/guides/import-export.md` describes its use.
 //!
 //! A [`PageSource`] is a fixed sequence of pages: a [`PageFile`] or a [`HeldVersion`].
 //!

@@ -1,4 +1,4 @@
-//! Backups of a running cluster in another bucket. `docs/backups.md` is the guide.
+//! Backups of a running cluster in another bucket. `docs/operations/backups.md` is the guide.
 //!
 //! A backup has one manifest version of each database, and the layer files that it lists. All work
 //! happens in the calling process, which needs the admin token and credentials for both buckets.

@@ -1,4 +1,4 @@
-//! Keeps the option tables of `docs/configuration.md` equal to the clap definitions.
+//! Keeps the option tables of `docs/reference/configuration.md` equal to the clap definitions.
 
 use std::fmt::Write;
 
@@ -36,7 +36,7 @@ fn format_section(command: &Command) -> String {
 
 #[test]
 fn configuration_reference_lists_every_option() {
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/configuration.md");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/configuration.md");
     let actual = std::fs::read_to_string(path).unwrap();
     let definition = Cli::build_definition();
     let sections = NODE_COMMANDS.iter().filter_map(|name| definition.find_subcommand(name));

@@ -1,7 +1,7 @@
 //! The commit log: what makes an LSN durable.
 //!
 //! Each server process writes one log for all its databases through a [`CommitLog`]. Any process
-//! can seal a log and read it through a [`LogRecovery`]. `docs/commit-log.md` describes the
+//! can seal a log and read it through a [`LogRecovery`]. `docs/internals/commit-log.md` describes the
 //! protocol and the byte layouts, and `testing/protocol-model` checks the protocol.
 //!
 //! Terms:

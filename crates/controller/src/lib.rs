@@ -1,7 +1,7 @@
 //! The controller: the catalog of databases, and every decision about where they are served.
 //!
 //! It is off the data path, and no promise about data depends on it: a needless failover or two
-//! active controllers cost time only. `docs/controller.md` describes the design.
+//! active controllers cost time only. `docs/internals/controller.md` describes the design.
 //!
 //! A `node` is a standby until `catalog` elects it. Its `leader` then creates these parts for the
 //! term. Each has its own state, and depends only on parts below it in the table.

@@ -1,4 +1,4 @@
-//! The HTTP API and the status page. `docs/http-api.md` is the reference.
+//! The HTTP API and the status page. `docs/reference/http-api.md` is the reference.
 //!
 //! Each call is translated into calls of the Rust client, made with the caller's own token. The
 //! controller and the page servers therefore decide authorization, as they do for every client.

@@ -1,4 +1,4 @@
-//! The blocks of a layer file and their decoders. `docs/storage-format.md` has the byte layouts.
+//! The blocks of a layer file and their decoders. `docs/reference/storage-format.md` has the byte layouts.
 //!
 //! Checksums form a tree: the manifest has the summary's, the summary has those of the index and
 //! commit blocks, and an index entry has its chunk's. The summary also names its database and

@@ -1,4 +1,4 @@
-//! The binary protocol that clients and nodes speak. `docs/protocol.md` is its specification.
+//! The binary protocol that clients and nodes speak. `docs/reference/protocol.md` is its specification.
 //!
 //! A client uses [`Connection`]. A node calls [`detect_protocol`] and [`accept_handshake`], and
 //! then either [`serve_requests`] or its own loop over [`FrameReader`] and [`FrameWriter`].

@@ -1,5 +1,5 @@
 //! `pagestore cluster recover`: makes a stopped cluster with damaged metadata usable again, and
-//! reports what may be lost. `docs/recovery.md` describes it for operators.
+//! reports what may be lost. `docs/operations/recovery.md` describes it for operators.
 //!
 //! Invariants:
 //! - A manifest, layer, log or catalog object is copied before it is replaced or removed.

@@ -18,7 +18,7 @@ use tokio::{
     time::sleep,
 };
 
-/// These are in `docs/protocol.md`.
+/// These are in `docs/reference/protocol.md`.
 const PROTOCOL_MAGIC: &[u8] = b"\x89PGS";
 const HELLO_KIND: u32 = 1;
 const SERVER_CONTROL_KIND: u32 = 8;

@@ -1,5 +1,5 @@
 //! Injects faults into a cluster of real processes under load, records what its clients send and
-//! receive, and checks that history against the promises P1 to P4. See `docs/testing.md`.
+//! receive, and checks that history against the promises P1 to P4. See `docs/internals/testing.md`.
 //!
 //! The load and the checker share only the history, so the load also runs against a cluster that
 //! is started and faulted by other means.

@@ -1,4 +1,4 @@
-"""A blocking client for the binary protocol of docs/protocol.md."""
+"""A blocking client for the binary protocol of docs/reference/protocol.md."""
 
 import json
 import os

@@ -1,5 +1,5 @@
 //! A model of how one database stays durable across seal, trim, checkpoint, merge, flush, release,
-//! attach and delete. `docs/commit-log.md` describes the protocol and what the model omits.
+//! attach and delete. `docs/internals/commit-log.md` describes the protocol and what the model omits.
 //!
 //! Each action is one object store request, or one step of a process that sends none. A crash or a
 //! pause needs no action, because the checker also explores every schedule in which a process stops

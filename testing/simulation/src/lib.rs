@@ -3,7 +3,7 @@
 //!
 //! A seed determines the `scenario`, every request of the `workload`, the `faults` injected into
 //! the `cluster`, and the order in which tasks run. The `model` checks each reply against the
-//! reference replay, and the `monitor` checks shutdowns. `docs/testing.md` lists the checks.
+//! reference replay, and the `monitor` checks shutdowns. `docs/internals/testing.md` lists the checks.
 
 mod cluster;
 mod commits;

@@ -191,7 +191,7 @@ fn truncated_frame_is_an_error() {
     assert!((1..bytes.len()).all(|length| decode_bytes(&bytes[..length]).is_err()));
 }
 
-/// The example in `docs/protocol.md`.
+/// The example in `docs/reference/protocol.md`.
 #[test]
 fn read_has_the_documented_bytes() {
     let request = Request::ReadPages(ReadRequest {

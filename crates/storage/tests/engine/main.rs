@@ -1,7 +1,7 @@
 //! Tests of the storage engine through its public API, on simulated storage and a paused clock.
 //!
 //! A race test holds one side at a failpoint or an intercepted request and waits until it has been
-//! reached, so it cannot pass by missing the race. `docs/guarantees.md` maps failures to tests.
+//! reached, so it cannot pass by missing the race. `docs/reference/guarantees.md` maps failures to tests.
 
 mod amplification;
 mod block_files;

@@ -1,4 +1,4 @@
-//! The recipes of `docs/sqlite.md`. `scripts/test-sqlite-recipes` installs their packages.
+//! The recipes of `docs/guides/sqlite.md`. `scripts/test-sqlite-recipes` installs their packages.
 
 use std::{fs, process::Command};
 

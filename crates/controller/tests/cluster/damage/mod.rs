@@ -100,7 +100,7 @@ fn list_damages(key: &str, objects: &Objects, history: &[Objects]) -> Vec<(Damag
 }
 
 /// Returns whether the result is a state that an earlier crash could have left, as
-/// `docs/recovery.md` lists them. The answers must then be right for an earlier LSN.
+/// `docs/operations/recovery.md` lists them. The answers must then be right for an earlier LSN.
 fn is_undetectable(key: &str, damage: Damage, objects: &Objects) -> bool {
     let is_later_segment = |other: &String| {
         get_directory(other) == get_directory(key) && other.ends_with(".segment") && **other > *key
