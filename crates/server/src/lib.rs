@@ -5,26 +5,20 @@
 
 #![recursion_limit = "256"]
 
-mod balancer;
-mod busy_poll;
+mod admission;
 mod connection;
 mod control;
-mod default_limits;
 mod descriptors;
 mod error;
 mod failpoint_control;
 mod membership;
 mod metrics;
-mod ownership_lease;
 mod process;
 mod reactor;
 mod reservations;
-mod resources;
 mod server;
 mod settings;
 mod state;
-mod store_location;
-mod suspension;
 mod token_lifetime;
 
 pub use error::ServerError;

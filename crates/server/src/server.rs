@@ -25,21 +25,19 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     ServerError, ServerServices, ServerSettings, StorageResources,
-    balancer::count_primary_reactors,
+    admission::FrontEndResources,
     connection::serve_connection,
-    default_limits::DefaultLimits,
     descriptors::lend_unused_descriptors,
     failpoint_control::FailpointControl,
-    membership::{LoadReport, Membership, sample_load},
+    membership::{
+        DefaultLimits, LoadReport, LoadSampler, LocationCheck, Membership, OwnershipLease,
+        SuspensionMonitor,
+    },
     metrics::{MetricSources, RequestMetrics, encode_metrics},
-    ownership_lease::OwnershipLease,
-    reactor::start_reactors,
+    reactor::{count_primary_reactors, start_reactors},
     reservations::Reservations,
-    resources::FrontEndResources,
     settings::MAX_DRAIN_TIMEOUT,
     state::ServerState,
-    store_location::LocationCheck,
-    suspension::SuspensionMonitor,
 };
 
 /// The engine bounds its own shutdown at 20 s. This applies if its threads are stuck.
@@ -167,7 +165,12 @@ impl Server {
             foreground,
         });
 
-        tasks.spawn_on(sample_load(state.clone(), report_sender), state.foreground.get_runtime());
+        let load_sampler = LoadSampler {
+            engine: state.engine.clone(),
+            request_metrics: state.request_metrics.clone(),
+            config: state.settings.storage.clone(),
+        };
+        tasks.spawn_on(load_sampler.publish_reports(report_sender), state.foreground.get_runtime());
         tasks.spawn_on(lend_unused_descriptors(state.clone()), state.foreground.get_runtime());
         let lease = &state.ownership_lease;
         tasks.spawn(state.suspension_monitor.clone().watch_clock(log.clone(), lease.clone()));
@@ -204,7 +207,14 @@ impl Server {
         }
         let (health, sources) = (
             membership.clone(),
-            MetricSources { server: state.clone(), log: log.clone(), buckets, runtimes },
+            MetricSources {
+                engine: state.engine.clone(),
+                request_metrics: state.request_metrics.clone(),
+                buffer_memory: state.resources.buffer_memory.clone(),
+                log: log.clone(),
+                buckets,
+                runtimes,
+            },
         );
         let acceptor = Acceptor {
             environment: state.environment.clone(),

@@ -19,11 +19,18 @@ pub(crate) const DEFAULT_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 pub(crate) const DEFAULT_BUSY_POLL: Duration = Duration::ZERO;
 /// It leaves the databases that have not moved the time for their final flushes.
 pub(crate) const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(300);
 /// Connection buffers and waiting requests may use these fractions of the memory limit.
 const BUFFER_MEMORY_DIVISOR: u64 = 16;
 const WAIT_MEMORY_DIVISOR: u64 = 32;
 /// A checkpoint of the commit log starts when its segments take this fraction, or earlier.
 const CHECKPOINT_MEMORY_DIVISOR: u64 = 128;
+
+/// Returns how long a request with `timeout_ms` may wait for a commit. A client that needs longer
+/// repeats the request.
+pub(crate) fn get_wait_timeout(timeout_ms: u32) -> Duration {
+    Duration::from_millis(timeout_ms.into()).min(MAX_WAIT_TIMEOUT)
+}
 
 /// The resolved settings of a server.
 #[derive(Clone, Debug)]

@@ -1,39 +1,30 @@
 //! The state that the connections and tasks of one server share.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use pagestore_platform::{Environment, Executor};
 use pagestore_protocol::{
-    Authenticator, ChangeSequencer, CompletedCalls, ConnectionLimits, ControllerLink, Principal,
+    Authenticator, ChangeSequencer, CompletedCalls, ConnectionLimits, ControllerLink, Permission,
+    Principal,
 };
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
 use tokio::{sync::watch, time::timeout};
 
+pub(crate) use crate::settings::get_wait_timeout;
 use crate::{
-    ServerSettings, failpoint_control::FailpointControl, membership::LoadReport,
-    metrics::RequestMetrics, ownership_lease::OwnershipLease, reactor::Reactor,
-    reservations::Reservations, resources::FrontEndResources, suspension::SuspensionMonitor,
+    ServerSettings,
+    admission::FrontEndResources,
+    failpoint_control::FailpointControl,
+    membership::{LoadReport, OwnershipLease, SuspensionMonitor},
+    metrics::RequestMetrics,
+    reactor::Reactor,
+    reservations::Reservations,
+    token_lifetime::{check_revocation, limit_to_token_lifetime},
 };
 
 /// How long a request without a timeout of its own waits for its database to attach.
 pub(crate) const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(300);
-
-/// Returns how long a request with `timeout_ms` may wait for a commit. A client that needs longer
-/// repeats the request.
-pub(crate) fn get_wait_timeout(timeout_ms: u32) -> Duration {
-    Duration::from_millis(timeout_ms.into()).min(MAX_WAIT_TIMEOUT)
-}
-
-/// Every request passes this check where it obtains its attachment.
-#[inline]
-pub(crate) fn check_revocation(
-    principal: &Principal,
-    attachment: &Attachment,
-) -> Result<(), ApiError> {
-    principal.check_revocation(|| attachment.get_settings().token_generation)
-}
 
 pub(crate) struct ServerState {
     pub settings: ServerSettings,
@@ -83,5 +74,35 @@ impl ServerState {
             )))
         })?;
         check_revocation(&principal, &attachment).map(|()| attachment)
+    }
+
+    /// Runs `operation`, and returns its result only if the token of `principal` is still valid then. A
+    /// token therefore never reveals what was committed after it expired or was revoked.
+    pub async fn run_while_token_is_valid<T>(
+        &self,
+        principal: Principal,
+        operation: impl Future<Output = Result<T, ApiError>>,
+    ) -> Result<T, ApiError> {
+        let mut operation = pin!(operation);
+        let Principal::Database(grant) = &principal else { return operation.await };
+        let mut revocations = self.token_revocations.subscribe();
+        let check_validity = || {
+            principal.authorize(Permission::Authenticated, &self.environment)?;
+            let attachment = self.engine.get_attachment(grant.database_id);
+            attachment.map_or(Ok(()), |attachment| check_revocation(&principal, &attachment))
+        };
+        check_validity()?;
+        loop {
+            let lifetime = limit_to_token_lifetime(Duration::MAX, principal, &self.environment);
+            let outcome = tokio::select! {
+                biased;
+                outcome = timeout(lifetime, &mut operation) => outcome.ok(),
+                _ = revocations.changed() => None,
+            };
+            check_validity()?;
+            if let Some(result) = outcome {
+                return result;
+            }
+        }
     }
 }

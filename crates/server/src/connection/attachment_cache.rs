@@ -8,7 +8,7 @@ use pagestore_storage::{Attachment, StorageEngine};
 use pagestore_types::DatabaseId;
 use rustc_hash::FxHashMap;
 
-use crate::state::check_revocation;
+use crate::token_lifetime::check_revocation;
 
 const MAX_ENTRY_COUNT: usize = 4096;
 

@@ -22,10 +22,7 @@ use pagestore_storage::MemoryReservation;
 use pagestore_types::{ApiError, DatabaseId, RecordBatch, RecordBatchBuilder};
 use tokio::time::Instant;
 
-use crate::{
-    state::{ATTACH_TIMEOUT, ServerState},
-    token_lifetime::run_while_token_is_valid,
-};
+use crate::state::{ATTACH_TIMEOUT, ServerState};
 
 /// A smaller part is coalesced. It is still charged this much, which bounds the number of parts.
 const MIN_PART_BYTES: usize = 4096;
@@ -197,7 +194,7 @@ async fn watch_token(
         server.wait_for_attachment(principal, database_id, ATTACH_TIMEOUT).await?;
         pending().await
     };
-    run_while_token_is_valid(principal, &server, attach).await
+    server.run_while_token_is_valid(principal, attach).await
 }
 
 fn check_commit_size(server: &ServerState, byte_count: usize) -> Result<(), ApiError> {

@@ -5,12 +5,8 @@
 
 use pagestore_types::ApiError;
 
-use super::{
-    Connection, READ_REQUEST_COST_BYTES,
-    read_queue::ReadQueue,
-    reads::{DurableRead, PageList},
-    turn::PAGES_PER_CLOCK_READ,
-};
+use super::{Connection, READ_REQUEST_COST_BYTES, reads::PageList};
+use crate::admission::{DurableRead, PAGES_PER_CLOCK_READ, ReadQueue};
 
 #[derive(Default)]
 pub(super) struct Lookups {

@@ -19,20 +19,15 @@
 //! [`ConnectionLimits`]: pagestore_protocol::ConnectionLimits
 
 mod attachment_cache;
-mod buffer_account;
 mod commit_assembly;
 mod dispatch;
 mod large_frames;
 mod lookups;
 mod metered_stream;
 mod page_fetch;
-mod poll_quota;
-mod read_queue;
 mod reads;
 mod refusals;
-mod shedding;
 mod timeouts;
-mod turn;
 mod waits;
 mod writes;
 
@@ -56,18 +51,22 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::{
     attachment_cache::AttachmentCache,
-    buffer_account::BufferAccount,
     commit_assembly::CommitAssembler,
     lookups::Lookups,
     metered_stream::MeteredStream,
     reads::{ReadEvent, ReadState},
-    shedding::LoadShedder,
     timeouts::ActivityMonitor,
-    turn::{INPUT_QUANTUM_BYTES, MAX_FIRST_TURN_DURATION, MIN_TURN_COST, Turn},
     writes::{WriteEvent, WriteState},
 };
 use crate::{
-    balancer::ConnectionLoad, metrics::ReactorMetrics, state::ServerState, suspension::OutputGate,
+    admission::{
+        BufferAccount, INPUT_QUANTUM_BYTES, LoadShedder, MAX_FIRST_TURN_DURATION, MIN_TURN_COST,
+        Turn,
+    },
+    membership::OutputGate,
+    metrics::ReactorMetrics,
+    reactor::ConnectionLoad,
+    state::ServerState,
 };
 
 /// A larger frame needs buffer memory beyond the free allowance of its connection.

@@ -15,7 +15,8 @@ use pagestore_types::{ApiError, ErrorCode};
 use smallvec::smallvec;
 use tokio::time::sleep;
 
-use super::{poll_quota::PollQuota, reads::PageList};
+use super::reads::PageList;
+use crate::admission::PollQuota;
 
 /// A refusal divides the number of pages that are fetched at once by this.
 const WINDOW_DIVISOR: usize = 4;

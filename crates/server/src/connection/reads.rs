@@ -16,20 +16,15 @@ use pagestore_types::{ApiError, DatabaseId, Lsn};
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::{
-    Connection, Event,
-    page_fetch::fetch_pages,
-    poll_quota::PollQuota,
-    read_queue::{QueueSummary, ReadQueue},
-    turn::PAGES_PER_CLOCK_READ,
+use super::{Connection, Event, page_fetch::fetch_pages};
+use crate::{
+    admission::{DurableRead, PAGES_PER_CLOCK_READ, PollQuota, QueueSummary, ReadQueue},
+    settings::get_wait_timeout,
+    token_lifetime::check_token,
 };
-use crate::{state::get_wait_timeout, token_lifetime::check_token};
 
 /// A connection starts no further fetch while its fetches are charged this much.
 const MAX_FETCH_BYTES: usize = 4 << 20;
-
-/// The fetch of a page holds a future, an index block and a disk buffer, however small the page is.
-const MIN_PAGE_FETCH_BYTES: usize = 8 << 10;
 
 /// Starting the fetch of a page costs a reactor about as much as sending this many bytes.
 const PAGE_FETCH_COST_BYTES: usize = 20 << 10;
@@ -73,26 +68,6 @@ impl ReadState {
 
     pub fn can_start_fetch(&self) -> bool {
         self.queue.count_reads() > 0 && !self.is_window_full
-    }
-}
-
-/// A read whose `request.lsn` is durable in `attachment`.
-pub(super) struct DurableRead {
-    pub request_id: RequestId,
-    pub arrival_time: Instant,
-    /// When it became ready for its lookup, by the clock of the connection's load shedder.
-    pub queue_entry_time: Instant,
-    pub request: ReadRequest,
-    pub attachment: Arc<Attachment>,
-}
-
-impl DurableRead {
-    pub fn get_response_bytes(&self) -> usize {
-        self.request.pages.len() * self.attachment.get_page_size().as_usize()
-    }
-
-    fn get_fetch_bytes(&self) -> usize {
-        self.get_response_bytes().max(self.request.pages.len() * MIN_PAGE_FETCH_BYTES)
     }
 }
 

@@ -5,16 +5,7 @@ use pagestore_protocol::RequestId;
 use pagestore_types::ErrorCode;
 
 use super::Connection;
-
-/// What the refused read would have waited for. It indexes `Reactor::read_refusals`.
-#[derive(Clone, Copy)]
-pub(super) enum Bottleneck {
-    Reactor,
-    Disk,
-}
-
-/// The refusals of the current turn, by [`Bottleneck`].
-pub(super) type RefusalCounts = [u64; 2];
+use crate::admission::Bottleneck;
 
 impl Connection {
     pub(super) fn refuse_excess_read(&mut self, request_id: RequestId) {

@@ -6,7 +6,6 @@ use pagestore_protocol::{Principal, RequestId, Response};
 use pagestore_types::ApiError;
 
 use super::{Connection, Event};
-use crate::token_lifetime::run_while_token_is_valid;
 
 /// What a wait occupies besides its future: its entry in `pending`, and its timer and wakers.
 const WAIT_OVERHEAD_BYTES: usize = 512;
@@ -41,7 +40,7 @@ impl Connection {
         let operation = Box::pin(operation);
         let server = self.server.clone();
         self.pending.push(Box::pin(async move {
-            let result = run_while_token_is_valid(principal, &server, operation).await;
+            let result = server.run_while_token_is_valid(principal, operation).await;
             drop(permit);
             result.unwrap_or_else(|error| Event::Response(request_id, Err(error)))
         }));

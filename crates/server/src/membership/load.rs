@@ -4,6 +4,7 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use pagestore_protocol::control::{Heartbeat, LoadRates, ServerLoad};
 use pagestore_scheduler::ResourceReport;
+use pagestore_storage::{StorageConfig, StorageEngine};
 use pagestore_types::{DatabaseId, DatabaseLoad, ResourceShortage};
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -11,7 +12,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{metrics::LatencySnapshot, state::ServerState};
+use crate::metrics::{LatencySnapshot, RequestMetrics};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -32,72 +33,82 @@ struct LoadSample {
     commit_latency: LatencySnapshot,
 }
 
-/// Publishes a report at once and then every [`SAMPLE_INTERVAL`]. It never returns.
-pub(crate) async fn sample_load(server: Arc<ServerState>, reports: watch::Sender<LoadReport>) {
-    let mut previous = take_sample(&server).await;
-    loop {
-        let current = take_sample(&server).await;
-        reports.send_replace(create_report(&server, &previous, &current));
-        previous = current;
-        sleep(SAMPLE_INTERVAL).await;
-    }
+pub(crate) struct LoadSampler {
+    pub engine: Arc<StorageEngine>,
+    pub request_metrics: RequestMetrics,
+    pub config: StorageConfig,
 }
 
-async fn take_sample(server: &ServerState) -> LoadSample {
-    let database_count = server.engine.get_statistics().attachment_count as usize;
-    let mut databases = FxHashMap::with_capacity_and_hasher(database_count, Default::default());
-    server.engine.visit_attachments(|it| _ = databases.insert(it.get_id(), it.get_load())).await;
-    let metrics = &server.request_metrics;
-    let read_latencies = [
-        metrics.sum_latencies(|reactor| &reactor.cached_read_latency),
-        metrics.sum_latencies(|reactor| &reactor.uncached_read_latency),
-    ];
-    LoadSample {
-        time: Instant::now(),
-        databases,
-        resources: server.engine.get_scheduler().list_reports(),
-        read_latency: read_latencies.into_iter().sum(),
-        commit_latency: metrics.sum_latencies(|reactor| &reactor.commit_latency),
+impl LoadSampler {
+    /// Publishes a report at once and then every [`SAMPLE_INTERVAL`]. It never returns.
+    pub async fn publish_reports(self, reports: watch::Sender<LoadReport>) {
+        let mut previous = self.take_sample().await;
+        loop {
+            let current = self.take_sample().await;
+            reports.send_replace(self.create_report(&previous, &current));
+            previous = current;
+            sleep(SAMPLE_INTERVAL).await;
+        }
     }
-}
 
-fn create_report(server: &ServerState, previous: &LoadSample, current: &LoadSample) -> LoadReport {
-    let elapsed = current.time - previous.time;
-    let rates: Vec<_> = (current.databases.iter())
-        .map(|(id, load)| {
-            let previous_load = previous.databases.get(id).copied().unwrap_or_default();
-            (*id, compute_rates(previous_load, *load, elapsed))
-        })
-        .collect();
-    let sum_rates = |select: fn(&LoadRates) -> u64| rates.iter().map(|(_, it)| select(it)).sum();
-    let statistics = server.engine.get_statistics();
-    let config = &server.settings.storage;
-    let read_latency = current.read_latency.subtract_snapshot(&previous.read_latency);
-    let commit_latency = current.commit_latency.subtract_snapshot(&previous.commit_latency);
-    let load = ServerLoad {
-        total: LoadRates {
-            reads_per_s: sum_rates(|rates| rates.reads_per_s),
-            ingested_bytes_per_s: sum_rates(|rates| rates.ingested_bytes_per_s),
-            stored_bytes: sum_rates(|rates| rates.stored_bytes),
-        },
-        attached_database_count: rates.len(),
-        memory_bytes: statistics.unflushed_bytes + statistics.cache_bytes,
-        memory_limit_bytes: config.shared_memory_bytes,
-        local_disk_bytes: statistics.local_disk_bytes,
-        local_disk_limit_bytes: config.local_disk_bytes,
-        read_p99_us: read_latency.estimate_p99_us(),
-        commit_p99_us: commit_latency.estimate_p99_us(),
-        // The heartbeat adds it.
-        store_bytes_per_s: 0,
-    };
-    let shortages = (current.resources.iter().zip(&previous.resources))
-        .filter_map(|(report, earlier)| report.find_shortage(earlier, elapsed.max(SAMPLE_INTERVAL)))
-        .collect();
-    LoadReport {
-        load,
-        shortages,
-        active_database_count: rates.iter().filter(|(_, rates)| rates.has_traffic()).count(),
-        busiest_databases: select_busiest(rates, Heartbeat::MAX_DATABASE_COUNT),
+    async fn take_sample(&self) -> LoadSample {
+        let database_count = self.engine.get_statistics().attachment_count as usize;
+        let mut databases = FxHashMap::with_capacity_and_hasher(database_count, Default::default());
+        self.engine.visit_attachments(|it| _ = databases.insert(it.get_id(), it.get_load())).await;
+        let metrics = &self.request_metrics;
+        let read_latencies = [
+            metrics.sum_latencies(|reactor| &reactor.cached_read_latency),
+            metrics.sum_latencies(|reactor| &reactor.uncached_read_latency),
+        ];
+        LoadSample {
+            time: Instant::now(),
+            databases,
+            resources: self.engine.get_scheduler().list_reports(),
+            read_latency: read_latencies.into_iter().sum(),
+            commit_latency: metrics.sum_latencies(|reactor| &reactor.commit_latency),
+        }
+    }
+
+    fn create_report(&self, previous: &LoadSample, current: &LoadSample) -> LoadReport {
+        let elapsed = current.time - previous.time;
+        let rates: Vec<_> = (current.databases.iter())
+            .map(|(id, load)| {
+                let previous_load = previous.databases.get(id).copied().unwrap_or_default();
+                (*id, compute_rates(previous_load, *load, elapsed))
+            })
+            .collect();
+        let sum_rates =
+            |select: fn(&LoadRates) -> u64| rates.iter().map(|(_, it)| select(it)).sum();
+        let statistics = self.engine.get_statistics();
+        let read_latency = current.read_latency.subtract_snapshot(&previous.read_latency);
+        let commit_latency = current.commit_latency.subtract_snapshot(&previous.commit_latency);
+        let load = ServerLoad {
+            total: LoadRates {
+                reads_per_s: sum_rates(|rates| rates.reads_per_s),
+                ingested_bytes_per_s: sum_rates(|rates| rates.ingested_bytes_per_s),
+                stored_bytes: sum_rates(|rates| rates.stored_bytes),
+            },
+            attached_database_count: rates.len(),
+            memory_bytes: statistics.unflushed_bytes + statistics.cache_bytes,
+            memory_limit_bytes: self.config.shared_memory_bytes,
+            local_disk_bytes: statistics.local_disk_bytes,
+            local_disk_limit_bytes: self.config.local_disk_bytes,
+            read_p99_us: read_latency.estimate_p99_us(),
+            commit_p99_us: commit_latency.estimate_p99_us(),
+            // The heartbeat adds it.
+            store_bytes_per_s: 0,
+        };
+        let shortages = (current.resources.iter().zip(&previous.resources))
+            .filter_map(|(report, earlier)| {
+                report.find_shortage(earlier, elapsed.max(SAMPLE_INTERVAL))
+            })
+            .collect();
+        LoadReport {
+            load,
+            shortages,
+            active_database_count: rates.iter().filter(|(_, rates)| rates.has_traffic()).count(),
+            busiest_databases: select_busiest(rates, Heartbeat::MAX_DATABASE_COUNT),
+        }
     }
 }
 

@@ -8,9 +8,13 @@
 //! - A heartbeat needs no object storage and takes no lock of any database, so neither an outage
 //!   nor a stuck database makes a live server look dead.
 
+mod default_limits;
+mod lease;
 mod load;
+mod store_location;
 mod store_monitor;
 mod store_reachability;
+mod suspension;
 
 use std::{
     sync::{
@@ -35,9 +39,14 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-pub(crate) use self::load::{LoadReport, sample_load};
 use self::store_monitor::StoreMonitor;
-use crate::ownership_lease::OwnershipLease;
+pub(crate) use self::{
+    default_limits::DefaultLimits,
+    lease::OwnershipLease,
+    load::{LoadReport, LoadSampler},
+    store_location::LocationCheck,
+    suspension::{OutputGate, SuspensionMonitor},
+};
 
 /// Applies until a controller states its own interval.
 const INITIAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);

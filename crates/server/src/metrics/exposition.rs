@@ -4,6 +4,8 @@ use std::{fmt, sync::Arc};
 
 use pagestore_bucket::{Bucket, RequestStatistics};
 use pagestore_commit_log::{CommitLog, LogStatistics};
+use pagestore_scheduler::Resource;
+use pagestore_storage::StorageEngine;
 use pagestore_types::ErrorCode;
 use prometheus_client::{
     collector::Collector,
@@ -14,13 +16,14 @@ use prometheus_client::{
 use tokio::runtime::Handle;
 
 use super::{LatencySnapshot, RequestMetrics, resources::encode_resource_metrics};
-use crate::state::ServerState;
 
 const MAX_DAMAGED_OBJECT_COUNT: usize = 100;
 
 #[derive(Clone)]
 pub(crate) struct MetricSources {
-    pub server: Arc<ServerState>,
+    pub engine: Arc<StorageEngine>,
+    pub request_metrics: RequestMetrics,
+    pub buffer_memory: Resource,
     pub log: CommitLog,
     /// Each connection pool to object storage, with its name.
     pub buckets: [(&'static str, Bucket); 3],
@@ -44,23 +47,23 @@ impl fmt::Debug for MetricSources {
 impl Collector for MetricSources {
     fn encode(&self, mut encoder: DescriptorEncoder<'_>) -> fmt::Result {
         let encoder = &mut encoder;
-        encode_request_metrics(encoder, &self.server.request_metrics)?;
+        encode_request_metrics(encoder, &self.request_metrics)?;
         let help = "Memory in connection buffers, above each connection's free allowance.";
-        let buffer_bytes = self.server.resources.buffer_memory.get_usage();
+        let buffer_bytes = self.buffer_memory.get_usage();
         encode_gauge(encoder, "connection_buffer_bytes", help, buffer_bytes)?;
         let task_counts = self.runtimes.iter().map(|it| it.metrics().num_alive_tasks() as u64);
         encode_gauge(encoder, "tasks", "Asynchronous tasks.", task_counts.sum())?;
-        let statistics = self.server.engine.get_statistics();
+        let statistics = self.engine.get_statistics();
         for (name, help, value) in statistics.list_counters() {
             encode_counter(encoder, name, help, value)?;
         }
         for (name, help, value) in statistics.list_gauges() {
             encode_gauge(encoder, name, help, value)?;
         }
-        encode_resource_metrics(encoder, &self.server.engine.get_scheduler().list_reports())?;
+        encode_resource_metrics(encoder, &self.engine.get_scheduler().list_reports())?;
         encode_damaged_objects(
             encoder,
-            &self.server.engine.list_damaged_objects(MAX_DAMAGED_OBJECT_COUNT),
+            &self.engine.list_damaged_objects(MAX_DAMAGED_OBJECT_COUNT),
         )?;
         encode_log_metrics(encoder, self.log.get_statistics())?;
         encode_bucket_metrics(encoder, &self.buckets)

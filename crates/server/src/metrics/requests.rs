@@ -50,6 +50,7 @@ impl Drop for OpenConnection<'_> {
 }
 
 /// The counters of all reactors.
+#[derive(Clone)]
 pub(crate) struct RequestMetrics {
     reactors: Vec<Arc<ReactorMetrics>>,
 }

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     ServerError, ServerSettings,
-    balancer::DEFAULT_BALANCE_THRESHOLD,
+    reactor::DEFAULT_BALANCE_THRESHOLD,
     settings::{
         DEFAULT_BUSY_POLL, DEFAULT_IDLE_TIMEOUT, DEFAULT_MAX_CONNECTIONS, MAX_DRAIN_TIMEOUT,
     },

@@ -42,7 +42,8 @@ use tokio::{
 
 use self::queue::{Holder, Queue, Waiter};
 use crate::{
-    state::get_wait_timeout, suspension::SuspensionMonitor, token_lifetime::limit_to_token_lifetime,
+    membership::SuspensionMonitor, settings::get_wait_timeout,
+    token_lifetime::limit_to_token_lifetime,
 };
 
 const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(60);

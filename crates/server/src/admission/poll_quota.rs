@@ -15,7 +15,7 @@ const MAX_ORDINARY_POLL_DURATION: Duration = Duration::from_micros(100);
 
 /// The polls that remain in this turn. It is negative once a poll has been deferred.
 #[derive(Default)]
-pub(super) struct PollQuota(AtomicIsize);
+pub(crate) struct PollQuota(AtomicIsize);
 
 impl PollQuota {
     pub fn reset(&self, poll_count: usize) {

@@ -26,7 +26,7 @@ const RECOVERY_DURATION: Duration = Duration::from_millis(200);
 /// a step of 1 would make the limit oscillate between nothing and twice its right value.
 const LENGTH_LIMIT_STEP: f32 = 0.25;
 
-pub(super) struct LoadShedder {
+pub(crate) struct LoadShedder {
     queue_timeout: Duration,
     /// The total time for which the socket has accepted no output.
     pub blocked_time: Duration,

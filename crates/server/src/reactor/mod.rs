@@ -1,4 +1,7 @@
-//! What a connection knows about the reactor that polls it.
+//! The event loops that poll connections, and the balancing of connections between them.
+
+mod balancer;
+mod busy_poll;
 
 use std::sync::Arc;
 
@@ -8,11 +11,14 @@ use pagestore_protocol::Response;
 use pagestore_scheduler::{Overloaded, Resource, Scheduler, TurnQueue};
 use tokio::{runtime::Handle, sync::Notify, task::JoinSet};
 
-use crate::{
-    ServerSettings,
+pub(crate) use self::balancer::{
+    ConnectionLoad, DEFAULT_BALANCE_THRESHOLD, count_primary_reactors,
+};
+use self::{
     balancer::{ReactorLoad, balance_reactors},
     busy_poll::poll_after_activity,
 };
+use crate::ServerSettings;
 
 pub(crate) struct Reactor {
     pub runtime: Handle,

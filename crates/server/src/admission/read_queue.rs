@@ -1,16 +1,39 @@
 //! A queue of reads in which the databases of one connection are served round robin.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
+use pagestore_protocol::{ReadRequest, RequestId};
+use pagestore_storage::Attachment;
 use pagestore_types::DatabaseId;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::reads::DurableRead;
+/// The fetch of a page holds a future, an index block and a disk buffer, however small the page is.
+const MIN_PAGE_FETCH_BYTES: usize = 8 << 10;
+
+/// A read whose `request.lsn` is durable in `attachment`.
+pub(crate) struct DurableRead {
+    pub request_id: RequestId,
+    pub arrival_time: Instant,
+    /// When it became ready for its lookup, by the clock of the connection's load shedder.
+    pub queue_entry_time: Instant,
+    pub request: ReadRequest,
+    pub attachment: Arc<Attachment>,
+}
+
+impl DurableRead {
+    pub fn get_response_bytes(&self) -> usize {
+        self.request.pages.len() * self.attachment.get_page_size().as_usize()
+    }
+
+    pub fn get_fetch_bytes(&self) -> usize {
+        self.get_response_bytes().max(self.request.pages.len() * MIN_PAGE_FETCH_BYTES)
+    }
+}
 
 /// The queued reads of one database, of which there is at least one.
 #[derive(Clone, Copy)]
-pub(super) struct QueueSummary {
+pub(crate) struct QueueSummary {
     pub database_id: DatabaseId,
     pub read_count: usize,
     pub oldest_entry_time: Instant,
@@ -33,7 +56,7 @@ impl QueueSummary {
 
 /// Invariant: `order` lists each key of `queues` once, and none of `queues` is empty.
 #[derive(Default)]
-pub(super) struct ReadQueue {
+pub(crate) struct ReadQueue {
     queues: FxHashMap<DatabaseId, VecDeque<DurableRead>>,
     order: VecDeque<DatabaseId>,
     read_count: usize,

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::refusals::RefusalCounts;
-
 /// The work of a turn after the connection was idle, in bytes of responses. A burst of 32 pages of
 /// 8 KiB fits.
 const BURST_QUANTUM_BYTES: usize = 320 << 10;
@@ -16,19 +14,29 @@ const BACKLOG_QUANTUM_BYTES: usize = 128 << 10;
 const BACKLOG_ROUND_BYTES: usize = 16 << 20;
 const MIN_QUANTUM_BYTES: usize = 32 << 10;
 /// Input has a quantum of its own, so that a connection can refuse reads faster than it serves them.
-pub(super) const INPUT_QUANTUM_BYTES: usize = BACKLOG_QUANTUM_BYTES;
+pub(crate) const INPUT_QUANTUM_BYTES: usize = BACKLOG_QUANTUM_BYTES;
 /// About the rate at which a reactor sends cached pages.
 const BYTES_PER_NS: usize = 2;
 /// What a turn costs even if it finds nothing to do.
-pub(super) const MIN_TURN_COST: Duration = Duration::from_micros(2);
+pub(crate) const MIN_TURN_COST: Duration = Duration::from_micros(2);
 /// A longer first turn of a connection is assumed to have been preempted.
-pub(super) const MAX_FIRST_TURN_DURATION: Duration = Duration::from_millis(2);
+pub(crate) const MAX_FIRST_TURN_DURATION: Duration = Duration::from_millis(2);
 /// About the duration of one slice of a long replay, and three times that of a burst quantum.
 const REPLAY_SLICE_DURATION: Duration = Duration::from_micros(500);
 /// A page may need a replay, so its size says little about its cost. Lookups are also limited by time.
-pub(super) const PAGES_PER_CLOCK_READ: usize = 8;
+pub(crate) const PAGES_PER_CLOCK_READ: usize = 8;
 
-pub(super) struct Turn {
+/// What the refused read would have waited for. It indexes `Reactor::read_refusals`.
+#[derive(Clone, Copy)]
+pub(crate) enum Bottleneck {
+    Reactor,
+    Disk,
+}
+
+/// The refusals of the current turn, by [`Bottleneck`].
+pub(crate) type RefusalCounts = [u64; 2];
+
+pub(crate) struct Turn {
     pub start_time: Instant,
     pub quantum_bytes: usize,
     pub input_cost_bytes: usize,

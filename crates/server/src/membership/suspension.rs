@@ -30,7 +30,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::ownership_lease::OwnershipLease;
+use super::lease::OwnershipLease;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// No failover is faster than this.

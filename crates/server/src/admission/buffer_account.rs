@@ -13,7 +13,7 @@ use std::{
 use futures::{FutureExt, future::BoxFuture};
 use pagestore_scheduler::{Consumer, Overloaded, Permit, Resource};
 
-use crate::resources::{AllowancePool, FrontEndResources};
+use super::resources::{AllowancePool, FrontEndResources};
 
 /// What each connection may retain without being charged. One page of any size fits.
 const FREE_BYTES: usize = 65 << 10;
@@ -22,7 +22,7 @@ const MIN_FREE_BYTES: usize = 4 << 10;
 /// Charges are multiples of this, so that most turns do not change them.
 const CHARGE_STEP_BYTES: usize = 32 << 10;
 
-pub(super) struct BufferAccount {
+pub(crate) struct BufferAccount {
     resource: Resource,
     permit: Permit,
     pool: Arc<AllowancePool>,
