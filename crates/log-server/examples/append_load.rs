@@ -64,7 +64,7 @@ async fn start_log_server(directory: &Path, store: &MemoryStore, index: usize) -
         disk: Arc::new(SystemJournalDisk::open(&directory.join(&id)).unwrap()),
         journal_runtime: start_thread(),
     };
-    let settings = LogServerSettings::new(id.parse().unwrap(), "127.0.0.1:0");
+    let settings = LogServerSettings::new(id.parse().unwrap(), id.parse().unwrap(), "127.0.0.1:0");
     start_thread().spawn(LogServer::start(settings, services)).await.unwrap().unwrap()
 }
 

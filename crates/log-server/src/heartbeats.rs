@@ -111,7 +111,7 @@ impl Heartbeats {
         let heartbeat = LogServerHeartbeat {
             headerless_logs,
             member: node.member.clone(),
-            zone: node.settings.zone.clone(),
+            zone: Some(node.settings.zone.clone()),
             is_draining,
             has_unstored_drain_state,
             may_be_member: node.may_be_member.load(Relaxed),

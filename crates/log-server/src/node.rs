@@ -25,7 +25,7 @@ pub(crate) const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
 #[derive(Clone, Debug)]
 pub struct LogServerSettings {
     pub id: ServerId,
-    pub zone: Option<Zone>,
+    pub zone: Zone,
     pub listen: String,
     /// Defaults to the address of the listener.
     pub advertise_address: Option<String>,
@@ -39,10 +39,10 @@ pub struct LogServerSettings {
 
 impl LogServerSettings {
     /// Returns the default settings.
-    pub fn new(id: ServerId, listen: impl Into<String>) -> Self {
+    pub fn new(id: ServerId, zone: Zone, listen: impl Into<String>) -> Self {
         Self {
             id,
-            zone: None,
+            zone,
             listen: listen.into(),
             advertise_address: None,
             controller_addresses: Vec::new(),

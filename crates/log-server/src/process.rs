@@ -41,10 +41,10 @@ pub struct LogServerConfig {
     #[arg(long, value_name = "DIRECTORY")]
     pub data_dir: PathBuf,
 
-    /// The failure domain. The three copies of a log are always in different zones [default: a
-    /// zone of its own].
+    /// The failure domain, such as an availability zone or a rack. The three copies of a log are in
+    /// different zones, so log servers that can fail together must have the same zone.
     #[arg(long)]
-    pub zone: Option<Zone>,
+    pub zone: Zone,
 
     /// The URLs of the controllers, separated by commas.
     #[arg(long, value_name = "URL", value_delimiter = ',', required = true)]

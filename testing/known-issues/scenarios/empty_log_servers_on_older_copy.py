@@ -25,7 +25,7 @@ def check_later_refusal() -> str:
         cluster.start_controller()
         log_server_ids = ["log-0", "log-1", "log-2"] if IS_FAULT_ENABLED else []
         for node_id in log_server_ids:
-            options = ["--id", node_id, "--data-dir", node_id, "--controller", cluster.url, "--disk-limit", "256MiB"]
+            options = ["--id", node_id, "--zone", node_id, "--data-dir", node_id, "--controller", cluster.url, "--disk-limit", "256MiB"]
             cluster.start_node(node_id, ["log-server", *options, *cluster.store_options])
         cluster.start_server("server-1")
         cluster.commit_pages("orders", {0: b"copy"}, 1)

@@ -331,7 +331,11 @@ async fn run_log_server(
 ) -> ExitResult {
     let settings = LogServerSettings {
         controller_addresses: list_controller_addresses(context),
-        ..LogServerSettings::new(id.clone(), address)
+        ..LogServerSettings::new(
+            id.clone(),
+            id.as_str().parse().expect("an id is a valid zone"),
+            address,
+        )
     };
     let services = LogServerServices {
         environment: process.environment.clone(),

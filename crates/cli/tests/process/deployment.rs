@@ -35,11 +35,22 @@ async fn alert_rules_use_only_metrics_that_nodes_export() {
 
 #[tokio::test]
 async fn example_configuration_files_have_only_known_keys() {
-    for role in [Role::Server, Role::Controller, Role::LogServer, Role::ObjectServer] {
+    let log_servers = ["-0", "-1", "-2"].map(|suffix| (Role::LogServer, suffix));
+    let others = [Role::Server, Role::Controller, Role::ObjectServer].map(|role| (role, ""));
+    for (role, suffix) in log_servers.into_iter().chain(others) {
         // Keys are checked before the secret files are read, and those do not exist here.
-        let mut command = create_command(&format!("{role} --config {role}.toml"));
+        let mut command = create_command(&format!("{role} --config {role}{suffix}.toml"));
         expect_failure(command.current_dir(DEPLOY_DIRECTORY), "secret-access-key-file /run/").await;
     }
+}
+
+#[tokio::test]
+async fn log_server_needs_a_zone() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_command(
+        "log-server --id a --data-dir a --controller http://127.0.0.1:1 --s3-endpoints http://127.0.0.1:1",
+    );
+    expect_failure(command.current_dir(&directory), "--zone").await;
 }
 
 #[tokio::test]

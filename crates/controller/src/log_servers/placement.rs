@@ -1,9 +1,8 @@
 //! Chooses the members of one ensemble. It is a pure function, so equal input gives equal advice.
 //!
 //! Two members never share a zone, even if that leaves a faulty member in the ensemble: they would
-//! form a quorum, and the loss of their zone would lose acknowledged commits. A log server without
-//! a zone is a failure domain of its own. A member that has sent this controller no heartbeat may be
-//! in any zone, so no log server is added beside it.
+//! form a quorum, and the loss of their zone would lose acknowledged commits. A member whose process
+//! is not registered with this controller may be in any zone, so no log server is added beside it.
 
 use pagestore_types::{ENSEMBLE_SIZE, EnsembleMembers, LogMember, QUORUM_SIZE, Zone};
 
@@ -18,8 +17,7 @@ pub(super) enum MemberCondition {
 
 pub(super) struct CurrentMember<'a> {
     pub member: &'a LogMember,
-    /// If it is false, `zone` is unknown.
-    pub is_registered: bool,
+    /// `None` if it is unknown.
     pub zone: Option<&'a Zone>,
     pub condition: MemberCondition,
 }
@@ -27,7 +25,7 @@ pub(super) struct CurrentMember<'a> {
 /// A log server that can take the log. It may be a member already.
 pub(super) struct Candidate<'a> {
     pub member: &'a LogMember,
-    pub zone: Option<&'a Zone>,
+    pub zone: &'a Zone,
     /// The number of other logs that it has.
     pub log_count: usize,
     pub was_suspected: bool,
@@ -41,7 +39,10 @@ impl<'a> Selection<'a> {
     fn try_add_member(&mut self, member: &'a LogMember, zone: Option<&'a Zone>) -> bool {
         let is_allowed = self.0.len() < ENSEMBLE_SIZE
             && (self.0.iter()).all(|&(selected, selected_zone)| {
-                selected.id != member.id && (zone.is_none() || zone != selected_zone)
+                let shares_zone = (zone.zip(selected_zone)).is_some_and(|(zone, other)| {
+                    zone.as_str().eq_ignore_ascii_case(other.as_str())
+                });
+                selected.id != member.id && !shares_zone
             });
         self.0.extend(is_allowed.then_some((member, zone)));
         is_allowed
@@ -56,7 +57,7 @@ impl<'a> Selection<'a> {
             selection.0.remove(index);
             (candidates.iter())
                 .filter(|spare| spare.log_count < loaded.log_count && !spare.was_suspected)
-                .any(|spare| selection.try_add_member(spare.member, spare.zone))
+                .any(|spare| selection.try_add_member(spare.member, Some(spare.zone)))
                 .then_some(selection)
         })
     }
@@ -67,14 +68,14 @@ pub(super) fn choose_members(
     mut current: Vec<CurrentMember<'_>>,
     candidates: Vec<Candidate<'_>>,
 ) -> Option<EnsembleMembers> {
-    if current.iter().all(|current| current.is_registered) {
+    if current.iter().all(|current| current.zone.is_some()) {
         return select_members(&current, candidates);
     }
     let unchanged = select_members(&current, Vec::new());
     if unchanged.is_some() && current.iter().all(|it| it.condition == MemberCondition::Healthy) {
         return unchanged;
     }
-    current.retain(|current| current.is_registered);
+    current.retain(|current| current.zone.is_some());
     select_members(&current, candidates).or(unchanged)
 }
 
@@ -93,7 +94,7 @@ fn select_members(
         selection = selection.find_better_balance(&candidates).unwrap_or(selection);
     }
     for candidate in &candidates {
-        selection.try_add_member(candidate.member, candidate.zone);
+        selection.try_add_member(candidate.member, Some(candidate.zone));
     }
     if selection.0.len() >= QUORUM_SIZE {
         for faulty in list_members(MemberCondition::Faulty) {

@@ -22,6 +22,8 @@ const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A slow log server sends normal heartbeats. Without this delay, balancing would keep returning
 /// logs to it.
 const BALANCE_DELAY_AFTER_SUSPICION: Duration = Duration::from_secs(600);
+/// A log server of release 0.3.0 can run without a zone, and may share a machine with any other.
+const MISSING_ZONE_FAILURE: &str = "it has no zone, so it gets no logs; restart it with --zone";
 
 struct RegisteredServer {
     heartbeat: LogServerHeartbeat,
@@ -148,13 +150,15 @@ impl Registry {
         }
         let current = request.current.iter().flatten().map(|member| CurrentMember {
             member,
-            is_registered: self.servers.contains_key(&member.id),
-            zone: self.servers.get(&member.id).and_then(|server| server.heartbeat.zone.as_ref()),
+            // Another process with this id may be in another zone.
+            zone: (self.servers.get(&member.id))
+                .filter(|server| server.heartbeat.member == *member)
+                .and_then(|server| server.heartbeat.zone.as_ref()),
             condition: self.assess_member(member, &request),
         });
         // The zone of a member that has not reported yet is unknown.
         let awaits_heartbeat = now - self.start_time < STARTUP_PERIOD
-            && current.clone().any(|current| !current.is_registered);
+            && current.clone().any(|current| !self.servers.contains_key(&current.member.id));
         let advised = match awaits_heartbeat {
             true => request.current.clone(),
             false => choose_members(current.collect(), self.list_candidates(&request)),
@@ -167,7 +171,7 @@ impl Registry {
     /// Missing heartbeats do not count against a member: its owner knows better whether it works.
     fn assess_member(&self, member: &LogMember, request: &EnsembleRequest) -> MemberCondition {
         let server = self.servers.get(&member.id);
-        if server.is_some_and(|server| server.is_draining) {
+        if server.is_some_and(|server| server.is_draining || server.heartbeat.zone.is_none()) {
             MemberCondition::Draining
         } else if request.suspected.contains(&member.incarnation)
             || server.is_some_and(|server| {
@@ -189,12 +193,14 @@ impl Registry {
             .filter(|(_, server)| !server.is_down() && !server.is_draining)
             .filter(|(_, server)| server.accepts_appends())
             .filter(|(_, server)| !request.suspected.contains(&server.heartbeat.member.incarnation))
-            .map(|(id, server)| Candidate {
-                member: &server.heartbeat.member,
-                zone: server.heartbeat.zone.as_ref(),
-                log_count: log_counts.get(id).copied().unwrap_or(0),
-                was_suspected: (server.suspicion_time)
-                    .is_some_and(|time| time.elapsed() < BALANCE_DELAY_AFTER_SUSPICION),
+            .filter_map(|(id, server)| {
+                Some(Candidate {
+                    member: &server.heartbeat.member,
+                    zone: server.heartbeat.zone.as_ref()?,
+                    log_count: log_counts.get(id).copied().unwrap_or(0),
+                    was_suspected: (server.suspicion_time)
+                        .is_some_and(|time| time.elapsed() < BALANCE_DELAY_AFTER_SUSPICION),
+                })
             })
             .collect()
     }
@@ -232,6 +238,7 @@ impl Registry {
         let server = self.servers.get(id).ok_or_else(|| create_unknown_server_error(id))?;
         let LogServerHeartbeat { member, zone, is_stopping, failure, load, .. } =
             server.heartbeat.clone();
+        let failure = failure.or_else(|| zone.is_none().then(|| MISSING_ZONE_FAILURE.to_owned()));
         let state = if server.is_down() {
             LogServerState::Down
         } else if is_stopping {

@@ -174,3 +174,35 @@ async fn no_log_server_is_added_beside_a_member_of_unknown_zone() {
     registry.set_draining(&"b1".parse().unwrap(), true).unwrap();
     assert_eq!(list_ids(&place_log(&mut registry, 0, &current, &[])), ["a2", "b2", "c1"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn log_server_without_a_zone_is_in_no_ensemble() {
+    let mut registry = create_registry(&["a1", "b1", "c1"]);
+    let current = place_log(&mut registry, 0, &None, &[]);
+    let heartbeat = LogServerHeartbeat { zone: None, ..create_heartbeat("b1") };
+    registry.record_heartbeat(heartbeat.clone()).unwrap();
+    assert_eq!(place_log(&mut registry, 0, &current, &[]), None);
+    assert_eq!(place_log(&mut registry, 1, &None, &[]), None);
+    let server = registry.describe_server(&heartbeat.member.id).unwrap();
+    assert_eq!(server.state, LogServerState::Failed);
+    assert!(server.failure.unwrap().contains("zone"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn zones_that_differ_only_in_case_are_one_zone() {
+    let mut registry = create_registry(&["a1", "A2", "b1"]);
+    assert_eq!(place_log(&mut registry, 0, &None, &[]), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn member_does_not_get_the_zone_of_another_process_with_its_id() {
+    let mut registry = create_registry(&["a1", "b1", "c1"]);
+    let current = place_log(&mut registry, 0, &None, &[]);
+    advance(Duration::from_secs(60)).await;
+    let mut replacement = LogServerHeartbeat { is_stopping: true, ..create_heartbeat("d1") };
+    replacement.member.id = "a1".parse().unwrap();
+    registry.record_heartbeat(replacement).unwrap();
+    register_servers(&mut registry, &["a2", "b1", "c1"]);
+    // The first process of a1 may still run, and would form a quorum with a2.
+    assert_eq!(list_ids(&place_log(&mut registry, 0, &current, &["b1"])), ["a2", "b1", "c1"]);
+}

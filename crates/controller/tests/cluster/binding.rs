@@ -281,7 +281,11 @@ async fn a_controller_on_a_copy_cannot_drain_a_log_server_that_reaches_it() {
     let _copy = start_copy(&cluster, COPY_CONTROLLER).await;
     let settings = LogServerSettings {
         controller_addresses: [CONTROLLER, COPY_CONTROLLER].map(|host| format!("{host}:1")).into(),
-        ..LogServerSettings::new("log-server".parse().unwrap(), "log-server:1")
+        ..LogServerSettings::new(
+            "log-server".parse().unwrap(),
+            "log-server".parse().unwrap(),
+            "log-server:1",
+        )
     };
     let drain =
         ControllerRequest::LogServer(LogServerRequest::Drain { server: settings.id.clone() });

@@ -176,7 +176,7 @@ async fn no_read_waits_for_the_store_during_a_planned_restart() {
 pub async fn start_log_server(cluster: &Cluster, host: &str) -> LogServer {
     let settings = LogServerSettings {
         controller_addresses: vec![format!("{CONTROLLER}:1")],
-        ..LogServerSettings::new(host.parse().unwrap(), format!("{host}:1"))
+        ..LogServerSettings::new(host.parse().unwrap(), host.parse().unwrap(), format!("{host}:1"))
     };
     let services = LogServerServices {
         environment: Environment::simulated(&cluster.network, host),

@@ -18,7 +18,7 @@ const HOST: &str = "log-server-0";
 async fn start_log_server(cluster: &Cluster, disk: Arc<SimulatedJournalDisk>) -> LogServer {
     let settings = LogServerSettings {
         controller_addresses: vec![format!("{CONTROLLER}:1")],
-        ..LogServerSettings::new(HOST.parse().unwrap(), format!("{HOST}:1"))
+        ..LogServerSettings::new(HOST.parse().unwrap(), HOST.parse().unwrap(), format!("{HOST}:1"))
     };
     let services = LogServerServices {
         environment: Environment::simulated(&cluster.network, HOST),

@@ -77,7 +77,11 @@ impl Fixture {
         let (network, store) = (SimulatedNetwork::new(1), MemoryStore::new());
         let disk = Arc::new(SimulatedJournalDisk::default());
         disk.set_sync_latency(SYNC_LATENCY);
-        let mut settings = LogServerSettings::new(HOST.parse().unwrap(), format!("{HOST}:1"));
+        let mut settings = LogServerSettings::new(
+            HOST.parse().unwrap(),
+            HOST.parse().unwrap(),
+            format!("{HOST}:1"),
+        );
         configure(&mut settings);
         let server = start_server(&settings, &network, &store, &disk).await.unwrap();
         let (client, member) =

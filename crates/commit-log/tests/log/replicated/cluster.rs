@@ -101,8 +101,11 @@ impl Cluster {
             disk: self.disks[index].clone(),
             journal_runtime: Handle::current(),
         };
-        let settings =
-            LogServerSettings::new(host.parse().unwrap(), format!("{host}:{}", self.port));
+        let settings = LogServerSettings::new(
+            host.parse().unwrap(),
+            host.parse().unwrap(),
+            format!("{host}:{}", self.port),
+        );
         LogServer::start(settings, services).await.unwrap()
     }
 
