@@ -5,7 +5,7 @@
 
 use pagestore_types::ApiError;
 
-use super::{Connection, READ_REQUEST_COST_BYTES, reads::PageList};
+use super::{Connection, READ_REQUEST_COST_BYTES, page_fetch::PageList};
 use crate::admission::{DurableRead, PAGES_PER_CLOCK_READ, ReadQueue};
 
 #[derive(Default)]

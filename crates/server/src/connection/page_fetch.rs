@@ -12,14 +12,15 @@ use pagestore_protocol::ReadRequest;
 use pagestore_scheduler::READ_QUEUE_TIMEOUT;
 use pagestore_storage::Attachment;
 use pagestore_types::{ApiError, ErrorCode};
-use smallvec::smallvec;
+use smallvec::{SmallVec, smallvec};
 use tokio::time::sleep;
 
-use super::reads::PageList;
 use crate::admission::PollQuota;
 
 /// A refusal divides the number of pages that are fetched at once by this.
 const WINDOW_DIVISOR: usize = 4;
+
+pub(super) type PageList = SmallVec<[Bytes; 1]>;
 
 /// A refusal fails the read if its database `is_overloaded`, or if a single page was being fetched.
 pub(super) async fn fetch_pages(

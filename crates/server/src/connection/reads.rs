@@ -13,10 +13,12 @@ use pagestore_protocol::{ReadRequest, RequestId};
 use pagestore_scheduler::{Consumer, READ_QUEUE_TIMEOUT, WorkClass};
 use pagestore_storage::{AttachMode, Attachment};
 use pagestore_types::{ApiError, DatabaseId, Lsn};
-use smallvec::SmallVec;
 use tokio::time::Instant;
 
-use super::{Connection, Event, page_fetch::fetch_pages};
+use super::{
+    Connection, Event,
+    page_fetch::{PageList, fetch_pages},
+};
 use crate::{
     admission::{DurableRead, PAGES_PER_CLOCK_READ, PollQuota, QueueSummary, ReadQueue},
     settings::get_wait_timeout,
@@ -36,8 +38,6 @@ const MIN_ATTACH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Queued reads that cannot start are refused once no fetch of their connection has succeeded for this
 /// long. The periodic timer of the connection causes the turn that notices it.
 const FETCH_STALL_TIMEOUT: Duration = Duration::from_secs(5);
-
-pub(super) type PageList = SmallVec<[Bytes; 1]>;
 
 #[derive(Default)]
 pub(super) struct ReadState {
