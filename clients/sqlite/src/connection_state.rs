@@ -12,12 +12,12 @@ use std::{
     },
 };
 
+use pagestore_session::Credentials;
 use parking_lot::Mutex;
 
 use crate::{
     error::{Error, Result},
     interface::{Connection, JournalHandle, LocalFileObserver, OtherDatabase, ffi},
-    options::Credentials,
 };
 
 /// By the id of the connection. Only a connection's own callbacks upgrade its entry, so the state ends

@@ -3,6 +3,7 @@
 use std::{ffi::c_int, io};
 
 use pagestore_client::{ApiError, ErrorCode, Lsn};
+pub use pagestore_session::Error as SessionError;
 
 use crate::interface::ffi;
 
@@ -10,20 +11,10 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    #[error("another connection has the write lock")]
-    Locked,
-    #[error("another connection has committed since this transaction began")]
-    StaleSnapshot,
-    #[error("the transaction is not stored: another writer has taken over since its LSN {0}")]
-    Fenced(Lsn),
-    /// [`Self::Fenced`], at a point where SQLite must discard the transaction.
-    #[error("{}", Self::Fenced(*.0))]
+    /// [`SessionError::Fenced`], at a point where SQLite must discard the transaction.
+    #[error("{}", SessionError::Fenced(*.0))]
     FencedWithRollback(Lsn),
-    #[error("the version at LSN {0} has been discarded by a restore of the cluster")]
-    DiscardedSnapshot(Lsn),
-    #[error("interrupted")]
-    Interrupted,
-    /// [`Self::Interrupted`], at a point where SQLite must discard the transaction.
+    /// [`SessionError::Interrupted`], at a point where SQLite must discard the transaction.
     #[error("the transaction is not stored: a write was interrupted")]
     InterruptedWithRollback,
     #[error("the transaction is stored, but a later write of COMMIT failed with result code {0}")]
@@ -33,12 +24,6 @@ pub enum Error {
     /// [`Self::FailedCommitInReset`], for a later transaction, to which its result code does not apply.
     #[error("this statement is refused to report an earlier error: {0}")]
     EarlierFailure(Box<Error>),
-    #[error("the transaction may or may not be stored as LSN {lsn}: {cause}")]
-    UnknownCommitOutcome { lsn: Lsn, cause: ApiError },
-    #[error("the transaction is not stored: its changes exceed max_commit_bytes {0}")]
-    CommitTooLarge(u64),
-    #[error("the transaction is not stored: {0}")]
-    CommitRefusedAsTooLarge(ApiError),
     #[error(
         "the transaction is not stored: it changes several attached databases, which cannot \
          commit atomically"
@@ -89,53 +74,73 @@ pub enum Error {
     Unsupported(&'static str),
     #[error("{0}")]
     InvalidOption(String),
-    #[error("the connection was opened before fork(); open a new one in this process")]
-    InheritedConnection,
-    #[error("internal error: {0}")]
-    Internal(&'static str),
-    #[error("local I/O failed: {0}")]
-    Io(#[from] io::Error),
     #[error(transparent)]
-    Api(#[from] ApiError),
+    Session(#[from] SessionError),
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Self {
+        Self::Session(error.into())
+    }
+}
+
+impl From<ApiError> for Error {
+    fn from(error: ApiError) -> Self {
+        Self::Session(error.into())
+    }
 }
 
 impl Error {
+    pub fn create_internal(cause: &'static str) -> Self {
+        Self::Session(SessionError::Internal(cause))
+    }
+
     pub fn wrap_open(self) -> Self {
-        if matches!(self, Self::Interrupted) { self } else { Self::Open(Box::new(self)) }
+        if matches!(self, Self::Session(SessionError::Interrupted)) {
+            self
+        } else {
+            Self::Open(Box::new(self))
+        }
     }
 
     /// Converts an error of a write. Only `IOERR` and `FULL` make SQLite discard its changed pages;
     /// after another code it would keep those that a rollback has not restored yet.
     pub fn require_rollback(self) -> Self {
         match self {
-            Self::Fenced(lsn) => Self::FencedWithRollback(lsn),
-            Self::Interrupted => Self::InterruptedWithRollback,
+            Self::Session(SessionError::Fenced(lsn)) => Self::FencedWithRollback(lsn),
+            Self::Session(SessionError::Interrupted) => Self::InterruptedWithRollback,
             error => error,
         }
     }
 
     pub fn has_code(&self, code: ErrorCode) -> bool {
-        matches!(self, Self::Api(error) if error.code == code)
+        matches!(self, Self::Session(SessionError::Api(error)) if error.code == code)
     }
 
     /// Returns the specific result code, or else `default_code`.
     pub fn get_result_code(&self, default_code: c_int) -> c_int {
         match self {
-            Self::Locked | Self::Fenced(_) => ffi::SQLITE_BUSY,
-            Self::StaleSnapshot => ffi::SQLITE_BUSY_SNAPSHOT,
+            Self::Session(SessionError::Locked) | Self::Session(SessionError::Fenced(_)) => {
+                ffi::SQLITE_BUSY
+            }
+            Self::Session(SessionError::StaleSnapshot) => ffi::SQLITE_BUSY_SNAPSHOT,
             Self::FencedWithRollback(_) => ffi::SQLITE_IOERR_LOCK,
-            Self::Interrupted => ffi::SQLITE_INTERRUPT,
+            Self::Session(SessionError::Interrupted) => ffi::SQLITE_INTERRUPT,
             Self::FailedCommitInReset { result_code, .. } => *result_code,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
-            Self::UnknownCommitOutcome { .. } | Self::FailedWriteAfterCommit(_) => {
-                ffi::SQLITE_IOERR_FSYNC
-            }
-            Self::CommitTooLarge(_) | Self::CommitRefusedAsTooLarge(_) => ffi::SQLITE_FULL,
+            Self::Session(SessionError::UnknownCommitOutcome { .. })
+            | Self::FailedWriteAfterCommit(_) => ffi::SQLITE_IOERR_FSYNC,
+            Self::Session(SessionError::CommitTooLarge(_))
+            | Self::Session(SessionError::CommitRefusedAsTooLarge(_)) => ffi::SQLITE_FULL,
             Self::SeveralDatabases | Self::TemporaryChangesBeforeLockedDatabase => {
                 ffi::SQLITE_IOERR_COMMIT_ATOMIC
             }
-            Self::Io(error) if error.kind() == io::ErrorKind::StorageFull => ffi::SQLITE_FULL,
-            Self::Api(error)
+            Self::Session(SessionError::Io(error))
+                if error.kind() == io::ErrorKind::StorageFull =>
+            {
+                ffi::SQLITE_FULL
+            }
+            Self::Session(SessionError::Api(error))
                 if error.code == ErrorCode::PermissionDenied
                     && default_code == ffi::SQLITE_IOERR_LOCK =>
             {
@@ -147,6 +152,11 @@ impl Error {
 
     /// Returns whether the error is lock contention or an interrupt, which are not logged.
     pub fn is_routine(&self) -> bool {
-        matches!(self, Self::Locked | Self::StaleSnapshot | Self::Interrupted)
+        matches!(
+            self,
+            Self::Session(SessionError::Locked)
+                | Self::Session(SessionError::StaleSnapshot)
+                | Self::Session(SessionError::Interrupted)
+        )
     }
 }

@@ -9,10 +9,9 @@ use std::{
     ops::Range,
 };
 
+use pagestore_session::{Page, Snapshot};
 use pagestore_types::sqlite_schema::SchemaHash;
 pub use pagestore_types::sqlite_schema::{HEADER_BYTES, get_page_size};
-
-use crate::page_cache::{Page, Snapshot};
 
 pub const DEFAULT_PAGE_SIZE: u64 = 4096;
 /// The write version, which the read version follows: 1 for a rollback journal, 2 for WAL.

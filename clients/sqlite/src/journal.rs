@@ -1,6 +1,8 @@
 //! A rollback journal, which only its own transaction ever reads.
 
-use crate::{error::Result, temporary_file::TemporaryFile, virtual_file::VirtualFile};
+use pagestore_session::TemporaryFile;
+
+use crate::{error::Result, virtual_file::VirtualFile};
 
 pub const JOURNAL_MAGIC: [u8; 8] = [0xd9, 0xd5, 0x05, 0xf9, 0x20, 0xa1, 0x63, 0xd7];
 
@@ -22,14 +24,14 @@ impl VirtualFile for Journal {
     }
 
     fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<()> {
-        self.0.read_at(buffer, offset)
+        Ok(self.0.read_at(buffer, offset)?)
     }
 
     fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()> {
-        self.0.write_at(omit_super_journal_record(data), offset)
+        Ok(self.0.write_at(omit_super_journal_record(data), offset)?)
     }
 
     fn truncate(&mut self, size: u64) -> Result<()> {
-        self.0.truncate(size)
+        Ok(self.0.truncate(size)?)
     }
 }

@@ -104,6 +104,6 @@ impl VirtualFile for OpenRequest {
     }
 
     fn begin_read(&mut self) -> Result<()> {
-        Err(Error::Internal("SQLite has not sent SQLITE_FCNTL_PDB"))
+        Err(Error::create_internal("SQLite has not sent SQLITE_FCNTL_PDB"))
     }
 }

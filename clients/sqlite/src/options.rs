@@ -2,33 +2,15 @@
 
 use std::{env, fmt::Display, str::FromStr, time::Duration, time::SystemTime};
 
+use bytesize::ByteSize;
 use chrono::{DateTime, FixedOffset};
-use pagestore_client::{ClientConfig, DatabaseName, Lsn, VersionQuery};
+use pagestore_client::{DatabaseName, Lsn, VersionQuery};
+use pagestore_session::{ClusterOptions, Credentials};
 
 use crate::error::{Error, Result};
 
-/// Files with equal values share the cached pages and the writer epoch of a database.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct ClusterOptions {
-    url: String,
-    ca_file: Option<String>,
-    timeout: Option<Duration>,
-}
-
-/// Files with equal values also share a client.
-#[derive(Clone, PartialEq, Eq, Hash)]
-pub struct Credentials {
-    pub cluster: ClusterOptions,
-    pub token: String,
-}
-
-impl Credentials {
-    pub fn create_client_config(&self) -> Result<ClientConfig> {
-        let mut config = ClientConfig::new(&self.cluster.url, self.token.clone());
-        config.request_timeout = self.cluster.timeout.unwrap_or(config.request_timeout);
-        Ok(config.with_optional_ca_file(self.cluster.ca_file.as_ref())?)
-    }
-}
+const CACHE_SIZE_VARIABLE: &str = "PAGESTORE_SQLITE_CACHE_SIZE";
+const DEFAULT_CACHE_SIZE: ByteSize = ByteSize::mib(256);
 
 /// The parts of [`Credentials`] that a URI has.
 #[derive(Default)]
@@ -133,7 +115,15 @@ impl OpenOptions {
     }
 }
 
-pub fn parse_value<T: FromStr<Err: Display>>(name: &str, value: &str) -> Result<T> {
+pub fn get_cache_bytes() -> Result<u64> {
+    let cache_size = match env::var(CACHE_SIZE_VARIABLE) {
+        Ok(value) => parse_value(CACHE_SIZE_VARIABLE, &value)?,
+        Err(_) => DEFAULT_CACHE_SIZE,
+    };
+    Ok(cache_size.as_u64())
+}
+
+fn parse_value<T: FromStr<Err: Display>>(name: &str, value: &str) -> Result<T> {
     value.parse().map_err(|error| Error::InvalidOption(format!("{name} is {value:?}: {error}")))
 }
 

@@ -59,7 +59,7 @@ impl VacuumOutput {
         match &self.file {
             Some(OutputFile::New(file)) => Ok(file.as_file()),
             Some(OutputFile::Existing(file)) => Ok(file),
-            None => Err(Error::Internal("I/O after the end of VACUUM INTO")),
+            None => Err(Error::create_internal("I/O after the end of VACUUM INTO")),
         }
     }
 }

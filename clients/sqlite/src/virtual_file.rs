@@ -2,6 +2,8 @@
 
 use std::ffi::c_int;
 
+use pagestore_session::TemporaryFile;
+
 use crate::error::{Error, Result};
 
 pub enum PragmaResult {
@@ -69,5 +71,23 @@ pub trait VirtualFile {
     /// transaction must then read nothing else.
     fn prepare_header_read(&mut self) -> Result<bool> {
         Ok(false)
+    }
+}
+
+impl VirtualFile for TemporaryFile {
+    fn get_size(&self) -> u64 {
+        TemporaryFile::get_size(self)
+    }
+
+    fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        Ok(TemporaryFile::read_at(self, buffer, offset)?)
+    }
+
+    fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()> {
+        Ok(TemporaryFile::write_at(self, data, offset)?)
+    }
+
+    fn truncate(&mut self, size: u64) -> Result<()> {
+        Ok(TemporaryFile::truncate(self, size)?)
     }
 }

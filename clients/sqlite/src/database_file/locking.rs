@@ -3,19 +3,16 @@
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use pagestore_client::ErrorCode;
+use pagestore_session::{Page, Snapshot, TemporaryFile, Transaction, WriteLock};
 use pagestore_types::sqlite_schema::SchemaHasher;
 
-use super::{DatabaseFile, WriteState, split_at_pages};
+use super::{DatabaseFile, WriteState, WriteTransaction, split_at_pages};
 use crate::{
     connection_state::CommitPhase,
-    error::{Error, Result},
+    error::{Error, Result, SessionError},
     header::{self, HEADER_BYTES, HashedSchema},
-    page_cache::{Page, Snapshot},
     prefetch::SnapshotReader,
-    temporary_file::TemporaryFile,
-    transaction::Transaction,
     virtual_file::VirtualFile,
-    write_lock::WriteLock,
     write_prediction::starts_with_keyword,
 };
 
@@ -170,17 +167,22 @@ impl DatabaseFile {
             WriteState::Requested(Some(lock)) => lock,
             write_state => {
                 let result = match write_state {
-                    WriteState::Requested(_) => Err(Error::Locked),
+                    WriteState::Requested(_) => Err(SessionError::Locked.into()),
                     _ => self.lock_snapshot(),
                 };
-                let is_refused = matches!(result, Err(Error::Locked | Error::StaleSnapshot));
+                let is_refused = matches!(
+                    result,
+                    Err(Error::Session(SessionError::Locked | SessionError::StaleSnapshot))
+                );
                 self.write_predictor.record_request(self.connection, is_refused);
                 result?
             }
         };
         self.snapshot_copy = None;
         let registration = self.connection_state.register_write(self.connection);
-        let transaction = Transaction::begin(lock, self.get_reader()?.snapshot, registration);
+        let pages = Transaction::begin(lock, self.get_reader()?.snapshot);
+        let transaction =
+            WriteTransaction { pages, registration, new_temporary_databases: Vec::new() };
         self.write_state = WriteState::Writing(Box::new(transaction));
         Ok(())
     }
@@ -192,14 +194,14 @@ impl DatabaseFile {
         }
         let connection = self.connection;
         let reader = self.get_reader()?;
-        WriteLock::lock_snapshot(&reader.database, reader.snapshot, connection)
+        Ok(WriteLock::lock_snapshot(&reader.database, reader.snapshot, connection)?)
     }
 
     pub(super) fn run_first_commit_phase(
         &mut self,
         super_journal_path: Option<&str>,
     ) -> Result<()> {
-        if !self.get_transaction().is_ok_and(|transaction| transaction.has_written_page(0)) {
+        if !self.get_transaction().is_ok_and(|transaction| transaction.pages.has_written_page(0)) {
             return Ok(());
         }
         let mut new_header = [0; HEADER_BYTES];
@@ -234,7 +236,7 @@ impl DatabaseFile {
         }
         // SQLite itself shrinks the file only in the second phase.
         let old_size = old_page.as_deref().map_or(0, header::get_database_size);
-        if (1..old_size.max(transaction.written_size).min(transaction.get_size()))
+        if (1..old_size.max(transaction.pages.written_size).min(transaction.pages.get_size()))
             .contains(&new_size)
         {
             self.truncate(new_size).map_err(Error::require_rollback)?;
@@ -251,10 +253,15 @@ impl DatabaseFile {
         self.inherit_credentials()?;
         let mut first_page = vec![0; self.get_reader()?.database.get_page_size()];
         let has_written_schema_page = matches!(&self.write_state, WriteState::Writing(it)
-            if self.header.list_schema_pages().iter().any(|&page| it.has_written_page(page)));
-        let transaction = self.get_transaction()?;
+            if self.header.list_schema_pages().iter().any(|&page| it.pages.has_written_page(page)));
+        let transaction = &mut self.get_transaction()?.pages;
         let has_first_page = transaction.read_page(0, 0, &mut first_page)?;
-        let snapshot = transaction.commit()?;
+        // After `SQLITE_BUSY`, an application may repeat `COMMIT`, which can never succeed.
+        let is_repeated = transaction.is_commit_started();
+        let snapshot = match transaction.commit() {
+            Err(error) if is_repeated => return Err(Error::from(error).require_rollback()),
+            result => result?,
+        };
         self.commit_lsn = Some(snapshot.lsn);
         self.snapshot_copy = None;
         let _registration = self.connection_state.register_stored_commit(self.connection);

@@ -20,23 +20,28 @@ use std::{
 };
 
 use pagestore_client::{Lsn, PageSize};
+use pagestore_session::{
+    BackgroundTask, DatabaseLocator, SnapshotHold, TemporaryFile, Transaction, WaitPolicy,
+    WriteLock,
+};
 
 use crate::{
-    connection_state::{ConnectionState, ReadRegistration},
-    error::{Error, Result},
+    connection_state::{ConnectionState, ReadRegistration, WriteRegistration},
+    error::{Error, Result, SessionError},
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
     interface::{Connection, NewDatabase, set_failure_exit_code},
     options::OpenOptions,
     prefetch::SnapshotReader,
-    process::DatabaseLocator,
-    runtime::BackgroundTask,
-    snapshot_holds::SnapshotHold,
-    temporary_file::TemporaryFile,
-    transaction::Transaction,
     virtual_file::{PragmaResult, VirtualFile},
-    write_lock::WriteLock,
     write_prediction::WritePredictor,
 };
+
+struct WriteTransaction {
+    pages: Transaction,
+    registration: WriteRegistration,
+    /// The temporary databases that were empty, and that SQLite commits before this one is sent.
+    new_temporary_databases: Vec<NewDatabase>,
+}
 
 #[derive(Default)]
 enum WriteState {
@@ -46,7 +51,7 @@ enum WriteState {
     Predictable,
     /// The write lock was requested together with the snapshot. `None` means that it was refused.
     Requested(Option<WriteLock>),
-    Writing(Box<Transaction>),
+    Writing(Box<WriteTransaction>),
     /// The commit is durable, and SQLite is finishing the transaction.
     Committed {
         _registration: Arc<()>,
@@ -96,10 +101,10 @@ pub struct DatabaseFile {
 
 impl DatabaseFile {
     fn get_reader(&mut self) -> Result<&mut SnapshotReader> {
-        self.reader.as_mut().ok_or(Error::Internal("I/O before the database exists"))
+        self.reader.as_mut().ok_or(Error::create_internal("I/O before the database exists"))
     }
 
-    fn get_transaction(&mut self) -> Result<&mut Transaction> {
+    fn get_transaction(&mut self) -> Result<&mut WriteTransaction> {
         match &mut self.write_state {
             WriteState::Writing(transaction) => Ok(transaction),
             // SQLite is rolling back, and must discard the pages that it restores.
@@ -119,20 +124,21 @@ impl DatabaseFile {
 
     fn run_request<T: Send + 'static>(
         &self,
-        request: impl Future<Output = Result<T>> + Send + 'static,
+        request: impl Future<Output = Result<T, SessionError>> + Send + 'static,
     ) -> Result<T> {
-        self.connection.wait_interruptibly(self.locator.process.runtime.spawn_task(request)?)?
+        let pending = self.locator.process.runtime.spawn_task(request)?;
+        Ok(self.connection.wait_interruptibly(pending)??)
     }
 
     fn read_page(&mut self, page: u64, offset: usize, buffer: &mut [u8]) -> Result<()> {
         if let WriteState::Writing(transaction) = &mut self.write_state
-            && transaction.read_page(page, offset, buffer)?
+            && transaction.pages.read_page(page, offset, buffer)?
         {
             return Ok(());
         }
         if let (Some(copy), Some(reader)) = (&mut self.snapshot_copy, &self.reader) {
             let page_size = reader.database.get_page_size() as u64;
-            return copy.read_at(buffer, page * page_size + offset as u64);
+            return Ok(copy.read_at(buffer, page * page_size + offset as u64)?);
         }
         buffer.copy_from_slice(&self.get_reader()?.read_page(page)?[offset..][..buffer.len()]);
         Ok(())
@@ -159,7 +165,7 @@ impl VirtualFile for DatabaseFile {
     fn get_size(&self) -> u64 {
         match (&self.write_state, &self.reader) {
             _ if self.is_empty_and_immutable() => DEFAULT_PAGE_SIZE,
-            (WriteState::Writing(transaction), _) => transaction.get_size(),
+            (WriteState::Writing(transaction), _) => transaction.pages.get_size(),
             (_, Some(SnapshotReader { database, snapshot, .. })) => {
                 snapshot.page_count.saturating_mul(database.get_page_size() as u64)
             }
@@ -195,13 +201,13 @@ impl VirtualFile for DatabaseFile {
         for (page, page_offset, range) in split_at_pages(offset, data.len(), page_size) {
             let end = offset + range.end as u64;
             if range.len() == page_size {
-                self.get_transaction()?.write_page(page, &data[range], end)?;
+                self.get_transaction()?.pages.write_page(page, &data[range], end)?;
             } else {
                 let mut content = vec![0; page_size];
                 self.get_transaction()?;
                 self.read_page(page, 0, &mut content)?;
                 content[page_offset..][..range.len()].copy_from_slice(&data[range]);
-                self.get_transaction()?.write_page(page, &content, end)?;
+                self.get_transaction()?.pages.write_page(page, &content, end)?;
             }
         }
         Ok(())
@@ -215,7 +221,7 @@ impl VirtualFile for DatabaseFile {
         let page_size = self.get_reader()?.database.get_page_size() as u64;
         // The rest of a partly dropped page is stored, and must read as zeros.
         self.write_at(&vec![0; (size.next_multiple_of(page_size) - size) as usize], size)?;
-        self.get_transaction()?.truncate(size);
+        self.get_transaction()?.pages.truncate(size);
         Ok(())
     }
 
@@ -301,7 +307,7 @@ impl VirtualFile for DatabaseFile {
 
     fn commit(&mut self) -> Result<()> {
         match &mut self.write_state {
-            WriteState::Writing(transaction) if transaction.has_changes() => {
+            WriteState::Writing(transaction) if transaction.pages.has_changes() => {
                 let databases = std::mem::take(&mut transaction.new_temporary_databases);
                 self.send_commit().inspect_err(|_| {
                     if !databases.is_empty() && self.connection.has_unfinished_query() {
@@ -335,7 +341,7 @@ impl VirtualFile for DatabaseFile {
     fn end_write(&mut self) {
         // SQLite's cache still has the discarded pages if its rollback has failed.
         self.header.is_page_cache_stale |=
-            matches!(&self.write_state, WriteState::Writing(it) if it.has_changes());
+            matches!(&self.write_state, WriteState::Writing(it) if it.pages.has_changes());
         self.write_state = WriteState::Unlocked;
     }
 

@@ -6,17 +6,16 @@ use std::{
 };
 
 use pagestore_client::{ErrorCode, PageSize};
+use pagestore_session::{Credentials, DatabaseHandle, DatabaseLocator, Process};
 
 use super::DatabaseFile;
 use crate::{
     connection_state::ConnectionState,
-    database_handle::DatabaseHandle,
-    error::{Error, Result},
+    error::{Error, Result, SessionError},
     header::{self, DEFAULT_PAGE_SIZE},
     interface::Connection,
-    options::{Credentials, OpenOptions},
+    options::{OpenOptions, get_cache_bytes},
     prefetch::SnapshotReader,
-    process::{DatabaseLocator, Process},
 };
 
 /// How long an open waits for the server of a known database, which can be unavailable.
@@ -36,7 +35,7 @@ impl DatabaseFile {
             connection_state.set_credentials(credentials.clone());
         }
         connection_state.observe_local_files(connection);
-        let (process, name) = (Process::get_or_start()?, options.name.clone());
+        let (process, name) = (Process::get_or_start(get_cache_bytes)?, options.name.clone());
         let mut file = Self {
             options,
             locator: DatabaseLocator { process, credentials, name },
@@ -120,7 +119,7 @@ impl DatabaseFile {
         let page_size = self.requested_page_size.unwrap_or(PageSize::try_from(DEFAULT_PAGE_SIZE)?);
         let database = self.run_request(self.locator.clone().create_database(page_size))?;
         if database.get_latest_snapshot().page_count > 0 {
-            return Err(Error::StaleSnapshot);
+            return Err(SessionError::StaleSnapshot.into());
         }
         self.set_database(database);
         Ok(())
@@ -154,7 +153,7 @@ impl DatabaseFile {
             };
             self.set_database(database.clone());
             if let Ok(transaction) = self.get_transaction() {
-                transaction.set_database(database);
+                transaction.pages.set_database(database);
             }
             if self.read_transaction.is_some() {
                 self.register_read_transaction();

@@ -1,12 +1,12 @@
 //! The pragmas that the VFS answers, refuses or takes note of.
 
 use pagestore_client::Lsn;
+use pagestore_session::Credentials;
 
 use super::DatabaseFile;
 use crate::{
     error::{Error, Result},
     interface::get_last_error,
-    options::Credentials,
     virtual_file::{PragmaResult, VirtualFile},
     write_prediction::starts_with_keyword,
 };

@@ -15,6 +15,8 @@ use std::{
     },
 };
 
+use pagestore_session::{Completion, PendingResult, WaitPolicy};
+
 use super::{
     authorizer::{install_authorizer, take_pragma_observation},
     call_stack::has_caller,
@@ -29,9 +31,8 @@ use super::{
     vfs::{LOCK_COMPLETION, VFS_NAME},
 };
 use crate::{
-    error::Result,
+    error::{Result, SessionError},
     journal::{JOURNAL_MAGIC, omit_super_journal_record},
-    runtime::{Completion, PendingResult},
     virtual_file::VirtualFile,
 };
 
@@ -730,19 +731,25 @@ impl Connection {
     }
 
     /// Returns `None` if this version of SQLite has no such routine.
-    pub fn is_interrupted(self) -> Option<bool> {
+    fn get_interrupt_flag(self) -> Option<bool> {
         (self.host.version_number >= ffi::IS_INTERRUPTED_VERSION_NUMBER)
             // SAFETY: this version has the routine.
             .then(|| unsafe { self.host.api.is_interrupted()(self.pointer) } != 0)
     }
+}
+
+impl WaitPolicy for Connection {
+    fn is_interrupted(self) -> bool {
+        self.get_interrupt_flag() == Some(true)
+    }
 
     /// Waits for `pending`, or until the application calls `sqlite3_interrupt`.
-    pub fn wait_interruptibly<T>(self, pending: PendingResult<T>) -> Result<T> {
+    fn wait_interruptibly<T>(self, pending: PendingResult<T>) -> Result<T, SessionError> {
         let mut running_statement = None;
         pending.wait_unless_interrupted(|| {
             // The parser of older versions reports the flag, which stays set only while some
             // statement is running. None is while the schema is being loaded.
-            self.is_interrupted().unwrap_or_else(|| {
+            self.get_interrupt_flag().unwrap_or_else(|| {
                 if self.list_running_statements().next().is_none() {
                     running_statement.replace(self.start_statement("SELECT 1"));
                 }
@@ -753,7 +760,7 @@ impl Connection {
 
     /// Returns whether the application wants to keep waiting for a lock. SQLite's own handler
     /// sleeps first, until `completion` at the latest.
-    pub fn invoke_busy_handler(self, completion: Option<Completion>) -> bool {
+    fn invoke_busy_handler(self, completion: Option<Completion>) -> bool {
         let outer_completion = LOCK_COMPLETION.replace(completion);
         // SAFETY: this is the documented use of `SQLITE_FCNTL_BUSYHANDLER`.
         let invoke = |handler: ffi::BusyHandler| unsafe { (handler.function)(handler.argument) };

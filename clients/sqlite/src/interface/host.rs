@@ -48,7 +48,7 @@ impl Host {
     pub fn run_callback(&self, default_code: c_int, body: impl FnOnce() -> Result<c_int>) -> c_int {
         let run_body = || body().unwrap_or_else(|error| self.report_error(&error, default_code));
         catch_unwind(AssertUnwindSafe(run_body))
-            .unwrap_or_else(|_| self.report_error(&Error::Internal("panic"), default_code))
+            .unwrap_or_else(|_| self.report_error(&Error::create_internal("panic"), default_code))
     }
 
     /// A VFS can return only a number, so the message takes every other route to the user.

@@ -51,8 +51,10 @@ impl OpenFile {
         &self,
         body: impl FnOnce(&mut dyn VirtualFile) -> Result<T>,
     ) -> Result<T> {
-        let mut content =
-            self.content.try_borrow_mut().map_err(|_| Error::Internal("a reentrant call"))?;
+        let mut content = self
+            .content
+            .try_borrow_mut()
+            .map_err(|_| Error::create_internal("a reentrant call"))?;
         if let Content::Requested(request) = &*content
             && !self.connection.get().is_null()
         {

@@ -10,6 +10,8 @@ use std::{
     time::Duration,
 };
 
+use pagestore_session::{Completion, TemporaryFile};
+
 use super::{
     ffi,
     host::{Host, copy_string},
@@ -20,8 +22,6 @@ use crate::{
     error::Error,
     journal::Journal,
     open_request::{OpenRequest, create_unique_path},
-    runtime::Completion,
-    temporary_file::TemporaryFile,
 };
 
 pub const VFS_NAME: &CStr = c"pagestore";

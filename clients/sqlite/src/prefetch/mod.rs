@@ -12,15 +12,13 @@ use std::{collections::VecDeque, sync::Arc};
 
 use futures::FutureExt;
 use pagestore_client::MAX_PAGES_PER_READ;
+use pagestore_session::{DatabaseHandle, Page, PendingResult, Snapshot, WaitPolicy};
 use rustc_hash::FxHashMap;
 
 use self::{sequential::SequentialPredictor, tree::TreePredictor};
 use crate::{
-    database_handle::DatabaseHandle,
-    error::Result,
+    error::{Result, SessionError},
     interface::Connection,
-    page_cache::{Page, Snapshot},
-    runtime::PendingResult,
 };
 
 const MAX_BATCH_BYTES: usize = 512 << 10;
@@ -31,7 +29,7 @@ const MAX_RETAINED_BYTES: usize = 3 * MAX_WINDOW_BYTES;
 
 struct Batch {
     pages: Vec<u64>,
-    pending: Option<PendingResult<Result<Vec<Page>>>>,
+    pending: Option<PendingResult<Result<Vec<Page>, SessionError>>>,
     /// Empty while the batch is pending, and after it has failed.
     contents: Vec<Page>,
 }

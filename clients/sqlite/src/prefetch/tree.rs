@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use crate::page_cache::Page;
+use pagestore_session::Page;
 
 const INTERIOR_INDEX_TYPE: u8 = 2;
 const INTERIOR_TABLE_TYPE: u8 = 5;

@@ -1,11 +1,8 @@
-//! Scratch storage for a rollback journal or for the pages that a transaction has written.
+//! Scratch storage, for example for the pages that a transaction has written.
 
 use std::{fs::File, os::unix::fs::FileExt, process};
 
-use crate::{
-    error::{Error, Result},
-    virtual_file::VirtualFile,
-};
+use crate::error::{Error, Result};
 
 const MAX_MEMORY_BYTES: u64 = 8 << 20;
 
@@ -35,15 +32,16 @@ impl Default for TemporaryFile {
     }
 }
 
-impl VirtualFile for TemporaryFile {
-    fn get_size(&self) -> u64 {
+impl TemporaryFile {
+    pub fn get_size(&self) -> u64 {
         match self {
             Self::Memory(content) => content.len() as u64,
             Self::Disk { size, .. } => *size,
         }
     }
 
-    fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<()> {
+    /// Fills `buffer`, which must end within the file.
+    pub fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<()> {
         match self {
             Self::Memory(content) => {
                 buffer.copy_from_slice(&content[offset as usize..][..buffer.len()]);
@@ -53,7 +51,7 @@ impl VirtualFile for TemporaryFile {
         Ok(())
     }
 
-    fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()> {
+    pub fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()> {
         let end = offset + data.len() as u64;
         match self {
             Self::Memory(content) if end <= MAX_MEMORY_BYTES => {
@@ -75,7 +73,7 @@ impl VirtualFile for TemporaryFile {
         Ok(())
     }
 
-    fn truncate(&mut self, new_size: u64) -> Result<()> {
+    pub fn truncate(&mut self, new_size: u64) -> Result<()> {
         match self {
             Self::Memory(content) => content.truncate(new_size as usize),
             Self::Disk { file, size } => {

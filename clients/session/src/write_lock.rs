@@ -1,6 +1,6 @@
-//! The right to make a database's next commit: SQLite's `RESERVED` lock.
+//! The right to make a database's next commit.
 //!
-//! It is the server's reservation, for which all connections wait in one queue. A failover can lose
+//! It is the server's reservation, for which all writers wait in one queue. A failover can lose
 //! it, so correctness does not depend on it:
 //! - A commit names its snapshot as `previous_lsn`, so it cannot overwrite another commit.
 //! - The server takes a commit with a stored epoch and LSN for a resend, and acknowledges it. A
@@ -24,9 +24,8 @@ use pagestore_platform::Environment;
 use crate::{
     database_handle::{DatabaseHandle, OwnedEpoch},
     error::{Error, Result},
-    interface::Connection,
     page_cache::Snapshot,
-    runtime::{BackgroundTask, PendingResult},
+    runtime::{BackgroundTask, Completion, PendingResult},
 };
 
 /// How long a killed or paused process keeps other writers waiting.
@@ -39,6 +38,17 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_secs(60);
 const MAX_BUFFERED_COMMIT_BYTES: u64 = 32 << 20;
 /// At least what the server's index needs for a record of a commit that is not streamed.
 const INDEX_BYTES_PER_RECORD: u64 = 96;
+
+/// Decides for how long the calling thread waits for the cluster.
+pub trait WaitPolicy: Copy {
+    /// Waits for `pending`, or fails with [`Error::Interrupted`].
+    fn wait_interruptibly<T>(self, pending: PendingResult<T>) -> Result<T>;
+
+    fn is_interrupted(self) -> bool;
+
+    /// Returns whether to keep waiting for a lock. It sleeps first, until `completion` at the latest.
+    fn invoke_busy_handler(self, completion: Option<Completion>) -> bool;
+}
 
 #[derive(Clone)]
 struct Holder {
@@ -101,11 +111,9 @@ impl Holder {
                 max_commit_bytes: outcome.max_commit_bytes,
                 max_streamed_commit_bytes: outcome.max_streamed_commit_bytes,
             });
-            let is_current = match &reply.changes {
-                Some(changes) => database.apply_changes(base, changes, true),
-                // A server of release 0.1.0 ignores `transaction`.
-                None => database.clone().confirm_snapshot().await?.lsn == base.snapshot.lsn,
-            };
+            let changes =
+                reply.changes.ok_or(Error::Internal("a reservation reply lacks changes"))?;
+            let is_current = database.apply_changes(base, &changes, true);
             let latest = database.get_latest_snapshot();
             if is_current && required_snapshot.is_none_or(|snapshot| snapshot == latest) {
                 return Ok(reservation);
@@ -195,16 +203,16 @@ impl WriteLock {
         Ok(None)
     }
 
-    /// Locks `snapshot`, which the transaction may have read. Like SQLite, it does not wait: the
+    /// Locks `snapshot`, which the transaction may have read. It does not wait: the
     /// other writer's commit would make the snapshot stale.
     pub fn lock_snapshot(
         database: &Arc<DatabaseHandle>,
         snapshot: Snapshot,
-        connection: Connection,
+        policy: impl WaitPolicy,
     ) -> Result<Self> {
         let lock = Self::acquire_lock(|| {
             let request = Holder::new(database).request_reservation(Some(snapshot), Duration::ZERO);
-            connection.wait_interruptibly(database.get_runtime().spawn_task(request)?)?
+            policy.wait_interruptibly(database.get_runtime().spawn_task(request)?)?
         });
         lock?.ok_or(Error::Locked)
     }
@@ -213,29 +221,27 @@ impl WriteLock {
     /// latest snapshot is confirmed even if the result is `None`.
     pub fn lock_latest_version(
         database: &Arc<DatabaseHandle>,
-        connection: Connection,
+        policy: impl WaitPolicy,
     ) -> Result<Option<Self>> {
-        Self::acquire_lock(|| Self::wait_for_reservation(database, connection))
+        Self::acquire_lock(|| Self::wait_for_reservation(database, policy))
     }
 
     fn wait_for_reservation(
         database: &Arc<DatabaseHandle>,
-        connection: Connection,
+        policy: impl WaitPolicy,
     ) -> Result<Option<Reservation>> {
         let holder = Holder::new(database);
         let start_request = |max_wait| {
             database.get_runtime().spawn_task(holder.clone().request_reservation(None, max_wait))
         };
-        let mut reservation = connection.wait_interruptibly(start_request(Duration::ZERO)?)??;
-        // The first call only asks whether to wait. Later ones pace a server without a queue.
+        let mut reservation = policy.wait_interruptibly(start_request(Duration::ZERO)?)??;
+        // The first call only asks whether to wait. Later ones pace repeated requests.
         let mut skipped_sleep = Some(database.get_runtime().create_signaled_completion());
-        while reservation.is_none() && connection.invoke_busy_handler(skipped_sleep.take()) {
+        while reservation.is_none() && policy.invoke_busy_handler(skipped_sleep.take()) {
             let pending = start_request(MAX_QUEUE_WAIT)?;
             while !pending.is_complete() {
-                let is_interrupted = connection.is_interrupted() == Some(true);
-                if is_interrupted
-                    || !connection.invoke_busy_handler(Some(pending.completion.clone()))
-                {
+                let is_interrupted = policy.is_interrupted();
+                if is_interrupted || !policy.invoke_busy_handler(Some(pending.completion.clone())) {
                     drop(pending);
                     holder.start_release(database.get_latest_snapshot().lsn)?.wait_for_result()?;
                     return if is_interrupted { Err(Error::Interrupted) } else { Ok(None) };
@@ -260,13 +266,11 @@ impl WriteLock {
     /// Returns whether a commit with `record_count` records of `byte_count` bytes is sent as a stream.
     pub fn is_stream_needed(&self, byte_count: u64, record_count: u64) -> Result<bool> {
         let Reservation { max_commit_bytes, max_streamed_commit_bytes, .. } = self.0;
-        let max_bytes = max_commit_bytes.max(max_streamed_commit_bytes);
-        if byte_count > max_bytes {
-            return Err(Error::CommitTooLarge(max_bytes));
+        if byte_count > max_streamed_commit_bytes {
+            return Err(Error::CommitTooLarge(max_streamed_commit_bytes));
         }
-        Ok(max_streamed_commit_bytes > 0
-            && (byte_count > MAX_BUFFERED_COMMIT_BYTES
-                || byte_count + record_count * INDEX_BYTES_PER_RECORD > max_commit_bytes))
+        Ok(byte_count > MAX_BUFFERED_COMMIT_BYTES
+            || byte_count + record_count * INDEX_BYTES_PER_RECORD > max_commit_bytes)
     }
 
     /// Runs `send` in the runtime and `supply_records` on this thread. Returns the epoch of the commit
@@ -353,15 +357,9 @@ impl WriteLock {
             expected_epoch: Some(self.0.epoch),
             expected_lsn: Some(previous_lsn),
         };
-        let task = database.get_runtime().spawn_task(async move {
-            match remote.open_epoch_if(token, condition).await {
-                // A server of release 0.1.0 does not know that request.
-                Err(error) if error.code == ErrorCode::InvalidArgument => {
-                    remote.open_epoch(token).await
-                }
-                result => result,
-            }
-        })?;
+        let task = database
+            .get_runtime()
+            .spawn_task(async move { remote.open_epoch_if(token, condition).await })?;
         match task.wait_for_result()? {
             Ok(writer) if writer.durable_lsn == previous_lsn => {
                 record_epoch(database, writer.epoch, lsn);

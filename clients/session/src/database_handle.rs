@@ -81,7 +81,7 @@ impl SharedDatabase {
 #[derive(Clone, Copy)]
 pub struct BaseVersion {
     pub snapshot: Snapshot,
-    /// `None` if no epoch has been opened, or a server of release 0.1.0 has reported none.
+    /// `None` if no epoch has been opened.
     pub epoch: Option<WriterEpoch>,
     request_time: Instant,
 }
@@ -262,7 +262,7 @@ impl DatabaseHandle {
         snapshot: Snapshot,
         pages: Vec<u64>,
     ) -> Result<Vec<Page>> {
-        // A statement limits its own reads, and a refusal could reach it only as an I/O error.
+        // The caller limits its own reads, and cannot retry a refusal.
         let response =
             self.remote.with_retry_budget(false).read_pages(&pages, snapshot.lsn).await?;
         // A read names only an LSN, and every restore of the cluster closes the connection.

@@ -8,28 +8,24 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    env,
     hash::Hash,
     sync::{Arc, Weak},
 };
 
-use bytesize::ByteSize;
 use pagestore_client::{
     Client, CreateOptions, DatabaseId, DatabaseInfo, DatabaseName, ErrorCode, PageSize,
 };
 use parking_lot::Mutex;
 
 use crate::{
+    credentials::{ClusterOptions, Credentials},
     database_handle::{DatabaseHandle, LastCommit, SharedDatabase},
-    error::Result,
-    options::{ClusterOptions, Credentials, parse_value},
+    error::{Error, Result},
     page_cache::PageStore,
     runtime::Runtime,
     shared_client::SharedClient,
 };
 
-const CACHE_SIZE_VARIABLE: &str = "PAGESTORE_SQLITE_CACHE_SIZE";
-const DEFAULT_CACHE_SIZE: ByteSize = ByteSize::mib(256);
 /// This many recently opened databases keep their route, cached pages and writer epoch without a
 /// connection, for applications that connect once per request.
 const RETAINED_HANDLE_COUNT: usize = 256;
@@ -80,19 +76,19 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn get_or_start() -> Result<&'static Self> {
+    /// `get_cache_bytes` is called only for a start, and returns the capacity of the page cache.
+    pub fn get_or_start<E: From<Error>>(
+        get_cache_bytes: impl FnOnce() -> Result<u64, E>,
+    ) -> Result<&'static Self, E> {
         static CURRENT: Mutex<Option<&'static Process>> = Mutex::new(None);
         let mut current = CURRENT.lock();
         if let Some(process) = current.filter(|process| !process.runtime.is_inherited()) {
             return Ok(process);
         }
-        let cache_size = match env::var(CACHE_SIZE_VARIABLE) {
-            Ok(value) => parse_value(CACHE_SIZE_VARIABLE, &value)?,
-            Err(_) => DEFAULT_CACHE_SIZE,
-        };
+        let cache_bytes = get_cache_bytes()?;
         Ok(current.insert(Box::leak(Box::new(Self {
             runtime: Runtime::start()?,
-            pages: PageStore::new(cache_size.as_u64()),
+            pages: PageStore::new(cache_bytes),
             registry: Mutex::default(),
         }))))
     }

@@ -1,6 +1,6 @@
 //! The event loop of a process, which is driven by whichever thread waits for a result.
 //!
-//! Waking a thread costs about as much as a loopback round trip, so the thread that runs a statement
+//! Waking a thread costs about as much as a loopback round trip, so the calling thread
 //! sends its own request and receives the response. A background thread takes over when no other does.
 //! See `journal/sqlite-latency.md`.
 //!
@@ -8,7 +8,7 @@
 //! - One thread at a time drives the loop. Another waiting thread takes over when it leaves.
 //! - The loop is undriven for at most two `STANDBY_INTERVAL`s, and never while a [`BackgroundWork`]
 //!   exists.
-//! - A task may run on any of the application's threads, so it neither blocks nor calls SQLite.
+//! - A task may run on any of the application's threads, so it neither blocks nor calls the application.
 //! - No thread receives `SIGPIPE` for a socket of the loop. A C program does not ignore that signal, so
 //!   a write to a killed server would end it.
 
@@ -27,7 +27,7 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-/// Far below the shortest timer of a task, and above the time between the statements of one request.
+/// Far below the shortest timer of a task, and above the time between the calls of a busy thread.
 const STANDBY_INTERVAL: Duration = Duration::from_millis(10);
 /// For name resolution, and for copying prefetched pages.
 const MAX_BLOCKING_THREAD_COUNT: usize = 8;

@@ -12,14 +12,11 @@ use pagestore_client::{
 use tokio::sync::oneshot;
 
 use crate::{
-    connection_state::WriteRegistration,
     database_handle::DatabaseHandle,
     error::{Error, Result},
-    interface::NewDatabase,
     page_cache::{Page, Snapshot},
     page_difference::compute_operations,
     temporary_file::TemporaryFile,
-    virtual_file::VirtualFile,
     write_lock::WriteLock,
 };
 
@@ -35,13 +32,10 @@ pub struct Transaction {
     pub written_size: u64,
     /// A commit is attempted only once.
     is_commit_started: bool,
-    pub registration: WriteRegistration,
-    /// The temporary databases that were empty, and that SQLite commits before this one is sent.
-    pub new_temporary_databases: Vec<NewDatabase>,
 }
 
 impl Transaction {
-    pub fn begin(lock: WriteLock, snapshot: Snapshot, registration: WriteRegistration) -> Self {
+    pub fn begin(lock: WriteLock, snapshot: Snapshot) -> Self {
         let database = lock.get_database().clone();
         Self {
             lock,
@@ -50,8 +44,6 @@ impl Transaction {
             size: snapshot.page_count * database.get_page_size() as u64,
             written_size: 0,
             is_commit_started: false,
-            registration,
-            new_temporary_databases: Vec::new(),
             database,
         }
     }
@@ -103,11 +95,14 @@ impl Transaction {
         self.size.div_ceil(self.database.get_page_size() as u64)
     }
 
-    /// Returns the snapshot after the transaction, once it is durable.
+    pub fn is_commit_started(&self) -> bool {
+        self.is_commit_started
+    }
+
+    /// Returns the snapshot after the transaction, once it is durable. A second call fails.
     pub fn commit(&mut self) -> Result<Snapshot> {
-        // After `SQLITE_BUSY`, an application may repeat `COMMIT`, which can never succeed.
         if std::mem::replace(&mut self.is_commit_started, true) {
-            return Err(Error::FencedWithRollback(self.snapshot.lsn));
+            return Err(Error::Fenced(self.snapshot.lsn));
         }
         let (page_count, lsn) = (self.get_page_count(), self.snapshot.lsn.next());
         let header = CommitHeader { previous_lsn: self.snapshot.lsn, lsn, page_count };
