@@ -7,6 +7,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
+use pagestore_layer_store::{FileMap, FileServices, Layer, LayerStore, Priority};
 use pagestore_layers::LayerHandle;
 use pagestore_manifest::{
     LayerCatalog, LayerDescriptor, LayerId, ManifestError, Ownership, read_manifest,
@@ -15,11 +16,7 @@ use pagestore_types::{DatabaseId, Lsn};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::timeout};
 
-use crate::{
-    Attachment, Result,
-    files::{FileMap, FileServices, Layer, LayerStore},
-    process::Priority,
-};
+use crate::{Attachment, Result};
 
 /// More would lengthen the move and load both disks, for layers that are read less and less.
 const MAX_HOT_SET_BYTES: u64 = 384 << 20;

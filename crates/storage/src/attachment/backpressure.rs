@@ -11,11 +11,11 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
+use pagestore_layer_store::{LayerStore, MemoryPool};
 use pagestore_scheduler::{Consumer, Overloaded, Permit, Resource, TokenBucket, WorkClass};
 use tokio::time::{sleep, timeout};
 
 use super::{Attachment, ingest::AdmissionState};
-use crate::{files::LayerStore, memory_pool::MemoryPool};
 
 pub(super) const MAX_QUEUED_ENTRY_COUNT: usize = 65_536;
 /// A database is charged a quarter more than it uses, up to this. Most small commits then need no

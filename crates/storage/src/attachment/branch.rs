@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_layer_store::{FLUSH_TASK, Priority};
 use pagestore_manifest::{
     BranchReferences, MAX_BRANCH_COUNT, Manifest, NewDatabase, create_derived_manifest,
 };
@@ -24,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{Attachment, read::create_expired_error};
-use crate::{Result, files::FLUSH_TASK, process::Priority};
+use crate::Result;
 
 #[derive(Default)]
 pub(super) struct ReferenceSearchSchedule {

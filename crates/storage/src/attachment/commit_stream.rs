@@ -18,6 +18,9 @@ use std::{
 };
 
 use futures::future::OptionFuture;
+use pagestore_layer_store::{
+    FLUSH_TASK, LargeCommit, Layer, MAX_STREAM_BYTES, OutputOptions, Priority, Uploader,
+};
 use pagestore_layers::MemoryLayer;
 use pagestore_types::{
     ApiError, CommitDigest, CommitHasher, CommitHeader, CommitInfo, Lsn, MAX_STREAM_PART_BYTES,
@@ -35,12 +38,7 @@ use super::{
     revocation::check_token_generation,
     stream_memory::{CHECK_INTERVAL, MIN_PART_BYTES, Part, Slice, StreamMemory},
 };
-use crate::{
-    Result,
-    config::MAX_STREAM_BYTES,
-    files::{FLUSH_TASK, LargeCommit, Layer, OutputOptions, Uploader},
-    process::Priority,
-};
+use crate::Result;
 
 /// A stream is dropped if its next part does not arrive within this time.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);

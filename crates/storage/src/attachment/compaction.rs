@@ -15,6 +15,10 @@ use std::{
 };
 
 use futures::future::join_all;
+use pagestore_layer_store::{
+    BlockProvider, COMPACTION_TASK, ChunkMerger, FileMap, Layer, OutputOptions, Priority,
+    RunWriter, ScanProvider, Uploader,
+};
 use pagestore_layers::{
     BlockSource, CommitTable, CompactionJob, PageVersion, PartitionPlanner, RunPosition,
 };
@@ -26,14 +30,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
 use super::Attachment;
-use crate::{
-    Result,
-    files::{
-        BlockProvider, COMPACTION_TASK, ChunkMerger, FileMap, Layer, OutputOptions, RunWriter,
-        ScanProvider, Uploader,
-    },
-    process::Priority,
-};
+use crate::Result;
 
 /// A batch is full at this many times the target layer size, which bounds the time of a step.
 const BATCH_LAYER_COUNT: u64 = 4;

@@ -6,11 +6,10 @@ use std::{
     time::Duration,
 };
 
+use pagestore_layer_store::{FileMap, Priority};
 use pagestore_types::{DatabaseDiagnostics, DatabaseLoad, LayerDiagnostics};
 
 use super::Attachment;
-use crate::files::FileMap;
-use crate::process::Priority;
 
 fn describe_layers(map: &FileMap, has_open_layer: bool) -> Vec<LayerDiagnostics> {
     let mut files: Vec<_> = map.iter_files().collect();

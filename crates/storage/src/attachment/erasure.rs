@@ -2,12 +2,13 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use pagestore_layer_store::FileMap;
 use pagestore_layers::{CompactionJob, LayerHandle};
 use pagestore_manifest::LayerDescriptor;
 use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
 
 use super::Attachment;
-use crate::{Result, files::FileMap};
+use crate::Result;
 
 impl Attachment {
     /// Runs one step of splits at `erasure_lsn`, and returns whether there was one.

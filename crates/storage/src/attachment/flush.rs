@@ -12,6 +12,7 @@ use std::{
 };
 
 use futures::future::OptionFuture;
+use pagestore_layer_store::{FLUSH_TASK, FileMap, OutputOptions, Priority, RunWriter};
 use pagestore_layers::MemoryContent;
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
@@ -19,11 +20,7 @@ use pagestore_types::Lsn;
 use tokio::sync::oneshot;
 
 use super::{Attachment, DurableState, epoch_history::select_flushed_epochs};
-use crate::{
-    Result,
-    files::{FLUSH_TASK, FileMap, OutputOptions, RunWriter},
-    process::Priority,
-};
+use crate::Result;
 
 impl DurableState {
     pub(super) fn is_covered_by(&self, manifest: &Manifest) -> bool {

@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_layer_store::{BlockProvider, CacheProvider, FLUSH_TASK, FileMap, Priority};
 use pagestore_manifest::{
     DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, ObjectName, RESTORED_GENERATION, VersionHold,
     get_copy_key, get_layer_prefix,
@@ -20,11 +21,7 @@ use pagestore_types::{
 use tokio::{sync::Semaphore, time::Instant};
 
 use super::{Attachment, TokenValidity, read::create_expired_error};
-use crate::{
-    Result,
-    files::{BlockProvider, CacheProvider, FLUSH_TASK, FileMap},
-    process::Priority,
-};
+use crate::Result;
 
 /// The limit for database tokens. The admin token has as many again, which they cannot take.
 const MAX_VERSION_HOLD_COUNT: usize = 64;

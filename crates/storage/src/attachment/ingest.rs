@@ -18,6 +18,7 @@ use std::{
 };
 
 use pagestore_commit_log::{DurabilityTicket, LogEntry, LogPayload};
+use pagestore_layer_store::{LayerStore, Priority};
 use pagestore_layers::{AppendOutcome, MemoryLayer};
 use pagestore_scheduler::TokenBucket;
 use pagestore_types::{CommitInfo, Lsn, Timestamp, WriterEpochStart};
@@ -29,7 +30,7 @@ use super::{
     open_layers::OpenPeriod,
     record_writer_epoch,
 };
-use crate::{Result, files::LayerStore, process::Priority};
+use crate::Result;
 
 /// A commit that may need more memory than this takes milliseconds to index. It gets a layer of its
 /// own, which is built in slices before any lock is taken.

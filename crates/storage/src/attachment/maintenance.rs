@@ -15,17 +15,14 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
+use pagestore_layer_store::{COMPACTION_TASK, FileMap, Layer, Priority};
 use pagestore_layers::{CompactionPolicy, LayerHandle};
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
 
 use super::{Attachment, compaction::Jobs};
-use crate::{
-    Result,
-    files::{COMPACTION_TASK, FileMap, Layer},
-    process::Priority,
-};
+use crate::Result;
 
 const EVICTION_CONCURRENCY: usize = 16;
 

@@ -11,6 +11,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pagestore_commit_log::Coverage;
+use pagestore_layer_store::{FLUSH_TASK, Layer, Priority};
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerEdit, LayerList, Manifest, ManifestError, StoredManifest,
     replace_manifest,
@@ -19,11 +20,7 @@ use pagestore_platform::Backoff;
 use pagestore_types::envelope::{FormatLevel, StoredFormat};
 
 use super::{Attachment, ShutdownMode};
-use crate::{
-    Result,
-    files::{FLUSH_TASK, Layer},
-    process::Priority,
-};
+use crate::Result;
 
 const MAX_CONCURRENT_LIST_UPLOADS: usize = 64;
 

@@ -50,34 +50,32 @@ use std::sync::{
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-pub(crate) use commit_digests::CommitDigests;
-pub use commit_ticket::CommitTicket;
-pub(crate) use epoch_history::record_writer_epoch;
-pub(crate) use garbage_collection::expire_whole_files;
-pub(crate) use manifest_update::{CommittedManifest, get_coverage};
+use pagestore_layer_store::{Counter, FileMap, LayerStore};
 use pagestore_lifecycle::TaskScope;
 use pagestore_types::{
     ApiError, CommitInfo, DatabaseId, Lsn, PageSize, RetentionCondition, UsageCounters,
     WriterEpochStart, envelope::FormatLevel,
 };
 use parking_lot::Mutex;
-pub use revocation::{SigningKeyCheck, TokenPermit, TokenValidity};
-pub(crate) use services::AttachmentServices;
-pub(crate) use shutdown::ShutdownMode;
 use tokio::sync::watch;
-pub use versions::ChangeQuery;
-pub use writer::{PendingEpoch, WriterCondition};
 
 use self::{
     ingest::{AdmissionState, AppliedState},
     maintenance::MaintenanceState,
     shutdown::Shutdown,
 };
-use crate::{
-    Result,
-    files::{FileMap, LayerStore},
-    statistics::Counter,
-};
+use crate::Result;
+
+pub(crate) use commit_digests::CommitDigests;
+pub use commit_ticket::CommitTicket;
+pub(crate) use epoch_history::record_writer_epoch;
+pub(crate) use garbage_collection::expire_whole_files;
+pub(crate) use manifest_update::{CommittedManifest, get_coverage};
+pub use revocation::{SigningKeyCheck, TokenPermit, TokenValidity};
+pub(crate) use services::AttachmentServices;
+pub(crate) use shutdown::ShutdownMode;
+pub use versions::ChangeQuery;
+pub use writer::{PendingEpoch, WriterCondition};
 
 /// What has become durable. The two fields change in log order.
 #[derive(Clone)]

@@ -6,14 +6,12 @@
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_layer_store::{BlockProvider, CacheProvider};
 use pagestore_types::{ErrorCode, Lsn, VersionQuery, WrittenPages};
 use tokio::time::Instant;
 
 use super::{Attachment, read::create_expired_error};
-use crate::{
-    Result,
-    files::{BlockProvider, CacheProvider},
-};
+use crate::Result;
 
 /// A database with more unflushed bytes runs one search at a time.
 const MAX_UNLOCKED_LISTING_BYTES: u64 = 256 << 10;

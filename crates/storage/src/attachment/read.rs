@@ -6,17 +6,16 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use pagestore_layer_store::{
+    Attempt, BlockProvider, CacheProvider, FileMap, LayerStore, Priority, ScanProvider,
+    VersionEntry,
+};
 use pagestore_layers::{BaseOrigin, PageVersion};
 use pagestore_types::{ApiError, CommitInfo, Lsn};
 use tokio::time::timeout;
 
 use super::Attachment;
-use crate::{
-    Result,
-    cache::VersionEntry,
-    files::{Attempt, BlockProvider, CacheProvider, FileMap, LayerStore, ScanProvider},
-    process::Priority,
-};
+use crate::Result;
 
 pub(super) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
     ApiError::lsn_expired(format!("lsn {lsn} is below oldest_lsn {oldest_lsn}"))

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use pagestore_layer_store::{ChunkMerger, Priority, ScanProvider};
 use pagestore_layers::IndexEntry;
 use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::{
@@ -17,11 +18,7 @@ use pagestore_types::{
 use rustc_hash::FxHashMap;
 
 use super::{Attachment, CommitTicket, ingest::AdmissionState};
-use crate::{
-    Result,
-    files::{ChunkMerger, ScanProvider},
-    process::Priority,
-};
+use crate::Result;
 
 /// The records of a batch are sorted by page in groups of this length.
 const GROUP_LENGTH: usize = 1 << 15;

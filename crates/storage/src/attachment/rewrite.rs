@@ -3,16 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pagestore_layer_store::{
+    BlockProvider, ChunkMerger, FileMap, Layer, Priority, ScanProvider, Uploader,
+};
 use pagestore_layers::{BlockSource, CommitTable, LayerFileWriter, PageUse, RunPosition};
 use pagestore_manifest::LayerDescriptor;
 use pagestore_types::{CommitInfo, ErrorCode, Lsn, Operation};
 
 use super::Attachment;
-use crate::{
-    Result,
-    files::{BlockProvider, ChunkMerger, FileMap, Layer, ScanProvider, Uploader},
-    process::Priority,
-};
+use crate::Result;
 
 /// What pruning does to the records of one page.
 enum PageEdit {

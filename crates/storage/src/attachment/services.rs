@@ -7,6 +7,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use pagestore_commit_log::CommitLog;
+use pagestore_layer_store::Priority;
 use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use super::{
     SigningKeyCheck, open_layers::OpenLayers, panic_backoff::PanicBackoffs, resend::BYTES_PER_CHECK,
 };
-use crate::{StorageConfig, process::Priority};
+use crate::StorageConfig;
 
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
 const MAX_FOREGROUND_HANDOVER_COUNT: u64 = 16;

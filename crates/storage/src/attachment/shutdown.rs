@@ -24,6 +24,7 @@ use std::{
 
 use futures::FutureExt;
 use pagestore_commit_log::Coverage;
+use pagestore_layer_store::{FileMap, OutputOptions, Priority, RunWriter};
 use pagestore_lifecycle::Spawner;
 use pagestore_manifest::{
     CasOutcome, MAX_READ_PERIOD, Ownership, replace_manifest, write_tombstone,
@@ -36,11 +37,7 @@ use tokio::{
 };
 
 use super::{Attachment, DurableState, flush::iter_frozen_contents};
-use crate::{
-    Result,
-    files::{FileMap, OutputOptions, RunWriter},
-    process::Priority,
-};
+use crate::Result;
 
 const INGEST_TIMEOUT: Duration = Duration::from_secs(3);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(1);

@@ -10,12 +10,11 @@
 
 use std::time::Duration;
 
+use pagestore_layer_store::LayerStore;
 use pagestore_layers::MemoryLayer;
 use pagestore_scheduler::{Consumer, Permit, Resource, WorkClass};
 use pagestore_types::RecordBatch;
 use tokio::time::{Instant, sleep};
-
-use crate::files::LayerStore;
 
 /// How often a stream that gets no part checks whether it must store its slice.
 pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(250);

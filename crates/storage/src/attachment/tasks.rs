@@ -10,10 +10,11 @@ use std::{
 };
 
 use futures::FutureExt;
+use pagestore_layer_store::Priority;
 use pagestore_lifecycle::TaskScope;
 
 use super::{Attachment, ShutdownMode};
-use crate::{Result, process::Priority};
+use crate::Result;
 
 impl Attachment {
     /// Runs `task` in the background. If the gate is closed, shutdown takes over its work.

@@ -5,11 +5,12 @@
 
 use std::sync::Arc;
 
+use pagestore_layer_store::Layer;
 use pagestore_layers::{CompactionJob, LayerHandle};
 use pagestore_types::envelope::FormatLevel;
 
 use super::Attachment;
-use crate::{Result, files::Layer};
+use crate::Result;
 
 impl Attachment {
     pub(super) fn has_version_1_layer(&self) -> bool {

@@ -9,11 +9,11 @@ use std::{
     time::Duration,
 };
 
+use pagestore_layer_store::Priority;
 use pagestore_manifest::Manifest;
 use pagestore_types::{DatabaseUsage, UsageCounters, envelope::FormatLevel};
 
 use super::Attachment;
-use crate::process::Priority;
 
 /// Usage gets a manifest write of its own once it has exceeded one of these for [`SAVE_DELAY`]. Less
 /// usage costs less than that write.

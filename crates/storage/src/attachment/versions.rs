@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pagestore_layer_store::{BlockProvider, CacheProvider, FileMap, Priority};
 use pagestore_types::{
     ApiError, ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
 };
@@ -15,11 +16,7 @@ use super::{
     epoch_history::{has_version, may_have_forgotten},
     read::create_expired_error,
 };
-use crate::{
-    Result,
-    files::{BlockProvider, CacheProvider, FileMap},
-    process::Priority,
-};
+use crate::Result;
 
 /// A change set with more pages than this has no page list.
 const MAX_CHANGED_PAGE_COUNT: usize = 16_384;

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pagestore_commit_log::Coverage;
+use pagestore_layer_store::Priority;
 use pagestore_manifest::{
     CasOutcome, Ownership, purge_objects, read_manifest, replace_manifest, write_tombstone,
 };
@@ -13,7 +14,7 @@ use pagestore_types::{ApiError, DatabaseId, Generation, ServerAddress};
 use tokio::time::timeout;
 
 use super::{AttachMode, StorageEngine, takeover::create_not_owner_error};
-use crate::{Attachment, Result, attachment::ShutdownMode, process::Priority};
+use crate::{Attachment, Result, attachment::ShutdownMode};
 
 const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// How long a server that exits still serves the reads of databases that are moving away.

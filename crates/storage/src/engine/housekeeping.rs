@@ -7,6 +7,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_layer_store::{FileServices, Priority};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::ErrorCode;
 use tokio::{
@@ -14,7 +15,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{Attachment, StorageEngine, files::FileServices, process::Priority};
+use crate::{Attachment, StorageEngine};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);

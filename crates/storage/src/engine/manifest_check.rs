@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, BucketError, ListedObject};
+use pagestore_layer_store::FileMap;
 use pagestore_layers::{LayerIdentity, find_last_commit_lsn};
 use pagestore_manifest::{
     Manifest, ObjectName, RESTORED_GENERATION, get_manifest_key, parse_copy_version,
@@ -16,7 +17,6 @@ use pagestore_manifest::{
 use pagestore_types::ApiError;
 
 use super::takeover::AttemptError;
-use crate::files::FileMap;
 
 /// Enough for the summary and the last commit block of a layer of the target size.
 const TAIL_BYTES: u64 = 1 << 20;

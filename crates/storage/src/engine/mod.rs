@@ -26,6 +26,9 @@ use std::{
 use arc_swap::ArcSwapOption;
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::{CommitLog, LogRecovery};
+use pagestore_layer_store::{
+    BlockCache, DiskCache, FileServices, MemoryPool, Priority, Process, RemoteStorage,
+};
 use pagestore_lifecycle::{Gate, TaskScope};
 use pagestore_platform::{Disk, Environment, Executor};
 use pagestore_scheduler::{Consumer, Resource, Scheduler, WorkClass};
@@ -46,10 +49,6 @@ use self::{
 use crate::{
     Attachment, EngineStatistics, MemoryReservation, Result, SigningKeyCheck, StorageConfig,
     attachment::{AttachmentServices, ShutdownMode},
-    cache::BlockCache,
-    files::{DiskCache, FileServices, RemoteStorage},
-    memory_pool::MemoryPool,
-    process::{Priority, Process},
 };
 
 /// More concurrent attaches than sustain this rate are no faster, and their new connections delay the

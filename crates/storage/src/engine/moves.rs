@@ -7,13 +7,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pagestore_layer_store::Priority;
 use pagestore_types::{DatabaseId, ServerAddress};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::StorageEngine;
-use crate::{HotSet, Result, prefetch::prefetch_layers, process::Priority};
+use crate::{HotSet, Result, prefetch::prefetch_layers};
 
 /// How long a redirect is kept for its first request, and from then on.
 const UNUSED_REDIRECT_LIFETIME: Duration = Duration::from_secs(10);

@@ -8,6 +8,9 @@ use std::{collections::VecDeque, pin::pin, sync::Arc};
 
 use futures::TryStreamExt;
 use pagestore_commit_log::{CommitPart, EntryReader, RecoveredEntry};
+use pagestore_layer_store::{
+    FileMap, LargeCommit, Layer, LayerStore, OutputOptions, Priority, RunWriter, Uploader,
+};
 use pagestore_layers::MemoryLayer;
 use pagestore_types::{
     Commit, CommitHasher, CommitInfo, Lsn, RecordBatch, Timestamp, WriterEpochStart,
@@ -16,8 +19,6 @@ use pagestore_types::{
 use crate::{
     attachment::{CommitDigests, record_writer_epoch},
     engine::takeover::AttemptError,
-    files::{FileMap, LargeCommit, Layer, LayerStore, OutputOptions, RunWriter, Uploader},
-    process::Priority,
 };
 
 /// Each run adds a layer that reads must search until the next compaction, so a log is divided

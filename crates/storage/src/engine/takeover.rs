@@ -18,6 +18,7 @@ use futures::{
 };
 use pagestore_bucket::ListedObject;
 use pagestore_commit_log::{Coverage, EntryReader, LogError, LogRecovery, LogState};
+use pagestore_layer_store::{FileMap, FileServices, Layer, LayerStore, Priority};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerDescriptor, Manifest, ManifestError, Ownership, StoredManifest,
@@ -34,8 +35,6 @@ use crate::{
         garbage_collection::start_retention_versions, get_coverage,
         schema_rewind::start_rewind_records,
     },
-    files::{FileMap, FileServices, Layer, LayerStore},
-    process::Priority,
 };
 
 /// Attaches that lose this many races in a row fail with a retryable error.

@@ -16,7 +16,7 @@ use crate::Result;
 const INDEX_READ_AHEAD_BLOCK_COUNT: usize = 16;
 
 /// A chunk with the position that its index entry gives it.
-pub(crate) struct PageChunk {
+pub struct PageChunk {
     pub page: u64,
     first_lsn: Lsn,
     /// Later records are not part of the layer.
@@ -38,7 +38,7 @@ struct Cursor {
     next_block_index: usize,
 }
 
-pub(crate) struct ChunkMerger<'a> {
+pub struct ChunkMerger<'a> {
     provider: ScanProvider<'a>,
     layers: &'a [Arc<Layer>],
     cursors: Vec<Cursor>,

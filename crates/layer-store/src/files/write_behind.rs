@@ -81,7 +81,7 @@ impl Layer {
 
 /// The layers whose write is delayed.
 #[derive(Default)]
-pub(crate) struct DelayedLayers(Mutex<Vec<Weak<Layer>>>);
+pub struct DelayedLayers(Mutex<Vec<Weak<Layer>>>);
 
 impl DelayedLayers {
     /// Ends the delay of the layers that are old or obsolete, and then of the least recently read

@@ -16,7 +16,7 @@ const MAX_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The least time between two sweeps of a server, which spreads out those that follow a failover.
 const MIN_SERVER_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(crate) struct SweepSchedule {
+pub struct SweepSchedule {
     /// The next sweep is due after half to all of this.
     interval: Duration,
     due_time: Instant,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagestore_layers::{CompactionPolicy, MAX_BLOCK_LENGTH};
 
 /// The default of `max_streamed_commit_bytes`, which a setting can only lower.
-pub(crate) const MAX_STREAM_BYTES: u64 = 32 << 30;
+pub const MAX_STREAM_BYTES: u64 = 32 << 30;
 
 const MIB: u64 = 1 << 20;
 /// Below this size, the requests of a flush cost more than its content.
@@ -34,7 +34,7 @@ pub struct StorageConfig {
     /// A commit is flushed after half to all of this time, at the latest.
     pub max_unflushed_age: Duration,
     pub compaction: CompactionPolicy,
-    /// Zero disables background compaction; [`crate::Attachment::compact`] still works.
+    /// Zero disables background compaction; `Attachment::compact` still works.
     pub max_concurrent_compactions: usize,
     /// Compresses the chunks of layer files with LZ4, which saves storage and disk traffic.
     pub is_compression_enabled: bool,
@@ -95,22 +95,22 @@ impl StorageConfig {
     }
 
     /// Returns how many layer files one job may hold in memory.
-    pub(crate) fn get_max_buffered_file_count(&self) -> usize {
+    pub fn get_max_buffered_file_count(&self) -> usize {
         (self.file_buffer_bytes / 3 / self.compaction.target_layer_bytes).clamp(1, 4) as usize
     }
 
     /// Returns the total size of those files.
-    pub(crate) fn get_max_buffered_file_bytes(&self) -> u64 {
+    pub fn get_max_buffered_file_bytes(&self) -> u64 {
         self.get_max_buffered_file_count() as u64 * self.compaction.target_layer_bytes
     }
 
     /// Returns the most memory that one commit and its index may occupy.
-    pub(crate) fn get_max_commit_memory_bytes(&self) -> u64 {
+    pub fn get_max_commit_memory_bytes(&self) -> u64 {
         self.get_large_commit_bytes().max(self.shared_memory_bytes / 2)
     }
 
     /// Returns the memory that several large commits may occupy together.
-    pub(crate) fn get_large_commit_bytes(&self) -> u64 {
+    pub fn get_large_commit_bytes(&self) -> u64 {
         self.max_commit_bytes / 3 * 4
     }
 
@@ -121,7 +121,7 @@ impl StorageConfig {
 
     /// Returns the memory for `layer_count` open layers. A flush costs two requests however small it
     /// is, and so does a recovery, so very many layers get more than `max_open_layer_bytes`.
-    pub(crate) fn compute_open_layer_budget(&self, layer_count: usize) -> u64 {
+    pub fn compute_open_layer_budget(&self, layer_count: usize) -> u64 {
         (layer_count as u64 * MIN_MEAN_OPEN_LAYER_BYTES)
             .min(self.max_unflushed_bytes / 2)
             .max(self.max_open_layer_bytes)
@@ -129,12 +129,12 @@ impl StorageConfig {
 
     /// Returns the size at which an open layer is frozen. It is below the throttling limit, so a
     /// throttled database always has a flush to wait for.
-    pub(crate) fn get_max_open_bytes_per_database(&self) -> u64 {
+    pub fn get_max_open_bytes_per_database(&self) -> u64 {
         self.compaction.target_layer_bytes.min(self.get_max_unflushed_bytes_per_database() / 2)
     }
 
     /// Returns the unflushed size at which one database's sender is throttled.
-    pub(crate) fn get_max_unflushed_bytes_per_database(&self) -> u64 {
+    pub fn get_max_unflushed_bytes_per_database(&self) -> u64 {
         (8 * self.compaction.target_layer_bytes).min(self.max_unflushed_bytes / 3)
     }
 }

@@ -24,7 +24,7 @@ const MAX_CONCURRENT_UPLOADS: usize = 64;
 const PAGE_GROUP_LENGTH: usize = 32;
 
 #[derive(Clone)]
-pub(crate) struct OutputOptions {
+pub struct OutputOptions {
     pub scope: TaskScope,
     pub priority: Priority,
     /// The job is part of a shutdown or an attach, so it must not wait for any read.
@@ -34,7 +34,7 @@ pub(crate) struct OutputOptions {
 }
 
 /// Uploads the files of one job while the job builds the next.
-pub(crate) struct Uploader<'a> {
+pub struct Uploader<'a> {
     store: &'a Arc<LayerStore>,
     options: OutputOptions,
     uploads: VecDeque<TaskHandle<Result<()>>>,
@@ -142,7 +142,7 @@ async fn upload_layer(
 
 /// Writes one run: the delta files of one LSN range. Operations must arrive sorted by page, and
 /// in log order within a page.
-pub(crate) struct RunWriter<'a, 'store> {
+pub struct RunWriter<'a, 'store> {
     /// A version that has all the input, from which images for long chunks are reconstructed.
     map: &'a FileMap,
     planner: PartitionPlanner<'a, Layer>,

@@ -46,7 +46,7 @@ const MAX_CONCURRENT_APPENDS: usize = 4;
 const DISK_BYTES_PER_HISTORY_SLOT: u64 = 8 << 10;
 
 /// What all block files of a server share.
-pub(crate) struct BlockFileServices {
+pub struct BlockFileServices {
     /// Recent reads from object storage: 16 bits of the block's hash, and 16 bits of the clock.
     history: OnceLock<(Box<[AtomicU32]>, Reservation)>,
     history_length: u64,

@@ -31,7 +31,7 @@ const MIN_OBSOLETE_IDLE_S: u32 = 3;
 const MAX_SUPERSEDED_LAYER_COUNT: usize = 256;
 const NO_SEQUENCE: u64 = u64::MAX;
 
-pub(crate) struct Layer {
+pub struct Layer {
     pub descriptor: LayerDescriptor,
     summary: OnceLock<(Arc<Summary>, Reservation)>,
     is_summary_pinned: AtomicBool,

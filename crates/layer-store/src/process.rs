@@ -11,7 +11,7 @@ use pagestore_types::{DatabaseId, LogId};
 /// Selects a runtime with its connection pool, and the class that is charged for the work. All but
 /// the first run in the background.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Priority {
+pub enum Priority {
     /// A client is waiting, and the work is short.
     Foreground,
     /// An attach or a release that is long, or one of many.
@@ -33,7 +33,7 @@ impl Priority {
     }
 }
 
-pub(crate) struct Process {
+pub struct Process {
     pub environment: Environment,
     pub log_id: LogId,
     foreground: Executor,

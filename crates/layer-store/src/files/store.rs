@@ -40,14 +40,14 @@ use crate::{
 };
 
 /// The names of the tasks that store objects.
-pub(crate) const FLUSH_TASK: &str = "flush";
-pub(crate) const COMPACTION_TASK: &str = "compaction";
+pub const FLUSH_TASK: &str = "flush";
+pub const COMPACTION_TASK: &str = "compaction";
 pub(super) const UPLOAD_TASK: &str = "upload";
 
 const GATE_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Which objects this attachment may delete (I5).
-pub(crate) struct ObjectTracker {
+pub struct ObjectTracker {
     /// The layers that have a handle, and so may still be read.
     pub live_ids: BTreeSet<LayerId>,
     /// Objects that no manifest lists or will list, and that have no handle.
@@ -82,7 +82,7 @@ impl DiskCaller for DiskOperation {
 }
 
 /// What the layer files of all databases share: the cache hierarchy and the memory behind it.
-pub(crate) struct FileServices {
+pub struct FileServices {
     pub config: StorageConfig,
     pub process: Process,
     pub counters: Counters,
@@ -93,7 +93,7 @@ pub(crate) struct FileServices {
 }
 
 /// Stops the tasks and operations of a store that no attachment owns, if its user is cancelled.
-pub(crate) struct CancelGuard<'a>(Option<&'a LayerStore>);
+pub struct CancelGuard<'a>(Option<&'a LayerStore>);
 
 impl CancelGuard<'_> {
     pub fn disarm(mut self) {
@@ -116,7 +116,7 @@ impl Drop for SweepGuard<'_> {
     }
 }
 
-pub(crate) struct LayerStore {
+pub struct LayerStore {
     pub database_id: DatabaseId,
     pub generation: Generation,
     pub page_size: PageSize,

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use serde::Serialize;
 
 #[derive(Debug, Default)]
-pub(crate) struct Counter(AtomicU64);
+pub struct Counter(AtomicU64);
 
 impl Counter {
     pub fn add(&self, amount: u64) {
@@ -23,7 +23,7 @@ macro_rules! define_statistics {
         gauges { $($gauge:ident: $gauge_help:literal,)* }
     ) => {
         #[derive(Debug, Default)]
-        pub(crate) struct Counters {
+        pub struct Counters {
             $(pub $counter: Counter,)*
         }
 

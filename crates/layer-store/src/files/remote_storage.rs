@@ -14,7 +14,7 @@ const BYTES_PER_READ: u64 = 512 << 10;
 /// Each is a task of a few kilobytes that no request is charged for.
 const MAX_ABANDONED_FETCH_COUNT: u64 = 1024;
 
-pub(crate) struct RemoteStorage {
+pub struct RemoteStorage {
     foreground_bucket: Bucket,
     background_bucket: Bucket,
     /// Concurrent reads of layers.

@@ -5,5 +5,5 @@ mod chunk_group;
 mod page_versions;
 mod sampled_cache;
 
-pub(crate) use block_cache::{BlockCache, CachedLayer};
-pub(crate) use page_versions::VersionEntry;
+pub use block_cache::{BlockCache, CachedLayer};
+pub use page_versions::VersionEntry;

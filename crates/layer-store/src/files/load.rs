@@ -73,7 +73,7 @@ impl Drop for Load {
 }
 
 /// Dropping it does not cancel the load.
-pub(crate) struct LoadHandle {
+pub struct LoadHandle {
     progress: watch::Receiver<LoadProgress>,
     start_time: Instant,
     scope: TaskScope,

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 
 /// Counts the bytes of one resource. Each user enforces its own limit.
 #[derive(Debug, Default)]
-pub(crate) struct ByteBudget {
+pub struct ByteBudget {
     used_bytes: AtomicU64,
     /// Notified whenever bytes are returned.
     pub released: Notify,
@@ -36,7 +36,7 @@ impl ByteBudget {
 /// Bytes that count against a server-wide limit until this value is dropped.
 #[derive(Debug)]
 #[must_use = "the bytes are returned when the reservation is dropped"]
-pub(crate) struct Reservation {
+pub struct Reservation {
     budget: Arc<ByteBudget>,
     byte_count: u64,
 }

@@ -38,7 +38,7 @@ type ReplayRequest = Box<((u64, Lsn), PageReplay)>;
 
 /// The blocks that one search has fetched, and the results of its long replays.
 #[derive(Default)]
-pub(crate) struct PinnedBlocks {
+pub struct PinnedBlocks {
     blocks: FxHashMap<BaseKey, Block>,
     replay_results: FxHashMap<(u64, Lsn), Bytes>,
     /// The size of the chunks in `blocks`.
@@ -139,7 +139,7 @@ pub(super) async fn run_replay(mut replay: PageReplay) -> Bytes {
 }
 
 /// Supplies the blocks of layers.
-pub(crate) trait BlockProvider: Sized + Send + Sync {
+pub trait BlockProvider: Sized + Send + Sync {
     /// Returns a block if that needs no I/O.
     fn get_cached(&self, layer: &Layer, address: BlockAddress) -> Option<Block>;
 
@@ -219,7 +219,7 @@ pub(crate) trait BlockProvider: Sized + Send + Sync {
 }
 
 /// One run of a search.
-pub(crate) struct Attempt<'a, P> {
+pub struct Attempt<'a, P> {
     provider: &'a P,
     /// `None` if no fetch will follow.
     pinned: Option<&'a PinnedBlocks>,
@@ -292,7 +292,7 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
 
 /// Serves reads of single pages through the shared cache.
 #[derive(Clone, Copy)]
-pub(crate) struct CacheProvider<'a> {
+pub struct CacheProvider<'a> {
     pub store: &'a LayerStore,
     pub priority: Priority,
 }
@@ -370,7 +370,7 @@ async fn fetch_block(
 
 /// Serves a job that reads layers in page order. It reads ahead, and leaves the pages in the
 /// shared cache as they are.
-pub(crate) struct ScanProvider<'a> {
+pub struct ScanProvider<'a> {
     store: &'a LayerStore,
     priority: Priority,
     window_bytes: u64,

@@ -55,7 +55,7 @@ const SPARE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Layer files that a former process, an earlier attachment or a prefetch left for the next
 /// attachment of their database.
-pub(crate) struct SpareDirectory {
+pub struct SpareDirectory {
     pub path: PathBuf,
     pub files: Vec<DirectoryEntry>,
     reservation: Reservation,
@@ -63,7 +63,7 @@ pub(crate) struct SpareDirectory {
     check_time: Instant,
 }
 
-pub(crate) struct DiskCache {
+pub struct DiskCache {
     pub(super) disk: Arc<dyn Disk>,
     limit_bytes: u64,
     budget: Arc<ByteBudget>,

@@ -23,7 +23,7 @@ use crate::Result;
 const MERGE_BYTES_PER_RUN: u64 = 96 << 10;
 const MIN_MERGED_RUN_COUNT: usize = 4;
 
-pub(crate) struct LargeCommit<'a> {
+pub struct LargeCommit<'a> {
     store: &'a Arc<LayerStore>,
     options: OutputOptions,
     temporary_files: TemporaryFiles<'a>,

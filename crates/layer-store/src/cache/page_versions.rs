@@ -30,7 +30,7 @@ const MIN_WORK_FOR_REPLACEMENT: usize = CHUNK_WORK / 2;
 const OVERWRITTEN_RATE_FACTOR: f32 = 0.25;
 
 /// The cache entry of one page, as one read found it.
-pub(crate) struct VersionEntry<'a> {
+pub struct VersionEntry<'a> {
     cache: &'a BlockCache,
     key: BaseKey,
     /// The start and end of the cached version.

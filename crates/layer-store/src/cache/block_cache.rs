@@ -130,11 +130,11 @@ fn count_dependent_pages(address: BlockAddress) -> f32 {
 }
 
 /// A layer whose blocks can be verified.
-pub(crate) trait CachedLayer: LayerHandle {
+pub trait CachedLayer: LayerHandle {
     fn get_identity(&self) -> LayerIdentity;
 }
 
-pub(crate) struct BlockCache {
+pub struct BlockCache {
     pub(super) entries: SampledCache<BaseKey, Entry>,
     /// The summaries that layer handles hold.
     pinned_memory: Arc<ByteBudget>,

@@ -15,7 +15,7 @@ const PEAK_DECAY_DIVISOR: u64 = 128;
 /// It is a sixteenth of the pool of the smallest server.
 const MIN_CACHE_BYTES: u64 = 2 << 20;
 
-pub(crate) struct MemoryPool {
+pub struct MemoryPool {
     total_bytes: u64,
     /// The part of `final_flushes` that is outside `total_bytes`.
     final_flush_headroom_bytes: u64,
