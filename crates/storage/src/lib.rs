@@ -7,7 +7,12 @@
 
 mod attachment;
 mod engine;
+mod history;
+mod ingest;
+mod maintenance;
+mod metadata;
 mod prefetch;
+mod view;
 
 pub use attachment::{
     Attachment, ChangeQuery, CommitTicket, PendingEpoch, SigningKeyCheck, TokenPermit,

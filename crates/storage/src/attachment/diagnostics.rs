@@ -80,7 +80,7 @@ impl Attachment {
     /// Raises the read rate before the next sample, which is at most a second away.
     /// The cache would otherwise evict the first pages
     /// that it fetches for a database which has just become busy.
-    pub(super) fn raise_read_rate(&self) {
+    pub(crate) fn raise_read_rate(&self) {
         let read_count =
             self.read_count.get().saturating_sub(self.sampled_read_count.load(Ordering::Relaxed));
         if read_count.is_multiple_of(READS_PER_RATE_UPDATE) {

@@ -10,39 +10,12 @@
 //! Lock order: `applied`, then `admission` or `map_lock`. No synchronous lock is held across an
 //! await.
 
-mod backpressure;
-mod branch;
-mod commit_digests;
-mod commit_stream;
-mod commit_ticket;
-mod compaction;
 mod diagnostics;
-mod epoch_history;
-mod erasure;
-mod flush;
-pub(crate) mod garbage_collection;
-mod ingest;
-mod limits;
-mod lsn_waiters;
-mod maintenance;
-mod manifest_update;
-mod open_layers;
-mod page_listing;
 mod panic_backoff;
-mod pending_holds;
-mod read;
-mod resend;
-mod revocation;
-mod rewrite;
 pub(crate) mod schema_rewind;
 mod services;
 mod shutdown;
-mod stream_memory;
 mod tasks;
-mod upgrade;
-mod usage;
-mod versions;
-mod writer;
 
 use std::sync::{
     Arc, OnceLock,
@@ -59,84 +32,84 @@ use pagestore_types::{
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::{
-    ingest::{AdmissionState, AppliedState},
-    maintenance::MaintenanceState,
-    shutdown::Shutdown,
+use self::shutdown::Shutdown;
+use crate::{
+    Result,
+    ingest::queue::{AdmissionState, AppliedState},
+    maintenance::scheduler::MaintenanceState,
 };
-use crate::Result;
 
-pub(crate) use commit_digests::CommitDigests;
-pub use commit_ticket::CommitTicket;
-pub(crate) use epoch_history::record_writer_epoch;
-pub(crate) use garbage_collection::expire_whole_files;
-pub(crate) use manifest_update::{CommittedManifest, get_coverage};
-pub use revocation::{SigningKeyCheck, TokenPermit, TokenValidity};
+pub(crate) use crate::history::retention::expire_whole_files;
+pub use crate::history::versions::ChangeQuery;
+pub(crate) use crate::ingest::commit_digests::CommitDigests;
+pub use crate::ingest::commit_ticket::CommitTicket;
+pub use crate::ingest::writer::{PendingEpoch, WriterCondition};
+pub(crate) use crate::metadata::manifest_update::{CommittedManifest, get_coverage};
+pub use crate::metadata::revocation::{SigningKeyCheck, TokenPermit, TokenValidity};
+pub(crate) use crate::view::epoch_history::record_writer_epoch;
 pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
-pub use versions::ChangeQuery;
-pub use writer::{PendingEpoch, WriterCondition};
 
 /// What has become durable. The two fields change in log order.
 #[derive(Clone)]
-struct DurableState {
-    commit: CommitInfo,
-    writer_epochs: Arc<Vec<WriterEpochStart>>,
+pub(crate) struct DurableState {
+    pub(crate) commit: CommitInfo,
+    pub(crate) writer_epochs: Arc<Vec<WriterEpochStart>>,
 }
 
 /// The children of the store's root scope, in the order in which shutdown cancels them.
-struct Scopes {
-    requests: TaskScope,
-    maintenance: TaskScope,
-    ingest: TaskScope,
-    flush: TaskScope,
+pub(crate) struct Scopes {
+    pub(crate) requests: TaskScope,
+    pub(crate) maintenance: TaskScope,
+    pub(crate) ingest: TaskScope,
+    pub(crate) flush: TaskScope,
 }
 
 pub struct Attachment {
     pub(crate) store: Arc<LayerStore>,
-    services: Arc<AttachmentServices>,
-    scopes: Scopes,
-    map: ArcSwapOption<FileMap>,
+    pub(crate) services: Arc<AttachmentServices>,
+    pub(crate) scopes: Scopes,
+    pub(crate) map: ArcSwapOption<FileMap>,
     /// Serializes the writers of `map`.
-    map_lock: Mutex<()>,
+    pub(crate) map_lock: Mutex<()>,
     /// A copy of the LSN in `durable` that reads load without a lock.
-    durable_lsn: AtomicU64,
-    durable: watch::Sender<DurableState>,
-    lsn_waiters: lsn_waiters::LsnWaiters,
-    admission: Mutex<AdmissionState>,
-    applied: Mutex<AppliedState>,
-    manifest: ArcSwap<CommittedManifest>,
+    pub(crate) durable_lsn: AtomicU64,
+    pub(crate) durable: watch::Sender<DurableState>,
+    pub(crate) lsn_waiters: crate::view::lsn_waiters::LsnWaiters,
+    pub(crate) admission: Mutex<AdmissionState>,
+    pub(crate) applied: Mutex<AppliedState>,
+    pub(crate) manifest: ArcSwap<CommittedManifest>,
     /// Held from the choice of the next manifest until its layer map is published.
-    manifest_lock: tokio::sync::Mutex<()>,
-    flush_lock: tokio::sync::Mutex<()>,
-    history_update_queues: garbage_collection::HistoryUpdateQueues,
+    pub(crate) manifest_lock: tokio::sync::Mutex<()>,
+    pub(crate) flush_lock: tokio::sync::Mutex<()>,
+    pub(crate) history_update_queues: crate::history::retention::HistoryUpdateQueues,
     /// The version of the retention below format level 3, where the manifest has none.
-    unstored_retention_version: AtomicU64,
-    pending_holds: pending_holds::PendingHolds,
+    pub(crate) unstored_retention_version: AtomicU64,
+    pub(crate) pending_holds: crate::history::pending_holds::PendingHolds,
     /// Held by a listing that sorts the pages of large memory layers.
-    listing_lock: tokio::sync::Mutex<()>,
-    is_flush_scheduled: AtomicBool,
-    maintenance: MaintenanceState,
-    reference_searches: branch::ReferenceSearchSchedule,
+    pub(crate) listing_lock: tokio::sync::Mutex<()>,
+    pub(crate) is_flush_scheduled: AtomicBool,
+    pub(crate) maintenance: MaintenanceState,
+    pub(crate) reference_searches: crate::history::branch::ReferenceSearchSchedule,
     /// Set when shutdown begins.
-    shutdown: OnceLock<Shutdown>,
-    last_error: Mutex<Option<String>>,
-    read_count: Counter,
+    pub(crate) shutdown: OnceLock<Shutdown>,
+    pub(crate) last_error: Mutex<Option<String>>,
+    pub(crate) read_count: Counter,
     /// The value of `read_count` at the last sample of the read rate.
-    sampled_read_count: AtomicU64,
+    pub(crate) sampled_read_count: AtomicU64,
     /// `ingested_bytes` and the page count at that sample.
-    sampled_ingest: Mutex<(u64, u64)>,
+    pub(crate) sampled_ingest: Mutex<(u64, u64)>,
     /// Unlike `read_count`, it excludes the lookups of reads that were repeated or refused.
-    served_page_count: Counter,
-    ingested_bytes: Counter,
+    pub(crate) served_page_count: Counter,
+    pub(crate) ingested_bytes: Counter,
     /// The usage of earlier attachments.
-    initial_usage: UsageCounters,
+    pub(crate) initial_usage: UsageCounters,
     /// For how long the usage that no manifest has is known to have been large.
-    unsaved_usage_age_ms: AtomicU64,
-    limits: limits::LimitState,
-    start_time: tokio::time::Instant,
-    token_permits: revocation::TokenPermits,
-    schema_rewinds: schema_rewind::SchemaRewinds,
+    pub(crate) unsaved_usage_age_ms: AtomicU64,
+    pub(crate) limits: crate::metadata::limits::LimitState,
+    pub(crate) start_time: tokio::time::Instant,
+    pub(crate) token_permits: crate::metadata::revocation::TokenPermits,
+    pub(crate) schema_rewinds: schema_rewind::SchemaRewinds,
 }
 
 impl Attachment {
@@ -232,7 +205,7 @@ impl Attachment {
     }
 
     #[inline]
-    fn ensure_active(&self) -> Result<()> {
+    pub(crate) fn ensure_active(&self) -> Result<()> {
         if self.is_active() { Ok(()) } else { Err(self.store.create_refusal()) }
     }
 
@@ -241,7 +214,7 @@ impl Attachment {
     }
 
     /// Publishes a new version of the layer map, unless shutdown has removed the map.
-    fn update_map(&self, change: impl FnOnce(&mut FileMap)) {
+    pub(crate) fn update_map(&self, change: impl FnOnce(&mut FileMap)) {
         let _writer = self.map_lock.lock();
         if let Some(map) = self.map.load_full() {
             let mut map = FileMap::clone(&map);
@@ -253,7 +226,7 @@ impl Attachment {
         }
     }
 
-    fn record_background_error(&self, activity: &str, error: &ApiError) {
+    pub(crate) fn record_background_error(&self, activity: &str, error: &ApiError) {
         if self.is_active() {
             tracing::warn!(database_id = %self.get_id(), %error, "{activity} failed");
             self.store.counters.background_errors.add(1);

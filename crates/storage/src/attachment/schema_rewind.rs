@@ -37,7 +37,7 @@ enum Schema {
     Unknown,
 }
 
-pub(super) struct SchemaRewinds {
+pub(crate) struct SchemaRewinds {
     /// No rewind above this LSN has replaced a schema.
     upper_bound_lsn: AtomicU64,
     /// The last rewind that this attachment has seen replace a schema.

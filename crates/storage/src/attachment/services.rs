@@ -12,10 +12,11 @@ use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
-use super::{
-    SigningKeyCheck, open_layers::OpenLayers, panic_backoff::PanicBackoffs, resend::BYTES_PER_CHECK,
+use super::{SigningKeyCheck, panic_backoff::PanicBackoffs};
+use crate::{
+    StorageConfig,
+    ingest::{open_layers::OpenLayers, resend::BYTES_PER_CHECK},
 };
-use crate::StorageConfig;
 
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
 const MAX_FOREGROUND_HANDOVER_COUNT: u64 = 16;
@@ -30,12 +31,12 @@ pub(crate) struct AttachmentServices {
     pub active_count: AtomicU64,
     pub failures: Failures,
     pub default_limits: ArcSwap<DatabaseLimits>,
-    pub(super) is_signing_key_accepted: SigningKeyCheck,
-    pub(super) compactions: Resource,
-    pub(super) releases: Resource,
+    pub(crate) is_signing_key_accepted: SigningKeyCheck,
+    pub(crate) compactions: Resource,
+    pub(crate) releases: Resource,
     /// For small final flushes alone, while the commits of a store outage fill `final_flush_bytes`.
-    pub(super) final_flush_reserve: Resource,
-    pub(super) resend_checks: Resource,
+    pub(crate) final_flush_reserve: Resource,
+    pub(crate) resend_checks: Resource,
     foreground_handovers: Resource,
 }
 
@@ -46,7 +47,7 @@ pub(crate) struct Failures {
     pub database_ids: Mutex<Vec<DatabaseId>>,
     /// The last known manifest version, until the manifest has been read again.
     pub manifest_versions: Mutex<BTreeMap<DatabaseId, u64>>,
-    pub(super) panic_backoffs: PanicBackoffs,
+    pub(crate) panic_backoffs: PanicBackoffs,
 }
 
 impl AttachmentServices {

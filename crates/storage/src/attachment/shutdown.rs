@@ -36,8 +36,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Attachment, DurableState, flush::iter_frozen_contents};
-use crate::Result;
+use super::{Attachment, DurableState};
+use crate::{Result, ingest::flush::iter_frozen_contents};
 
 const INGEST_TIMEOUT: Duration = Duration::from_secs(3);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -73,7 +73,7 @@ struct Progress {
     is_finished: bool,
 }
 
-pub(super) struct Shutdown {
+pub(crate) struct Shutdown {
     mode: ShutdownMode,
     progress: watch::Sender<Progress>,
 }

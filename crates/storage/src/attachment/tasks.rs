@@ -18,7 +18,7 @@ use crate::Result;
 
 impl Attachment {
     /// Runs `task` in the background. If the gate is closed, shutdown takes over its work.
-    pub(super) fn spawn_task(
+    pub(crate) fn spawn_task(
         self: &Arc<Self>,
         scope: &TaskScope,
         priority: Priority,
@@ -29,7 +29,7 @@ impl Attachment {
     }
 
     /// Runs `task` to completion even if the caller stops polling, and returns its result.
-    pub(super) async fn run_task<T: Send + 'static>(
+    pub(crate) async fn run_task<T: Send + 'static>(
         self: &Arc<Self>,
         scope: &TaskScope,
         priority: Priority,
@@ -52,7 +52,7 @@ impl Attachment {
         })
     }
 
-    pub(super) fn abandon_after_panic(self: &Arc<Self>, name: &'static str) {
+    pub(crate) fn abandon_after_panic(self: &Arc<Self>, name: &'static str) {
         let (store, database_id) = (&self.store, self.get_id());
         tracing::error!(%database_id, task = name, "attaching again after a panic");
         store.counters.background_errors.add(1);

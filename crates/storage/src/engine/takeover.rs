@@ -31,10 +31,10 @@ use super::{manifest_check::check_manifest_is_current, replay::Replay};
 use crate::{
     AttachMode, Attachment, Result,
     attachment::{
-        AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files,
-        garbage_collection::start_retention_versions, get_coverage,
+        AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files, get_coverage,
         schema_rewind::start_rewind_records,
     },
+    history::retention::start_retention_versions,
 };
 
 /// Attaches that lose this many races in a row fail with a retryable error.

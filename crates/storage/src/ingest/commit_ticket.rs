@@ -16,19 +16,18 @@ use std::{
 use pagestore_types::{ApiError, Lsn};
 use tokio::sync::oneshot;
 
-use super::Attachment;
-use crate::Result;
+use crate::{Result, attachment::Attachment};
 
 /// Resolves to the durable LSN that acknowledges a commit. It must be polled or dropped, or the
 /// commit may not be applied until a later one is.
 pub struct CommitTicket {
     reply: oneshot::Receiver<Result<Lsn>>,
     /// The attachment and the number of the entry, while this ticket is responsible for applying it.
-    pub(super) entry: Option<(Arc<Attachment>, u64)>,
+    pub(crate) entry: Option<(Arc<Attachment>, u64)>,
 }
 
 impl CommitTicket {
-    pub(super) fn create() -> (oneshot::Sender<Result<Lsn>>, Self) {
+    pub(crate) fn create() -> (oneshot::Sender<Result<Lsn>>, Self) {
         let (sender, reply) = oneshot::channel();
         (sender, Self { reply, entry: None })
     }

@@ -13,7 +13,7 @@ use pagestore_layer_store::Priority;
 use pagestore_manifest::Manifest;
 use pagestore_types::{DatabaseUsage, UsageCounters, envelope::FormatLevel};
 
-use super::Attachment;
+use crate::attachment::Attachment;
 
 /// Usage gets a manifest write of its own once it has exceeded one of these for [`SAVE_DELAY`]. Less
 /// usage costs less than that write.
@@ -47,7 +47,7 @@ impl Attachment {
     }
 
     /// Adds the usage to a manifest that is about to be stored.
-    pub(super) fn record_usage(&self, manifest: &mut Manifest) {
+    pub(crate) fn record_usage(&self, manifest: &mut Manifest) {
         if self.store.get_format_level() >= FormatLevel::V2 {
             manifest.usage = self.get_usage_counters();
         }

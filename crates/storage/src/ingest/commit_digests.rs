@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use pagestore_manifest::Manifest;
 use pagestore_types::{CommitDigest, Lsn, envelope::FormatLevel};
 
-use super::Attachment;
+use crate::attachment::Attachment;
 
 /// Each adds about 12 bytes to every write of the manifest.
 const FLUSHED_DIGEST_COUNT: usize = 256;
@@ -60,7 +60,7 @@ impl CommitDigests {
 }
 
 impl Attachment {
-    pub(super) fn store_digests(&self, manifest: &mut Manifest) {
+    pub(crate) fn store_digests(&self, manifest: &mut Manifest) {
         self.admission.lock().digests.store_digests(manifest, self.store.get_format_level());
     }
 }

@@ -7,12 +7,11 @@ use pagestore_layers::{CompactionJob, LayerHandle};
 use pagestore_manifest::LayerDescriptor;
 use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
 
-use super::Attachment;
-use crate::Result;
+use crate::{Result, attachment::Attachment};
 
 impl Attachment {
     /// Runs one step of splits at `erasure_lsn`, and returns whether there was one.
-    pub(super) async fn split_expiring_deltas(self: &Arc<Self>, erasure_lsn: Lsn) -> Result<bool> {
+    pub(crate) async fn split_expiring_deltas(self: &Arc<Self>, erasure_lsn: Lsn) -> Result<bool> {
         let (map, split_lsn) = (self.load_map()?, &self.maintenance.split_lsn);
         let lsn = erasure_lsn.min(map.oldest_lsn);
         // The search visits every partition.
@@ -38,7 +37,7 @@ impl Attachment {
 
     /// Tries an image of each partition in which damage blocks garbage collection, and returns whether
     /// one succeeded. The files that an unreadable page needs stay, so a restored object repairs it.
-    pub(super) async fn create_images_above_damage(
+    pub(crate) async fn create_images_above_damage(
         self: &Arc<Self>,
         erasure_lsn: Lsn,
     ) -> Result<bool> {
@@ -60,7 +59,7 @@ impl Attachment {
     }
 
     /// Returns the arguments for [`Self::prune_file`], oldest first. They pin no object.
-    pub(super) fn list_prunable_files(&self, erasure_lsn: Lsn) -> Result<Vec<LayerDescriptor>> {
+    pub(crate) fn list_prunable_files(&self, erasure_lsn: Lsn) -> Result<Vec<LayerDescriptor>> {
         let map = self.load_uncollected_map()?;
         // After a rollback, release 0.2.0 could take a pruned file for the history of its LSN range.
         if !map.has_expired_history() || self.store.get_format_level() < FormatLevel::V3 {
@@ -71,7 +70,7 @@ impl Attachment {
     }
 
     /// Later files go first, since their new images make the records in earlier ones unused.
-    pub(super) async fn prune_file(self: &Arc<Self>, file: &LayerDescriptor) -> Result<()> {
+    pub(crate) async fn prune_file(self: &Arc<Self>, file: &LayerDescriptor) -> Result<()> {
         let step = self.run_planned_jobs(|map| {
             let input = map.find_file(file).filter(|layer| !layer.is_damaged()).cloned();
             Box::new(input.map(|input| CompactionJob::Prune { input }).into_iter())

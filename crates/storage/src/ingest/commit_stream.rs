@@ -31,14 +31,16 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use super::{
-    Attachment,
-    ingest::AdmissionState,
-    resend::RecordComparison,
-    revocation::check_token_generation,
-    stream_memory::{CHECK_INTERVAL, MIN_PART_BYTES, Part, Slice, StreamMemory},
+use crate::{
+    Result,
+    attachment::Attachment,
+    ingest::{
+        queue::AdmissionState,
+        resend::RecordComparison,
+        stream_memory::{CHECK_INTERVAL, MIN_PART_BYTES, Part, Slice, StreamMemory},
+    },
+    metadata::revocation::check_token_generation,
 };
-use crate::Result;
 
 /// A stream is dropped if its next part does not arrive within this time.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
@@ -49,7 +51,7 @@ const MAX_QUEUED_PART_COUNT: usize = 8;
 /// A request waits this long for the stream's task. The client then repeats it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub(super) struct CommitStream {
+pub(crate) struct CommitStream {
     id: StreamId,
     epoch: WriterEpoch,
     header: CommitHeader,
@@ -66,13 +68,13 @@ pub(super) struct CommitStream {
 impl AdmissionState {
     /// Ends the stream, which another write has superseded.
     #[inline]
-    pub(super) fn end_stream(&mut self) {
+    pub(crate) fn end_stream(&mut self) {
         if let Some(stream) = self.stream.take() {
             stream.replacement_signal.notify_one();
         }
     }
 
-    pub(super) fn end_revoked_streams(&mut self, token_generation: u64) {
+    pub(crate) fn end_revoked_streams(&mut self, token_generation: u64) {
         let is_revoked = |stream: &mut Arc<CommitStream>| {
             stream.token_generation.is_some_and(|generation| generation < token_generation)
         };
@@ -465,7 +467,7 @@ impl Attachment {
     }
 
     /// Makes `commit`, which the stored manifest and the map have, the end of the log.
-    pub(super) fn publish_streamed_commit(&self, commit: CommitInfo) {
+    pub(crate) fn publish_streamed_commit(&self, commit: CommitInfo) {
         let mut applied = self.applied.lock();
         if applied.is_closed {
             return;

@@ -23,7 +23,7 @@ const MAX_OLD_EPOCH_COUNT: usize = 96;
 /// Leaves room for many appends between two trims.
 const MAX_ENTRY_COUNT: usize = RECENT_EPOCH_COUNT + 4 * MAX_OLD_EPOCH_COUNT;
 
-pub(super) fn get_last_epoch(epochs: &[WriterEpochStart]) -> WriterEpoch {
+pub(crate) fn get_last_epoch(epochs: &[WriterEpochStart]) -> WriterEpoch {
     epochs.last().map_or(WriterEpoch::ZERO, |start| start.epoch)
 }
 
@@ -37,7 +37,7 @@ pub(crate) fn record_writer_epoch(epochs: &mut Vec<WriterEpochStart>, start: Wri
     }
 }
 
-pub(super) fn select_flushed_epochs(epochs: &[WriterEpochStart]) -> Vec<WriterEpochStart> {
+pub(crate) fn select_flushed_epochs(epochs: &[WriterEpochStart]) -> Vec<WriterEpochStart> {
     trim_epochs(epochs, FLUSHED_RECENT_EPOCH_COUNT)
 }
 
@@ -70,7 +70,7 @@ fn trim_epochs(entries: &[WriterEpochStart], recent_count: usize) -> Vec<WriterE
 
 /// Returns the first and the last LSN during `epoch`, if they are remembered. The last LSN of the
 /// current epoch is `durable_lsn`.
-pub(super) fn find_epoch_lsns(
+pub(crate) fn find_epoch_lsns(
     epochs: &[WriterEpochStart],
     durable_lsn: Lsn,
     epoch: WriterEpoch,
@@ -84,7 +84,7 @@ pub(super) fn find_epoch_lsns(
 }
 
 /// Returns whether `lsn` was durable during `epoch`, as far as that is remembered.
-pub(super) fn has_version(
+pub(crate) fn has_version(
     epochs: &[WriterEpochStart],
     durable_lsn: Lsn,
     lsn: Lsn,
@@ -99,7 +99,7 @@ pub(super) fn has_version(
     Some(lsn) <= final_lsn
 }
 
-pub(super) fn may_have_forgotten(epochs: &[WriterEpochStart], epoch: WriterEpoch) -> bool {
+pub(crate) fn may_have_forgotten(epochs: &[WriterEpochStart], epoch: WriterEpoch) -> bool {
     epochs.len() >= FLUSHED_RECENT_EPOCH_COUNT && epoch < epochs[0].epoch
 }
 

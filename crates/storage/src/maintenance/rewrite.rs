@@ -10,8 +10,7 @@ use pagestore_layers::{BlockSource, CommitTable, LayerFileWriter, PageUse, RunPo
 use pagestore_manifest::LayerDescriptor;
 use pagestore_types::{CommitInfo, ErrorCode, Lsn, Operation};
 
-use super::Attachment;
-use crate::Result;
+use crate::{Result, attachment::Attachment};
 
 /// What pruning does to the records of one page.
 enum PageEdit {
@@ -33,7 +32,7 @@ struct Replacement<'a> {
 impl Attachment {
     /// Writes what `layer` has above the first through the second of `lsn_range`. For an image both
     /// are its LSN.
-    pub(super) async fn rewrite_layer(
+    pub(crate) async fn rewrite_layer(
         &self,
         layer: &Arc<Layer>,
         lsn_range: (Lsn, Lsn),
@@ -54,7 +53,7 @@ impl Attachment {
 
     /// Writes what the retained versions need of `layer`. Returns `false`, and writes
     /// nothing, if that is all of it.
-    pub(super) async fn prune_layer(
+    pub(crate) async fn prune_layer(
         &self,
         map: &FileMap,
         layer: &Arc<Layer>,

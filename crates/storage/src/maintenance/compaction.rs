@@ -29,8 +29,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
-use super::Attachment;
-use crate::Result;
+use crate::{Result, attachment::Attachment};
 
 /// A batch is full at this many times the target layer size, which bounds the time of a step.
 const BATCH_LAYER_COUNT: u64 = 4;
@@ -39,7 +38,7 @@ const INDEX_BLOCKS_PER_STEP: usize = 512;
 /// How long a step waits for a flush, after which its images read their pages from the files.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(super) type Jobs<'a> = Box<dyn Iterator<Item = CompactionJob<Layer>> + 'a>;
+pub(crate) type Jobs<'a> = Box<dyn Iterator<Item = CompactionJob<Layer>> + 'a>;
 
 type Versions = FxHashMap<u64, PageVersion>;
 
@@ -56,7 +55,7 @@ struct Batch {
 
 impl Attachment {
     /// Runs the first jobs that `plan` returns. Returns whether there was one.
-    pub(super) async fn run_planned_jobs(
+    pub(crate) async fn run_planned_jobs(
         self: &Arc<Self>,
         plan: impl Fn(&FileMap) -> Jobs<'_>,
     ) -> Result<bool> {

@@ -14,10 +14,9 @@ use pagestore_layers::{BaseOrigin, PageVersion};
 use pagestore_types::{ApiError, CommitInfo, Lsn};
 use tokio::time::timeout;
 
-use super::Attachment;
-use crate::Result;
+use crate::{Result, attachment::Attachment};
 
-pub(super) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
+pub(crate) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
     ApiError::lsn_expired(format!("lsn {lsn} is below oldest_lsn {oldest_lsn}"))
 }
 
@@ -105,7 +104,7 @@ impl Attachment {
 
     /// Reads `pages` in order to leave their images in the memory layer, so that no client's read
     /// has to replay a long list of records.
-    pub(super) async fn replay_long_pages(self: Arc<Self>, pages: Vec<u64>) {
+    pub(crate) async fn replay_long_pages(self: Arc<Self>, pages: Vec<u64>) {
         let mut provider = ScanProvider::new(&self.store, Priority::Foreground);
         for page in pages {
             let Ok((map, commit)) = self.load_map_at_durable_commit() else { return };
@@ -120,7 +119,7 @@ impl Attachment {
     }
 
     /// Caches the pages that flushes will maintain, while few deltas have to be read for that.
-    pub(super) async fn load_maintained_versions(self: Arc<Self>) {
+    pub(crate) async fn load_maintained_versions(self: Arc<Self>) {
         let store = &self.store;
         let _permit =
             self.services.compactions.acquire(store.get_consumer(Priority::Compaction), 1).await;
@@ -146,7 +145,7 @@ impl Attachment {
         }
     }
 
-    pub(super) fn create_not_durable_error(&self, lsn: Lsn) -> ApiError {
+    pub(crate) fn create_not_durable_error(&self, lsn: Lsn) -> ApiError {
         let durable_lsn = self.get_durable_lsn();
         ApiError::lsn_not_durable(format!("lsn {lsn} is above the durable LSN {durable_lsn}"))
     }
@@ -178,7 +177,7 @@ impl Attachment {
     }
 
     /// Returns the result of `wait`, or `None` after `max_wait`.
-    pub(super) async fn wait_while_active<T>(
+    pub(crate) async fn wait_while_active<T>(
         &self,
         wait: impl Future<Output = T>,
         max_wait: Duration,

@@ -17,8 +17,7 @@ use pagestore_types::{ApiError, DatabaseLimits, DatabaseSettings, envelope::Form
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::{Attachment, ingest::AdmissionState};
-use crate::Result;
+use crate::{Result, attachment::Attachment, ingest::queue::AdmissionState};
 
 /// A database that was idle may use this much of its rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
@@ -26,7 +25,7 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct LimitState {
+pub(crate) struct LimitState {
     has_read_limit: AtomicBool,
     enforced: Mutex<EnforcedLimits>,
 }
@@ -39,7 +38,7 @@ struct EnforcedLimits {
 }
 
 /// A rate limit that has been used up.
-pub(super) struct RateExcess {
+pub(crate) struct RateExcess {
     limit_name: &'static str,
     limit: u64,
     pub delay: Duration,
@@ -98,7 +97,7 @@ impl Attachment {
         self.change_manifest_settings(queue, move |manifest| change(&mut manifest.settings)).await
     }
 
-    pub(super) async fn change_manifest_settings(
+    pub(crate) async fn change_manifest_settings(
         self: &Arc<Self>,
         queue: &Arc<Semaphore>,
         change: impl FnOnce(&mut Manifest) + Send + 'static,
@@ -151,7 +150,7 @@ impl Attachment {
     }
 
     /// Refuses a commit that grows the database to `page_count` pages, if those exceed `max_size_bytes`.
-    pub(super) fn check_size_limit(
+    pub(crate) fn check_size_limit(
         &self,
         admission: &AdmissionState,
         page_count: u64,

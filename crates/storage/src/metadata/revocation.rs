@@ -14,8 +14,7 @@ use pagestore_types::{ApiError, Generation, Timestamp};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep_until};
 
-use super::Attachment;
-use crate::Result;
+use crate::{Result, attachment::Attachment};
 
 /// What limits the effects of a database token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,7 +28,7 @@ pub struct TokenValidity {
 pub type SigningKeyCheck = Arc<dyn Fn(u32) -> bool + Send + Sync>;
 
 /// Fails if `manifest` has revoked `token_generation`. `None` is the admin token.
-pub(super) fn check_token_generation(
+pub(crate) fn check_token_generation(
     manifest: &Manifest,
     token_generation: Option<u64>,
 ) -> Result<()> {
@@ -40,7 +39,7 @@ pub(super) fn check_token_generation(
 }
 
 #[derive(Default)]
-pub(super) struct TokenPermits {
+pub(crate) struct TokenPermits {
     /// Each token generation that has permits, with their number.
     counts: Mutex<Vec<(u64, usize)>>,
     release_signal: Notify,
@@ -67,7 +66,7 @@ impl Drop for TokenPermit {
 
 impl Attachment {
     /// Fails if `token` is revoked, or its signing key is removed. `None` is the admin token.
-    pub(super) fn check_token(
+    pub(crate) fn check_token(
         &self,
         manifest: &Manifest,
         token: Option<TokenValidity>,
@@ -80,7 +79,7 @@ impl Attachment {
     }
 
     /// Returns the ids of the holds whose tokens a rotation of the admin token has ended.
-    pub(super) fn list_holds_of_removed_keys(&self, manifest: &Manifest) -> Vec<u64> {
+    pub(crate) fn list_holds_of_removed_keys(&self, manifest: &Manifest) -> Vec<u64> {
         (manifest.hold_signing_key_ids.iter())
             .filter(|&(_, &key_id)| !(self.services.is_signing_key_accepted)(key_id))
             .map(|(&hold_id, _)| hold_id)

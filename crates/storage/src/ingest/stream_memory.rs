@@ -17,9 +17,9 @@ use pagestore_types::RecordBatch;
 use tokio::time::{Instant, sleep};
 
 /// How often a stream that gets no part checks whether it must store its slice.
-pub(super) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A smaller part counts as this much, which bounds the number of parts.
-pub(super) const MIN_PART_BYTES: usize = 64;
+pub(crate) const MIN_PART_BYTES: usize = 64;
 /// The merge of a larger stream is *long*. Long merges leave room for one other job.
 const MAX_SHORT_MERGE_BYTES: u64 = 256 << 20;
 /// A job is charged at most one part in this many of `stream_jobs`.
@@ -28,10 +28,10 @@ const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Equal shares of `stream_parts` or `stream_jobs`, and of `large_commits`.
 type StreamPermits = [Permit; 2];
-pub(super) type Part = (RecordBatch, StreamPermits);
+pub(crate) type Part = (RecordBatch, StreamPermits);
 
 /// The parts of a stream that have not been sorted yet.
-pub(super) struct Slice {
+pub(crate) struct Slice {
     batches: Vec<RecordBatch>,
     /// An upper bound on their size in a memory layer.
     layer_bytes: u64,
@@ -53,7 +53,7 @@ impl Slice {
     }
 }
 
-pub(super) struct StreamMemory<'a>(pub &'a LayerStore);
+pub(crate) struct StreamMemory<'a>(pub &'a LayerStore);
 
 impl StreamMemory<'_> {
     pub async fn acquire_for_part(&self, batch: RecordBatch) -> Part {

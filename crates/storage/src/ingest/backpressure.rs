@@ -15,9 +15,9 @@ use pagestore_layer_store::{LayerStore, MemoryPool};
 use pagestore_scheduler::{Consumer, Overloaded, Permit, Resource, TokenBucket, WorkClass};
 use tokio::time::{sleep, timeout};
 
-use super::{Attachment, ingest::AdmissionState};
+use crate::{attachment::Attachment, ingest::queue::AdmissionState};
 
-pub(super) const MAX_QUEUED_ENTRY_COUNT: usize = 65_536;
+pub(crate) const MAX_QUEUED_ENTRY_COUNT: usize = 65_536;
 /// A database is charged a quarter more than it uses, up to this. Most small commits then need no
 /// lock that other databases share.
 const MAX_PREPAID_BYTES: u64 = 32 << 10;
@@ -39,7 +39,7 @@ const LONG_STEP_FACTOR: f64 = 8.0;
 const STOP_DEPTH_FACTOR: usize = 2;
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
-pub(super) enum ThrottlingCause {
+pub(crate) enum ThrottlingCause {
     #[error("this database's flushes are behind: it has the limit of {0} unflushed bytes")]
     Flushes(u64),
     #[error("this database's compaction is behind: a read may have to search {0} runs")]
@@ -55,7 +55,7 @@ pub(super) enum ThrottlingCause {
 }
 
 /// The memory of one database's queued commits and memory layers.
-pub(super) struct UnflushedMemory {
+pub(crate) struct UnflushedMemory {
     ordinary: Permit,
     /// A large commit is charged apart, so that it does not throttle other databases.
     large: Permit,
@@ -274,7 +274,7 @@ impl Attachment {
         STOP_DEPTH_FACTOR * self.store.config.compaction.get_max_read_depth()
     }
 
-    pub(super) fn find_throttling_cause(
+    pub(crate) fn find_throttling_cause(
         &self,
         admission: &AdmissionState,
         byte_count: u64,

@@ -24,11 +24,10 @@ use pagestore_types::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{Attachment, read::create_expired_error};
-use crate::Result;
+use crate::{Result, attachment::Attachment, view::read::create_expired_error};
 
 #[derive(Default)]
-pub(super) struct ReferenceSearchSchedule {
+pub(crate) struct ReferenceSearchSchedule {
     /// The next search starts no earlier.
     earliest_time: Mutex<Option<Instant>>,
     /// A search is due even without an object to delete, so that the ids of purged branches do not accumulate.
@@ -183,19 +182,19 @@ impl Attachment {
     }
 
     /// Makes an attach notice a manifest that has lost a branch id or a name version by going back.
-    pub(super) async fn store_current_copy(&self, priority: Priority) -> Result<()> {
+    pub(crate) async fn store_current_copy(&self, priority: Priority) -> Result<()> {
         self.store.store_manifest_copy(priority, &self.manifest.load_full().stored.manifest).await
     }
 
     /// Like [`Self::store_current_copy`], and leaves no older copy from which a recovery could take the
     /// previous settings.
-    pub(super) async fn replace_copies(&self, priority: Priority) -> Result<()> {
+    pub(crate) async fn replace_copies(&self, priority: Priority) -> Result<()> {
         self.store_current_copy(priority).await?;
         self.store.discard_obsolete_copies(priority).await
     }
 
     /// Returns whether objects are waiting for their deletion, and it may be tried now.
-    pub(super) fn is_deletion_due(&self) -> bool {
+    pub(crate) fn is_deletion_due(&self) -> bool {
         let searches = &self.reference_searches;
         let objects = self.store.objects.lock();
         let has_work = searches.has_new_branch.load(Ordering::Relaxed)
@@ -208,7 +207,7 @@ impl Attachment {
 
     /// Returns references that include every layer which was dropped before this call and is still
     /// needed. It removes the ids of purged branches from the manifest.
-    pub(super) async fn find_branch_references(self: &Arc<Self>) -> Result<BranchReferences> {
+    pub(crate) async fn find_branch_references(self: &Arc<Self>) -> Result<BranchReferences> {
         let (searches, min_delay) =
             (&self.reference_searches, self.store.config.orphan_sweep_delay);
         searches.has_new_branch.store(false, Ordering::Relaxed);

@@ -21,8 +21,7 @@ use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
 
-use super::{Attachment, compaction::Jobs};
-use crate::Result;
+use crate::{Result, attachment::Attachment, maintenance::compaction::Jobs};
 
 const EVICTION_CONCURRENCY: usize = 16;
 
@@ -49,7 +48,7 @@ struct JobState {
 }
 
 #[derive(Default)]
-pub(super) struct MaintenanceState {
+pub(crate) struct MaintenanceState {
     /// Indexed by [`Job`].
     jobs: [JobState; 2],
     /// The read depth, or 0 if compaction cannot reduce it.
@@ -170,7 +169,7 @@ impl Attachment {
         }
     }
 
-    pub(super) fn update_read_depth(&self) {
+    pub(crate) fn update_read_depth(&self) {
         let config = &self.store.config;
         let Some(map) = self.map.load_full() else { return };
         let read_depth = map.get_read_depth();
@@ -209,7 +208,7 @@ impl Attachment {
         }
     }
 
-    pub(super) fn schedule_maintenance(self: &Arc<Self>) {
+    pub(crate) fn schedule_maintenance(self: &Arc<Self>) {
         self.schedule_job(Job::Compaction);
     }
 

@@ -17,8 +17,11 @@ use pagestore_types::{
 };
 use rustc_hash::FxHashMap;
 
-use super::{Attachment, CommitTicket, ingest::AdmissionState};
-use crate::Result;
+use crate::{
+    Result,
+    attachment::{Attachment, CommitTicket},
+    ingest::queue::AdmissionState,
+};
 
 /// The records of a batch are sorted by page in groups of this length.
 const GROUP_LENGTH: usize = 1 << 15;
@@ -26,10 +29,10 @@ const MAX_CONCURRENT_PAGE_COUNT: usize = 16;
 /// The memory of a page that is known to equal the stored one.
 const BYTES_PER_PAGE: u64 = 96;
 /// The memory of a check's task and of its barrier.
-pub(super) const BYTES_PER_CHECK: u64 = 2048;
+pub(crate) const BYTES_PER_CHECK: u64 = 2048;
 
 /// The end of the log when a request arrived, and what was known then about the commit at its LSN.
-pub(super) struct ResendCheck {
+pub(crate) struct ResendCheck {
     barrier: CommitTicket,
     epoch: WriterEpoch,
     header: CommitHeader,
@@ -50,7 +53,7 @@ fn create_comparison_error(lsn: Lsn, cause: &str) -> ApiError {
 }
 
 impl Attachment {
-    pub(super) fn create_resend_check(
+    pub(crate) fn create_resend_check(
         self: &Arc<Self>,
         admission: &mut AdmissionState,
         epoch: WriterEpoch,
@@ -73,7 +76,7 @@ impl Attachment {
     }
 
     /// The ticket resolves to the durable LSN if `commit`, which has `digest`, is stored.
-    pub(super) fn start_resend_check(
+    pub(crate) fn start_resend_check(
         self: &Arc<Self>,
         check: ResendCheck,
         mut commit: Commit,
@@ -123,7 +126,7 @@ impl Attachment {
 
     /// Returns the durable LSN if the log has a commit of the epoch with the LSNs and the page count
     /// of `check`, or if only the digest of the commit at that LSN can still tell.
-    pub(super) async fn check_resent_header(&self, check: ResendCheck) -> Result<Lsn> {
+    pub(crate) async fn check_resent_header(&self, check: ResendCheck) -> Result<Lsn> {
         let ResendCheck { barrier, epoch, header, stored_digest, _memory } = check;
         let CommitHeader { previous_lsn, lsn, page_count } = header;
         let end_lsn = barrier.await?;
@@ -158,7 +161,7 @@ impl Attachment {
 }
 
 /// Compares validated records, which arrive in order, with the stored commit of the same header.
-pub(super) struct RecordComparison<'a> {
+pub(crate) struct RecordComparison<'a> {
     attachment: &'a Arc<Attachment>,
     header: CommitHeader,
     stored_digest: Option<CommitDigest>,

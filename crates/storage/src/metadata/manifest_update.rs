@@ -19,8 +19,10 @@ use pagestore_manifest::{
 use pagestore_platform::Backoff;
 use pagestore_types::envelope::{FormatLevel, StoredFormat};
 
-use super::{Attachment, ShutdownMode};
-use crate::Result;
+use crate::{
+    Result,
+    attachment::{Attachment, ShutdownMode},
+};
 
 const MAX_CONCURRENT_LIST_UPLOADS: usize = 64;
 
@@ -41,7 +43,7 @@ pub(crate) fn get_coverage(manifest: &Manifest) -> Coverage {
 impl Attachment {
     /// Stores a manifest with `added` instead of `removed` and with `change` applied. It must run
     /// in a task that only shutdown cancels.
-    pub(super) async fn update_manifest(
+    pub(crate) async fn update_manifest(
         self: &Arc<Self>,
         priority: Priority,
         added: Vec<Arc<Layer>>,
@@ -130,7 +132,7 @@ impl Attachment {
     }
 
     /// Stores a copy of the manifest unless this generation has one. Fails only once shutdown has begun.
-    pub(super) async fn ensure_generation_copy(&self, priority: Priority) -> Result<()> {
+    pub(crate) async fn ensure_generation_copy(&self, priority: Priority) -> Result<()> {
         if self.store.has_generation_copy() {
             return Ok(());
         }

@@ -14,13 +14,12 @@ use pagestore_types::{
 };
 use tokio::sync::oneshot;
 
-use super::{
-    Attachment, CommitTicket, DurableState,
-    backpressure::ThrottlingCause,
-    epoch_history::{find_epoch_lsns, get_last_epoch, record_writer_epoch},
-    ingest::AdmissionState,
+use crate::{
+    Result,
+    attachment::{Attachment, CommitTicket, DurableState},
+    ingest::{backpressure::ThrottlingCause, queue::AdmissionState},
+    view::epoch_history::{find_epoch_lsns, get_last_epoch, record_writer_epoch},
 };
-use crate::Result;
 
 const THROTTLED_RETRY_AFTER_MS: u32 = 20;
 
@@ -57,18 +56,18 @@ pub struct PendingEpoch {
 }
 
 /// The caller of [`Attachment::wait_for_admission`].
-pub(super) struct NextWriter {
+pub(crate) struct NextWriter {
     token: Option<WriterToken>,
     reply: oneshot::Sender<PendingEpoch>,
 }
 
 impl DurableState {
-    pub(super) fn get_writer_epoch(&self) -> WriterEpoch {
+    pub(crate) fn get_writer_epoch(&self) -> WriterEpoch {
         get_last_epoch(&self.writer_epochs)
     }
 
     /// Returns the LSN at which `epoch` started, if it is the current one.
-    pub(super) fn check_epoch(&self, epoch: WriterEpoch) -> Result<Lsn> {
+    pub(crate) fn check_epoch(&self, epoch: WriterEpoch) -> Result<Lsn> {
         let (current_epoch, lsns) =
             (self.get_writer_epoch(), find_epoch_lsns(&self.writer_epochs, self.commit.lsn, epoch));
         match lsns {
@@ -88,7 +87,7 @@ impl DurableState {
 
 impl AdmissionState {
     /// Returns whether a commit of `epoch` after `previous_lsn` would continue the log.
-    pub(super) fn is_next_commit(&self, epoch: WriterEpoch, previous_lsn: Lsn) -> bool {
+    pub(crate) fn is_next_commit(&self, epoch: WriterEpoch, previous_lsn: Lsn) -> bool {
         epoch != WriterEpoch::ZERO
             && epoch == get_last_epoch(&self.writer_epochs)
             && previous_lsn == self.last_lsn
@@ -98,7 +97,7 @@ impl AdmissionState {
         self.writer_epochs.iter().find(|start| start.token == token).map(|start| start.epoch)
     }
 
-    pub(super) fn ensure_not_paused(&self) -> Result<()> {
+    pub(crate) fn ensure_not_paused(&self) -> Result<()> {
         if self.is_paused {
             let error = ApiError::throttled(ThrottlingCause::StreamedCommit.to_string());
             return Err(error.with_retry_after_ms(THROTTLED_RETRY_AFTER_MS));
@@ -107,7 +106,7 @@ impl AdmissionState {
     }
 
     /// Bounds the barriers and epochs in the queue, which stay there if their request is cancelled.
-    pub(super) fn ensure_queue_capacity(&self) -> Result<()> {
+    pub(crate) fn ensure_queue_capacity(&self) -> Result<()> {
         if self.is_queue_full() {
             let error = ApiError::throttled(ThrottlingCause::Queue.to_string());
             return Err(error.with_retry_after_ms(THROTTLED_RETRY_AFTER_MS));
@@ -153,7 +152,7 @@ impl Attachment {
         durable.check_epoch(epoch).map(|_| (epoch, durable.commit.lsn))
     }
 
-    pub(super) fn generate_first_epoch(&self, last_epoch: WriterEpoch) -> WriterEpoch {
+    pub(crate) fn generate_first_epoch(&self, last_epoch: WriterEpoch) -> WriterEpoch {
         let environment = &self.store.process.environment;
         generate_first_epoch(
             last_epoch,

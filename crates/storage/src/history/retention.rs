@@ -20,8 +20,11 @@ use pagestore_types::{
 };
 use tokio::{sync::Semaphore, time::Instant};
 
-use super::{Attachment, TokenValidity, read::create_expired_error};
-use crate::Result;
+use crate::{
+    Result,
+    attachment::{Attachment, TokenValidity},
+    view::read::create_expired_error,
+};
 
 /// The limit for database tokens. The admin token has as many again, which they cannot take.
 const MAX_VERSION_HOLD_COUNT: usize = 64;
@@ -40,7 +43,7 @@ const MAX_DURABILITY_MARK_COUNT: usize = 256;
 const MAX_CONCURRENT_HISTORY_UPDATES: usize = 4;
 
 /// Where changes of holds, the retention and other settings wait while their requests can still be cancelled.
-pub(super) struct HistoryUpdateQueues {
+pub(crate) struct HistoryUpdateQueues {
     database_tokens: Arc<Semaphore>,
     admin: Arc<Semaphore>,
     pub settings: Arc<Semaphore>,
@@ -60,7 +63,7 @@ impl Default for HistoryUpdateQueues {
     }
 }
 
-pub(super) fn get_max_hold_count(token: Option<TokenValidity>) -> usize {
+pub(crate) fn get_max_hold_count(token: Option<TokenValidity>) -> usize {
     if token.is_some() { MAX_VERSION_HOLD_COUNT } else { 2 * MAX_VERSION_HOLD_COUNT }
 }
 
@@ -147,12 +150,12 @@ impl Attachment {
         self.set_retention_if(retention_s, |_, _| Ok(())).await
     }
 
-    pub(super) fn get_retention_version(&self, manifest: &Manifest) -> u64 {
+    pub(crate) fn get_retention_version(&self, manifest: &Manifest) -> u64 {
         manifest.retention_version.max(self.unstored_retention_version.load(Ordering::Relaxed))
     }
 
     /// Keeps the version from before a finalization for the next attachment.
-    pub(super) fn store_retention_version(&self, manifest: &mut Manifest) {
+    pub(crate) fn store_retention_version(&self, manifest: &mut Manifest) {
         if self.store.get_format_level() >= FormatLevel::V3 {
             manifest.retention_version = self.get_retention_version(manifest);
         }
@@ -249,7 +252,7 @@ impl Attachment {
     }
 
     /// Replaces the hold with the same id. After an error, `manifest` has lost no unexpired hold.
-    pub(super) fn insert_hold(
+    pub(crate) fn insert_hold(
         &self,
         manifest: &mut Manifest,
         hold: VersionHold,
@@ -304,7 +307,7 @@ impl Attachment {
     }
 
     /// Also stores a copy, so that a manifest that is rebuilt, or goes back, cannot undo `change`.
-    pub(super) async fn update_history_settings(
+    pub(crate) async fn update_history_settings(
         self: &Arc<Self>,
         queue: &Arc<Semaphore>,
         change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
@@ -327,7 +330,7 @@ impl Attachment {
         self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
     }
 
-    pub(super) async fn update_settings(
+    pub(crate) async fn update_settings(
         self: &Arc<Self>,
         change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
     ) -> Result<()> {
@@ -341,12 +344,12 @@ impl Attachment {
             .await
     }
 
-    pub(super) fn has_hold_of_removed_key(&self) -> bool {
+    pub(crate) fn has_hold_of_removed_key(&self) -> bool {
         !self.list_holds_of_removed_keys(&self.manifest.load().stored.manifest).is_empty()
     }
 
     /// Returns whether a whole file has expired since the last collection.
-    pub(super) fn has_expired_file(&self) -> bool {
+    pub(crate) fn has_expired_file(&self) -> bool {
         let now = self.store.process.environment.get_cluster_time().earliest;
         let manifest = &self.manifest.load().stored.manifest;
         self.map
@@ -357,7 +360,7 @@ impl Attachment {
     }
 
     /// Returns whether the retention has passed the commit at which the database was branched.
-    pub(super) fn has_branch_point_expired(&self) -> bool {
+    pub(crate) fn has_branch_point_expired(&self) -> bool {
         let now = self.store.process.environment.get_cluster_time().earliest;
         let manifest = &self.manifest.load().stored.manifest;
         (manifest.branch_point.zip(get_retention_limits(manifest, now)))
@@ -366,7 +369,7 @@ impl Attachment {
 
     /// Numbers the erasure periods by the cluster's time, so that moves do not postpone their end.
     /// Each database has another phase.
-    pub(super) fn get_erasure_period_index(&self) -> Option<u64> {
+    pub(crate) fn get_erasure_period_index(&self) -> Option<u64> {
         let retention_s = self.manifest.load().stored.manifest.retention_s?;
         let period_s = (retention_s / 2).clamp(MIN_ERASURE_PERIOD_S, MAX_ERASURE_PERIOD_S);
         let now_s = self.store.process.environment.get_cluster_time().earliest.0 / 1_000_000;
@@ -374,7 +377,7 @@ impl Attachment {
     }
 
     /// Raises `oldest_lsn` as far as the retention allows.
-    pub(super) async fn expire_history(self: &Arc<Self>) -> Result<()> {
+    pub(crate) async fn expire_history(self: &Arc<Self>) -> Result<()> {
         let store = &self.store;
         if self.has_hold_of_removed_key() {
             self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |_| Ok(())).await?;
@@ -411,7 +414,7 @@ impl Attachment {
     }
 
     /// Drops the files that no retained read needs.
-    pub(super) async fn drop_garbage(self: &Arc<Self>, erasure_lsn: Lsn) -> Result<()> {
+    pub(crate) async fn drop_garbage(self: &Arc<Self>, erasure_lsn: Lsn) -> Result<()> {
         let map = self.load_map()?;
         if map.oldest_lsn == Lsn::ZERO {
             return Ok(());
@@ -430,7 +433,7 @@ impl Attachment {
 
     /// Deletes the objects whose last handle has been dropped, once a manifest copy lacks them too and
     /// no branch needs them.
-    pub(super) async fn delete_unused_objects(self: &Arc<Self>) -> Result<()> {
+    pub(crate) async fn delete_unused_objects(self: &Arc<Self>) -> Result<()> {
         if !self.is_deletion_due() {
             return Ok(());
         }
@@ -469,7 +472,7 @@ impl Attachment {
     ///
     /// It deletes nothing while a listed layer is missing. The manifest may then be an older version,
     /// and the unlisted objects the only copy of the data.
-    pub(super) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
+    pub(crate) async fn sweep_orphans(self: &Arc<Self>) -> Result<()> {
         let (store, start_time) = (&self.store, Instant::now());
         let objects = {
             // While the map is held, none of its layers is deleted, so the listing must have them all.

@@ -78,7 +78,7 @@ impl OpenLayers {
 }
 
 /// Exists from the first entry that a database applies after a freeze until its next freeze.
-pub(super) struct OpenPeriod {
+pub(crate) struct OpenPeriod {
     layers: Arc<OpenLayers>,
     database_id: DatabaseId,
     number: u64,

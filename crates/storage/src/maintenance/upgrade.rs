@@ -9,17 +9,16 @@ use pagestore_layer_store::Layer;
 use pagestore_layers::{CompactionJob, LayerHandle};
 use pagestore_types::envelope::FormatLevel;
 
-use super::Attachment;
-use crate::Result;
+use crate::{Result, attachment::Attachment};
 
 impl Attachment {
-    pub(super) fn has_version_1_layer(&self) -> bool {
+    pub(crate) fn has_version_1_layer(&self) -> bool {
         self.map.load().as_ref().is_some_and(|map| map.iter_version_1_files().next().is_some())
     }
 
     /// Runs one step of rewrites, and returns whether there was one. Unless `is_forced`, the files of
     /// a parent stay shared, because each of its branches would make a copy.
-    pub(super) async fn rewrite_version_1_layers(
+    pub(crate) async fn rewrite_version_1_layers(
         self: &Arc<Self>,
         is_forced: bool,
     ) -> Result<bool> {

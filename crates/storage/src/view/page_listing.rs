@@ -10,8 +10,7 @@ use pagestore_layer_store::{BlockProvider, CacheProvider};
 use pagestore_types::{ErrorCode, Lsn, VersionQuery, WrittenPages};
 use tokio::time::Instant;
 
-use super::{Attachment, read::create_expired_error};
-use crate::Result;
+use crate::{Result, attachment::Attachment, view::read::create_expired_error};
 
 /// A database with more unflushed bytes runs one search at a time.
 const MAX_UNLOCKED_LISTING_BYTES: u64 = 256 << 10;

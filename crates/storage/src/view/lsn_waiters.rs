@@ -13,7 +13,7 @@ use pagestore_types::Lsn;
 use parking_lot::Mutex;
 
 #[derive(Default)]
-pub(super) struct LsnWaiters(Mutex<State>);
+pub(crate) struct LsnWaiters(Mutex<State>);
 
 #[derive(Default)]
 struct State {

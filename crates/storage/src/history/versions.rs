@@ -11,12 +11,14 @@ use pagestore_types::{
 };
 use tokio::sync::oneshot;
 
-use super::{
-    Attachment, DurableState,
-    epoch_history::{has_version, may_have_forgotten},
-    read::create_expired_error,
+use crate::{
+    Result,
+    attachment::{Attachment, DurableState},
+    view::{
+        epoch_history::{has_version, may_have_forgotten},
+        read::create_expired_error,
+    },
 };
-use crate::Result;
 
 /// A change set with more pages than this has no page list.
 const MAX_CHANGED_PAGE_COUNT: usize = 16_384;
@@ -54,7 +56,7 @@ impl ChangeQuery {
 impl Attachment {
     /// Returns the durable state, having confirmed that no other attachment had taken over when
     /// this call began: the log was unsealed and this attachment active at some later time.
-    pub(super) async fn confirm_durable_state(&self) -> Result<DurableState> {
+    pub(crate) async fn confirm_durable_state(&self) -> Result<DurableState> {
         self.ensure_active()?;
         tokio::select! {
             biased;
@@ -71,7 +73,7 @@ impl Attachment {
         Ok(self.create_status(&self.confirm_durable_state().await?))
     }
 
-    pub(super) fn create_status(&self, durable: &DurableState) -> DatabaseStatus {
+    pub(crate) fn create_status(&self, durable: &DurableState) -> DatabaseStatus {
         let manifest = &self.manifest.load().stored.manifest;
         DatabaseStatus {
             id: self.get_id(),
@@ -98,7 +100,7 @@ impl Attachment {
         self.search_version(query).await
     }
 
-    pub(super) async fn search_version(&self, query: VersionQuery) -> Result<CommitInfo> {
+    pub(crate) async fn search_version(&self, query: VersionQuery) -> Result<CommitInfo> {
         let (map, durable_commit) = self.load_map_at_durable_commit()?;
         let is_at_or_before = |lsn, time| {
             lsn <= durable_commit.lsn
@@ -122,7 +124,7 @@ impl Attachment {
     }
 
     /// Returns a map and a durable commit that it holds and has not expired.
-    pub(super) fn load_map_at_durable_commit(&self) -> Result<(Arc<FileMap>, CommitInfo)> {
+    pub(crate) fn load_map_at_durable_commit(&self) -> Result<(Arc<FileMap>, CommitInfo)> {
         let mut commit = self.durable.borrow().commit;
         let map = self.load_map()?;
         if commit.lsn < map.flushed.lsn {

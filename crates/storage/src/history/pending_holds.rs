@@ -12,7 +12,10 @@ use pagestore_types::{Lsn, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::{Attachment, TokenValidity, garbage_collection::get_max_hold_count};
+use crate::{
+    attachment::{Attachment, TokenValidity},
+    history::retention::get_max_hold_count,
+};
 
 const HOLD_RESEND_PERIOD: Duration = Duration::from_secs(10);
 /// The resolution of the store's clock, by which the cluster time of a server can shift.
@@ -35,7 +38,7 @@ struct State {
 }
 
 #[derive(Default)]
-pub(super) struct PendingHolds {
+pub(crate) struct PendingHolds {
     state: Mutex<State>,
     resend_deadline: OnceLock<Instant>,
     /// By this time, the hold that continues the previous attachment's suspension has ended.
@@ -43,7 +46,7 @@ pub(super) struct PendingHolds {
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct HoldRequest {
+pub(crate) struct HoldRequest {
     hold_id: u64,
     number: u64,
     /// The `first_request_number` of the entry that counts this request.
@@ -78,7 +81,7 @@ impl Attachment {
     }
 
     /// Makes `hold` pending, unless the request `is_release` or exceeds the limit on holds.
-    pub(super) fn register_hold_request(
+    pub(crate) fn register_hold_request(
         &self,
         hold: VersionHold,
         token: Option<TokenValidity>,
@@ -114,7 +117,7 @@ impl Attachment {
     }
 
     /// Returns the lowest LSN that a hold which is not stored may need, or `Lsn::MAX`.
-    pub(super) fn get_pending_held_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
+    pub(crate) fn get_pending_held_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
         if self.pending_holds.resend_deadline.get().is_some_and(|&end| Instant::now() < end) {
             return manifest.oldest_lsn;
         }
@@ -122,14 +125,14 @@ impl Attachment {
     }
 
     /// Returns the lowest LSN of the pending holds that this attachment has received, or `Lsn::MAX`.
-    pub(super) fn get_lowest_requested_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
+    pub(crate) fn get_lowest_requested_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
         let state = self.pending_holds.state.lock();
         let entries = state.holds.iter().filter(|it| self.is_hold_acceptable(manifest, it, now));
         entries.map(|entry| entry.hold.lsn).min().unwrap_or(Lsn::MAX)
     }
 
     /// Adds the pending holds to the `manifest` of a release. None weakens a stored hold.
-    pub(super) fn store_pending_holds(&self, manifest: &mut Manifest) {
+    pub(crate) fn store_pending_holds(&self, manifest: &mut Manifest) {
         let now = self.store.process.environment.get_cluster_time().earliest;
         self.store_resend_period(manifest, now);
         for entry in &self.pending_holds.state.lock().holds {
@@ -184,7 +187,7 @@ impl Attachment {
     }
 
     /// Waits for the end of either suspension, if the database has a retention.
-    pub(super) async fn wait_for_resent_holds(&self) {
+    pub(crate) async fn wait_for_resent_holds(&self) {
         let has_retention = self.manifest.load().stored.manifest.retention_s.is_some();
         let PendingHolds { resend_deadline, stored_deadline, .. } = &self.pending_holds;
         let deadline = resend_deadline.get().max(stored_deadline.get());

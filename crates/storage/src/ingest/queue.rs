@@ -24,13 +24,16 @@ use pagestore_scheduler::TokenBucket;
 use pagestore_types::{CommitInfo, Lsn, Timestamp, WriterEpochStart};
 use tokio::{sync::oneshot, task::yield_now, time::Instant};
 
-use super::{
-    Attachment, CommitDigests, CommitTicket, DurableState, ShutdownMode,
-    backpressure::{MAX_QUEUED_ENTRY_COUNT, UnflushedMemory},
-    open_layers::OpenPeriod,
-    record_writer_epoch,
+use crate::{
+    Result,
+    attachment::{
+        Attachment, CommitDigests, CommitTicket, DurableState, ShutdownMode, record_writer_epoch,
+    },
+    ingest::{
+        backpressure::{MAX_QUEUED_ENTRY_COUNT, UnflushedMemory},
+        open_layers::OpenPeriod,
+    },
 };
-use crate::Result;
 
 /// A commit that may need more memory than this takes milliseconds to index. It gets a layer of its
 /// own, which is built in slices before any lock is taken.
@@ -45,7 +48,7 @@ const MAX_TICKET_ENTRY_COUNT: usize = 16;
 
 const APPLY_FAILPOINT: &str = "ingest.before_apply";
 
-pub(super) struct LoggedEntry {
+pub(crate) struct LoggedEntry {
     pub payload: LogPayload,
     /// The memory that was charged at its admission.
     pub charged_bytes: u64,
@@ -59,7 +62,7 @@ struct QueuedEntry {
 }
 
 /// The end of the log, including entries that are not durable yet.
-pub(super) struct AdmissionState {
+pub(crate) struct AdmissionState {
     pub is_closed: bool,
     pub has_opened_writer: bool,
     /// The last commit stream that was begun.
@@ -145,7 +148,7 @@ impl AdmissionState {
     }
 }
 
-pub(super) struct AppliedState {
+pub(crate) struct AppliedState {
     pub is_closed: bool,
     pub open_layer: Option<Arc<MemoryLayer>>,
     /// The durable state at the last freeze, which is what a flush stores.
@@ -163,7 +166,7 @@ impl AppliedState {
 impl Attachment {
     /// Queues a payload with the memory that was charged for it, or a barrier. The ticket resolves
     /// once it and every earlier entry have been applied.
-    pub(super) fn enqueue(
+    pub(crate) fn enqueue(
         self: &Arc<Self>,
         admission: &mut AdmissionState,
         payload: Option<(LogPayload, u64)>,
@@ -197,12 +200,12 @@ impl Attachment {
     }
 
     /// Only the ingest task performs the failpoint, which may block its thread.
-    pub(super) fn has_apply_failpoint(&self) -> bool {
+    pub(crate) fn has_apply_failpoint(&self) -> bool {
         self.store.process.environment.failpoints.is_armed(APPLY_FAILPOINT, Some(self.get_id()))
     }
 
     /// Makes the ingest task responsible for the queue, until that is empty.
-    pub(super) fn start_ingest_task(self: &Arc<Self>, admission: &mut AdmissionState) {
+    pub(crate) fn start_ingest_task(self: &Arc<Self>, admission: &mut AdmissionState) {
         if !admission.queue.is_empty() && !std::mem::replace(&mut admission.has_ingest_task, true) {
             // If the gate is closed, shutdown is about to refuse the queue.
             let task = self.clone().run_ingest();
@@ -262,7 +265,7 @@ impl Attachment {
     }
 
     /// Completes the entry at the front of the queue. Returns `false` if ingest is closed.
-    pub(super) fn apply_and_acknowledge(
+    pub(crate) fn apply_and_acknowledge(
         self: &Arc<Self>,
         applied: &mut AppliedState,
         payload: Option<LogPayload>,
@@ -365,7 +368,7 @@ impl Attachment {
     }
 
     /// Ends the open layer. It stays in the map, and the next commit opens a new one above it.
-    pub(super) fn freeze(&self, applied: &mut AppliedState) {
+    pub(crate) fn freeze(&self, applied: &mut AppliedState) {
         applied.open_layer = None;
         applied.open_period = None;
         applied.frozen = self.durable.borrow().clone();

@@ -19,18 +19,21 @@ use pagestore_platform::Backoff;
 use pagestore_types::Lsn;
 use tokio::sync::oneshot;
 
-use super::{Attachment, DurableState, epoch_history::select_flushed_epochs};
-use crate::Result;
+use crate::{
+    Result,
+    attachment::{Attachment, DurableState},
+    view::epoch_history::select_flushed_epochs,
+};
 
 impl DurableState {
-    pub(super) fn is_covered_by(&self, manifest: &Manifest) -> bool {
+    pub(crate) fn is_covered_by(&self, manifest: &Manifest) -> bool {
         self.commit.lsn <= manifest.flushed.lsn
             && self.get_writer_epoch() <= manifest.get_writer_epoch()
     }
 }
 
 /// Returns the frozen layers of `map` above `start_lsn` through `end_lsn`.
-pub(super) fn iter_frozen_contents(
+pub(crate) fn iter_frozen_contents(
     map: &FileMap,
     start_lsn: Lsn,
     end_lsn: Lsn,
@@ -94,7 +97,7 @@ impl Attachment {
         }
     }
 
-    pub(super) fn schedule_flush(self: &Arc<Self>) {
+    pub(crate) fn schedule_flush(self: &Arc<Self>) {
         if !self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
             let task = self.clone().run_flushes();
             self.spawn_task(&self.scopes.flush, Priority::Flush, FLUSH_TASK, task);

@@ -1,0 +1,6 @@
+//! The past versions of a database: queries, retention, holds and branches.
+
+pub(crate) mod branch;
+pub(crate) mod pending_holds;
+pub(crate) mod retention;
+pub(crate) mod versions;
