@@ -1,14 +1,18 @@
 //! Backups of one cluster, and their restore into the same or another one.
 
+use std::{fs, path::Path};
+
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_local_cluster::Role;
 use pagestore_types::ErrorCode;
 use serde_json::{Value, json};
 use tokio::process::Command;
 
-use crate::support::{TestCluster, expect_failure, wait_until};
+use crate::{formats::{list_relative_files, read_object, select_fixture_directory, write_file}, support::{TestCluster, expect_failure, wait_until}};
 
 const BACKUP_BUCKET: &str = "pagestore-backup";
+/// Has the backup bucket of each release that has backups, with one file per key.
+const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/backup-fixtures");
 
 async fn start_cluster() -> TestCluster {
     TestCluster::start_with(2, |config| config.has_backup_bucket = true).await
@@ -247,4 +251,66 @@ async fn restore_refuses_swapped_endpoints() {
     command.args(["--s3-endpoints", &urls[1..].join(",")]);
     expect_failure(&mut command, "differ from those the cluster was created with").await;
     assert_eq!(cluster.run_json_command("db list --all").await["databases"][1], Value::Null);
+}
+
+/// Writes a backup and an incremental one, of a database, its branch and an empty database.
+async fn write_backup_fixture(directory: &Path) {
+    let cluster = start_cluster().await;
+    create_counter(&cluster, "parent", 3).await;
+    for command in [
+        "db update parent --retention 100years --max-size 1GiB",
+        "db create empty --protected",
+        "db branch parent branch --lsn 2",
+        "db compact parent",
+    ] {
+        cluster.run_command(command).await;
+    }
+    cluster.call("POST /v1/backups", Value::Null).await;
+    cluster.call("POST /v1/databases/branch/writers", Value::Null).await;
+    cluster.increment_counter("branch", 3).await;
+    cluster.increment_counter("parent", 4).await;
+    cluster.call("POST /v1/backups", Value::Null).await;
+    let bucket = open_bucket(&cluster, BACKUP_BUCKET);
+    for object in bucket.list("").await.unwrap() {
+        write_file(&directory.join(&object.key), &read_object(&bucket, &object.key).await);
+    }
+}
+
+async fn verify_backup_fixture(directory: &Path) {
+    let cluster = start_cluster().await;
+    let bucket = open_bucket(&cluster, BACKUP_BUCKET);
+    for (key, path) in list_relative_files(directory) {
+        bucket.put(&key, fs::read(path).unwrap()).await.unwrap();
+    }
+    for arguments in ["verify", "delete --keep 1", "verify", "restore latest"] {
+        run_backup_command(create_backup_command(&cluster, &cluster, arguments), &[]).await;
+    }
+    for (name, lsns) in [("parent", 1..=4), ("branch", 2..=3)] {
+        assert_eq!(cluster.get(&format!("/v1/databases/{name}")).await["durable_lsn"], *lsns.end());
+        for lsn in lsns {
+            cluster.assert_counter(name, lsn).await;
+        }
+    }
+    let parent = cluster.get("/v1/databases/parent").await;
+    assert_eq!(parent["retention_s"], 3_155_760_000_u64);
+    assert_eq!(parent["max_size_bytes"], 1 << 30);
+    assert_eq!(cluster.get("/v1/databases/empty").await["is_protected"], true);
+}
+
+#[tokio::test]
+async fn every_committed_backup_fixture_is_restored() {
+    let entries: Vec<_> = fs::read_dir(FIXTURES_DIRECTORY).unwrap().collect();
+    assert!(!entries.is_empty());
+    for entry in entries {
+        verify_backup_fixture(&entry.unwrap().path()).await;
+    }
+}
+
+/// With `SAVE_FIXTURE=NAME`, the fixture is kept in `tests/backup-fixtures/NAME`.
+#[tokio::test]
+async fn backup_fixture_written_by_this_build_is_restored() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = select_fixture_directory(FIXTURES_DIRECTORY, temporary_directory.path());
+    write_backup_fixture(&directory).await;
+    verify_backup_fixture(&directory).await;
 }

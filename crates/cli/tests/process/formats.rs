@@ -286,11 +286,7 @@ fn a_committed_fixture_has_the_latest_manifest_version() {
 #[tokio::test]
 async fn fixture_written_by_this_build_is_readable() {
     let temporary_directory = tempfile::tempdir().unwrap();
-    let directory = match std::env::var_os("SAVE_FIXTURE") {
-        Some(name) => Path::new(FIXTURES_DIRECTORY).join(name),
-        None => temporary_directory.path().join("fixture"),
-    };
-    assert!(!directory.exists(), "a fixture is never replaced");
+    let directory = select_fixture_directory(FIXTURES_DIRECTORY, temporary_directory.path());
     write_fixture(&directory).await;
     verify_fixture(&directory).await;
 }
@@ -354,13 +350,23 @@ pub(crate) async fn read_object(bucket: &Bucket, key: &str) -> Vec<u8> {
     bucket.get(key).await.unwrap().expect(key).content.into()
 }
 
-fn write_file(path: &Path, content: &[u8]) {
+pub(crate) fn write_file(path: &Path, content: &[u8]) {
     fs::create_dir_all(path.parent().unwrap()).unwrap();
     fs::write(path, content).unwrap();
 }
 
 /// Maps the path relative to `directory` of each file under it to the full path.
-fn list_relative_files(directory: &Path) -> BTreeMap<String, PathBuf> {
+pub(crate) fn list_relative_files(directory: &Path) -> BTreeMap<String, PathBuf> {
     let get_name = |path: &Path| path.strip_prefix(directory).unwrap().display().to_string();
     list_files(directory).into_iter().map(|path| (get_name(&path), path)).collect()
+}
+
+/// Returns the directory in `parent` that `SAVE_FIXTURE` names, or else one in `temporary_directory`.
+pub(crate) fn select_fixture_directory(parent: &str, temporary_directory: &Path) -> PathBuf {
+    let directory = match std::env::var_os("SAVE_FIXTURE") {
+        Some(name) => Path::new(parent).join(name),
+        None => temporary_directory.join("fixture"),
+    };
+    assert!(!directory.exists(), "a fixture is never replaced");
+    directory
 }
