@@ -18,8 +18,15 @@ impl FormatLevel {
     pub const V2: Self = Self(2);
     /// The formats of release 0.3.0.
     pub const V3: Self = Self(3);
+    /// Manifests and the catalog have tagged fields.
+    pub const V4: Self = Self(4);
     /// The highest level that this build reads and writes.
     pub const LATEST: Self = Self::V3;
+
+    /// Returns whether the latest formats may be written. Until then, a rollback to release 0.3.0 is possible.
+    pub fn is_finalized(self) -> bool {
+        self >= Self::LATEST
+    }
 }
 
 impl Default for FormatLevel {

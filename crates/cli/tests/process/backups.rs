@@ -8,7 +8,10 @@ use pagestore_types::ErrorCode;
 use serde_json::{Value, json};
 use tokio::process::Command;
 
-use crate::{formats::{list_relative_files, read_object, select_fixture_directory, write_file}, support::{TestCluster, expect_failure, wait_until}};
+use crate::{
+    formats::{list_relative_files, read_object, select_fixture_directory, write_file},
+    support::{TestCluster, expect_failure, wait_until},
+};
 
 const BACKUP_BUCKET: &str = "pagestore-backup";
 /// Has the backup bucket of each release that has backups, with one file per key.
