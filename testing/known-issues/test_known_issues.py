@@ -1,4 +1,4 @@
-"""Runs the scenarios of current and former known issues that need real processes and an earlier release.
+"""Runs the scenarios of current and former known issues that need real processes.
 
 A scenario asserts the right behavior, and exits with 0 if it holds. With NO_FAULT=1 it omits its trigger.
 """
@@ -20,7 +20,6 @@ RUN_COUNT = 3
 KNOWN_FAILURES = {
     "empty_log_servers_on_older_copy": "a commit is acknowledged during the refusal",
     "standby_behind_load_balancer": "the refusal prevents the takeover by the standby",
-    "undelete_hold_after_rollback": "is above the held LSN",
 }
 
 

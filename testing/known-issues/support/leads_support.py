@@ -1,22 +1,19 @@
 """A cluster on in-memory S3 servers, a barrier for store requests, and a proxy that can delay frames of the binary protocol."""
 
 import base64
-import contextlib
 import json
 import os
 import subprocess
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-import deployment
 from deployment import find_free_port
 from harness import BINARY, wait_until
 from mock_s3 import MockS3, MockS3Deployment, Request, Response
 
 IS_FAULT_ENABLED = os.environ.get("NO_FAULT") != "1"
-OLD_BINARY = Path(os.environ.get("PAGESTORE_OLD", "target/previous/pagestore")).resolve()
 
 
 class RequestBarrier:
@@ -146,16 +143,6 @@ class MockStoreCluster(MockS3Deployment):
 
     def wait_for_server_state(self, server_id: str, state: str, timeout_s: float = 30) -> None:
         wait_until(lambda: self.get_server_info(server_id)["state"] == state, timeout_s, f"state {state} of {server_id}")
-
-
-@contextlib.contextmanager
-def use_previous_release() -> Iterator[None]:
-    """Nodes that are started in this context run $PAGESTORE_OLD."""
-    deployment.BINARY = OLD_BINARY
-    try:
-        yield
-    finally:
-        deployment.BINARY = BINARY
 
 
 def wait_for_command(process: subprocess.Popen, timeout_s: float = 100) -> subprocess.CompletedProcess:
