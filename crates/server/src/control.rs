@@ -6,12 +6,8 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, TryFutureExt};
 use pagestore_lifecycle::{Spawner, TaskError};
 use pagestore_protocol::{
-    CallHeader, ControllerLink, Fence, FencingNumber, MAX_TOKEN_GENERATION, Principal, Response,
-    WriterState,
-    control::{
-        ControllerRequest, DatabaseInfo, DatabaseState, ServerRequest, StreamProgress,
-        WithNameVersion,
-    },
+    CallHeader, Fence, FencingNumber, MAX_TOKEN_GENERATION, Principal, Response, WriterState,
+    control::{ServerRequest, StreamProgress, WithNameVersion},
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, TokenValidity, WriterCondition};
@@ -25,7 +21,6 @@ use crate::{
     token_lifetime::acquire_token_permit,
 };
 
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_HOLD_ATTEMPT_COUNT: usize = 3;
 
 /// What a delayed request must not change after a later one has.
@@ -60,8 +55,14 @@ pub(crate) fn start_administrative_operation(
     let response = {
         let server = server.clone();
         async move {
-            if matches!(request, ServerRequest::Delete) && !has_process_id {
-                Box::pin(confirm_deletion(&server.controllers, database_id)).await?;
+            // Without a process id, the peer may be a controller on a copy of the bucket.
+            if matches!(request, ServerRequest::Delete)
+                && !has_process_id
+                && server.controllers.count_controllers() > 0
+            {
+                return Err(ApiError::permission_denied(
+                    "delete needs a process_id in Hello; send delete_database to the controller",
+                ));
             }
             execute_request(server, Principal::Admin, database_id, request, header).await
         }
@@ -77,23 +78,6 @@ pub(crate) fn start_administrative_operation(
         result
     }));
     Ok(task.unwrap_or_else(move |error| Err(convert_task_error(operation, error))))
-}
-
-/// A controller of release 0.1.0 presents no process id, so it may run on a copy of the bucket. Its
-/// deletion counts only if the catalog of this server's own controllers has it.
-async fn confirm_deletion(controllers: &ControllerLink, id: DatabaseId) -> Result<(), ApiError> {
-    if controllers.count_controllers() == 0 {
-        return Ok(());
-    }
-    let lookup = ControllerRequest::create_lookup(id);
-    let cause = match controllers.call::<DatabaseInfo>(lookup, CONFIRMATION_TIMEOUT).await {
-        Ok(info) if info.state == DatabaseState::Deleting => return Ok(()),
-        Ok(_) => "the request may be from a controller on a copy of the bucket".into(),
-        Err(error) => error.message,
-    };
-    Err(ApiError::unavailable(format!(
-        "this server's controller does not confirm the deletion of database {id}: {cause}"
-    )))
 }
 
 /// Returns the future of a request that a database token may send, and the memory that its task will

@@ -136,22 +136,13 @@ async fn a_client_needs_no_controller_to_recognize_servers_with_other_endpoints(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_deletion_without_a_process_id_needs_the_confirmation_of_the_controller() {
+async fn a_deletion_without_a_process_id_is_refused() {
     let cluster = Cluster::start(1).await;
     let mut counter = cluster.create_counter("orders", 0).await;
     let (id, connection) = (counter.id, cluster.connect("server-0").await.unwrap());
-    let send_deletion = async || {
-        connection.call_server::<()>(id, ServerRequest::Delete, Duration::from_secs(10)).await
-    };
-    assert_eq!(get_error_code(send_deletion().await), Some(ErrorCode::Unavailable));
+    let deletion = connection.call_server::<()>(id, ServerRequest::Delete, Duration::from_secs(10));
+    assert_eq!(get_error_code(deletion.await), Some(ErrorCode::PermissionDenied));
     counter.verify().await;
-
-    let failpoint = cluster.pause_at("delete.before_tombstone", Some(id));
-    tokio::select! {
-        biased;
-        () = failpoint.wait_until_reached() => send_deletion().await.unwrap(),
-        result = cluster.client.purge_database(id) => panic!("{result:?}"),
-    }
 }
 
 #[tokio::test(start_paused = true)]
