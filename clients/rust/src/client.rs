@@ -288,8 +288,8 @@ impl Client {
         database: impl Into<DatabaseSelector>,
         mut update: DatabaseUpdate,
     ) -> Result<UpdatedDatabase, ApiError> {
-        let (mut database, new_name) = (database.into(), update.name.clone());
-        let is_identified = new_name.is_some() && update.request_id.is_some();
+        let mut database = database.into();
+        let is_identified = update.name.is_some() && update.request_id.is_some();
         if database.id.is_none() && !is_identified && !update.is_dry_run {
             match self.get_catalog_entry(database.clone()).await? {
                 info if info.state == DatabaseState::Importing => {
@@ -298,18 +298,10 @@ impl Client {
                 info => database.id = Some(info.id),
             }
         }
-        let new_name = new_name.filter(|_| !update.is_dry_run);
-        if new_name.is_some() {
+        if update.name.is_some() && !update.is_dry_run {
             update.request_id = Some(self.ensure_request_id(update.request_id));
         }
-        let result: UpdatedDatabase =
-            self.call_controller(ControllerRequest::UpdateDatabase { database, update }).await?;
-        if new_name.is_some_and(|name| name != result.info.name) && result.info.name_version == 0 {
-            return Err(ApiError::invalid_argument(
-                "a controller of release 0.1.0 cannot rename a database",
-            ));
-        }
-        Ok(result)
+        self.call_controller(ControllerRequest::UpdateDatabase { database, update }).await
     }
 
     /// Changes the name. The id, the tokens and the open handles of the database stay valid.

@@ -11,10 +11,7 @@ use std::{
 
 use pagestore_protocol::{
     CallHeader, CommitRequest, Request, Response, WriterState,
-    control::{
-        ReservationReply, ReservationRequest, ServerRequest, WithNameVersion,
-        explain_retention_error,
-    },
+    control::{ReservationReply, ReservationRequest, ServerRequest, WithNameVersion},
 };
 use pagestore_types::{
     ApiError, ChangeSet, Commit, CommitInfo, DatabaseDiagnostics, DatabaseId, DatabaseStatus,
@@ -223,8 +220,7 @@ impl Database {
             .await
     }
 
-    /// Returns the next pages from `first_page` on that may have content at the durable `lsn`. A
-    /// server of release 0.1.0 refuses it with `invalid_argument`.
+    /// Returns the next pages from `first_page` on that may have content at the durable `lsn`.
     pub async fn list_written_pages(
         &self,
         first_page: u64,
@@ -383,8 +379,7 @@ impl Database {
         Ok(Writer::start(self.clone(), self.open_epoch(token).await?))
     }
 
-    /// Like [`Self::open_writer`], but it fences nobody unless `condition` holds. A server of
-    /// release 0.1.0 refuses it with `invalid_argument`.
+    /// Like [`Self::open_writer`], but it fences nobody unless `condition` holds.
     pub async fn open_writer_if(&self, condition: WriterCondition) -> Result<Writer, ApiError> {
         let token = WriterToken(self.get_config().environment.generate_u128());
         Ok(Writer::start(self.clone(), self.open_epoch_if(token, condition).await?))
@@ -455,11 +450,7 @@ impl Database {
             return Err(refusal);
         }
         let read_records = || futures::stream::iter([Ok(commit.batches.clone())]);
-        match self.commit_stream(epoch, header, read_records).await {
-            // A server of release 0.1.0 has no streams.
-            Err(error) if error.code == ErrorCode::InvalidArgument => Err(refusal),
-            result => result,
-        }
+        self.commit_stream(epoch, header, read_records).await
     }
 
     /// Writes all durable commits to layers in object storage.
@@ -498,8 +489,7 @@ impl Database {
         condition: Option<RetentionCondition>,
     ) -> Result<(), ApiError> {
         let request = ServerRequest::create_retention_change(retention_s, condition);
-        let result = self.call_server(request, self.shared.config.request_timeout).await;
-        result.map_err(explain_retention_error)
+        self.call_server(request, self.shared.config.request_timeout).await
     }
 
     /// Returns the owner's diagnostics and layer map.

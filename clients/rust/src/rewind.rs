@@ -61,14 +61,6 @@ impl Database {
         expected_lsn: Option<Lsn>,
     ) -> Result<Lsn, ApiError> {
         let holder_id = self.get_config().environment.generate_u64();
-        // This only asks for the server's limits, before any writer is fenced.
-        let limits = self.reserve_commit(holder_id, Lsn::ZERO, Duration::ZERO).await?;
-        if limits.max_streamed_commit_bytes == 0 {
-            return Err(ApiError::invalid_argument(format!(
-                "a rewind requires release 0.2.0 or later, and server {} runs 0.1.0",
-                self.get_server().id
-            )));
-        }
         let target = match version {
             VersionQuery::Lsn(Lsn::ZERO) => self.find_version(version).await?,
             _ => self.select_version(Some(version)).await?,
@@ -102,11 +94,8 @@ impl Rewind {
     async fn announce_rewind(&self) -> Result<(), ApiError> {
         let request = ServerRequest::AnnounceRewind { target_lsn: self.target.lsn };
         match self.database.call_server(request, self.database.get_config().request_timeout).await {
-            // The commits of a database token are not audited, and release 0.2.0 lacks the message.
-            Err(ApiError {
-                code: ErrorCode::PermissionDenied | ErrorCode::InvalidArgument,
-                ..
-            }) => Ok(()),
+            // The commits of a database token are not audited.
+            Err(error) if error.code == ErrorCode::PermissionDenied => Ok(()),
             outcome => outcome,
         }
     }

@@ -41,13 +41,7 @@ impl Client {
     ) -> Result<IssuedToken, ApiError> {
         let request =
             ControllerRequest::IssueToken { database, access, ttl_s: ttl.as_secs(), oldest_lsn };
-        let issued: IssuedToken = self.call_controller(request).await?;
-        if issued.grant.oldest_lsn != oldest_lsn {
-            return Err(ApiError::invalid_argument(
-                "a controller of release 0.1.0 cannot exclude history",
-            ));
-        }
-        Ok(issued)
+        self.call_controller(request).await
     }
 
     /// Revokes every token that has been issued for a database, also on open connections. After an

@@ -14,7 +14,7 @@ use pagestore_client::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{PageSource, Result, source::list_all_pages};
+use crate::{PageSource, Result};
 
 /// How long a killed process keeps history from being collected.
 const HOLD_DURATION: Duration = Duration::from_secs(600);
@@ -107,13 +107,7 @@ impl PageSource for HeldVersion {
     }
 
     async fn list_written_pages(&self, first_page: u64) -> Result<WrittenPages> {
-        match self.database.list_written_pages(first_page, self.commit.lsn).await {
-            // A server of release 0.1.0 does not know that request.
-            Err(error) if error.code == ErrorCode::InvalidArgument => {
-                Ok(list_all_pages(first_page))
-            }
-            result => Ok(result?),
-        }
+        Ok(self.database.list_written_pages(first_page, self.commit.lsn).await?)
     }
 
     async fn read_pages(&self, pages: &[u64]) -> Result<Bytes> {

@@ -140,10 +140,6 @@ async fn open_import_writer(client: &Client, database: &Database) -> Result<Opti
         let condition = WriterCondition { expected_epoch, expected_lsn: None };
         let writer = match database.open_writer_if(condition).await {
             Err(error) if error.code == ErrorCode::WriterFenced => continue,
-            // A server of release 0.1.0 does not know that request.
-            Err(error) if error.code == ErrorCode::InvalidArgument => {
-                database.open_writer().await?
-            }
             result => result?,
         };
         return Ok(is_hidden().await?.then_some(writer));

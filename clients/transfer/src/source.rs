@@ -46,7 +46,7 @@ pub trait PageSource: Clone + Send + Sync + 'static {
 /// Receives the number of bytes that are complete, counted from the first page.
 pub type Progress<'a> = &'a (dyn Fn(u64) + Sync);
 
-pub(crate) fn list_all_pages(first_page: u64) -> WrittenPages {
+fn list_all_pages(first_page: u64) -> WrittenPages {
     WrittenPages { ranges: Vec::from_iter(iter::once(first_page..u64::MAX)), end_page: u64::MAX }
 }
 

@@ -1,6 +1,6 @@
 //! The two ends of a backup.
 
-use pagestore_bucket::{Bucket, LOG_PREFIX, VerificationError, rejoin_cluster};
+use pagestore_bucket::{Bucket, VerificationError, rejoin_cluster};
 use pagestore_client::{Client, ClusterInfo};
 use pagestore_node::has_process;
 use pagestore_platform::Environment;
@@ -36,7 +36,7 @@ pub struct Cluster {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ClusterIdentity {
     pub id: ClusterId,
-    /// `None` if the command or the controller was of a release before 0.3.0.
+    /// `None` in a backup of release 0.2.0.
     pub location_checksum: Option<u32>,
 }
 
@@ -63,10 +63,11 @@ impl Cluster {
             VerificationError::Bucket(error) => error.into(),
             error => ApiError::invalid_argument(error.to_string()),
         })?;
+        let process_id = info
+            .process_id
+            .ok_or_else(|| ApiError::unavailable("the controller reports no process_id"))?;
         for (_, store) in self.bucket.split_into_stores() {
-            if let Some(process_id) = info.process_id
-                && !has_process(&store, process_id).await?
-            {
+            if !has_process(&store, process_id).await? {
                 return Err(ApiError::invalid_argument(format!(
                     "the bucket is not that of the cluster: it belongs to cluster {id} and lacks \
                      the marker of the controller's process {process_id}; check s3_endpoints and \
@@ -74,62 +75,7 @@ impl Cluster {
                 )));
             }
         }
-        if info.process_id.is_none() {
-            verify_server_logs(&self.bucket, info).await?;
-        }
         self.bucket.bind_to_cluster(id);
         Ok(ClusterIdentity { id, location_checksum: info.location_checksum })
-    }
-}
-
-/// Fails unless `bucket` has the log of a server in `info`. It is for a controller before release 0.3.0,
-/// which does not name its process marker.
-async fn verify_server_logs(bucket: &Bucket, info: &ClusterInfo) -> Result<(), ApiError> {
-    for server in &info.servers {
-        if bucket.get(&format!("{LOG_PREFIX}{}/header", server.log_id)).await?.is_some() {
-            return Ok(());
-        }
-    }
-    Err(ApiError::invalid_argument(format!(
-        "the bucket may not be that of the cluster: it has the commit log of none of its {} servers; \
-         check s3_endpoints and s3_bucket",
-        info.servers.len()
-    )))
-}
-
-#[cfg(test)]
-mod tests {
-    use pagestore_bucket::{MemoryStore, create_cluster_at_level};
-    use pagestore_client::ClientConfig;
-    use pagestore_platform::SimulatedNetwork;
-    use pagestore_types::{LogId, envelope::FormatLevel};
-    use serde_json::json;
-
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn the_bucket_of_an_earlier_controller_must_have_the_log_of_one_of_its_servers() {
-        let environment = Environment::simulated(&SimulatedNetwork::new(1), "backup");
-        let bucket = MemoryStore::new().connect();
-        create_cluster_at_level(&bucket, &environment, FormatLevel::V2).await.unwrap();
-        bucket.put(&format!("{LOG_PREFIX}{}/header", LogId(2)), "header").await.unwrap();
-        let config = ClientConfig::new("controller:1", "admin-token-for-tests");
-        let client = Client::new(ClientConfig { environment: environment.clone(), ..config });
-        let cluster = Cluster { client: client.unwrap(), bucket };
-        for (log_ids, is_accepted) in [(vec![], false), (vec![1], false), (vec![1, 2], true)] {
-            let create_server = |id| {
-                json!({
-                    "id": "server", "address": "server:1", "state": "active", "database_count": 0,
-                    "log_id": LogId(id), "load": {},
-                })
-            };
-            let info = json!({
-                "servers": Vec::from_iter(log_ids.into_iter().map(create_server)),
-                "database_count": 0, "rebalance_state": "running", "operation_count": 0,
-                "operations": [], "pending_purge_count": 0, "retired_log_count": 0,
-            });
-            let info = serde_json::from_value(info).unwrap();
-            assert_eq!(cluster.verify_identity(&info, &environment).await.is_ok(), is_accepted);
-        }
     }
 }

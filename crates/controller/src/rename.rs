@@ -12,7 +12,6 @@ use pagestore_protocol::{
     Fence, Request,
     control::{
         DatabaseSelector, DatabaseUpdate, OwnerSettingsUpdate, ServerRequest, UpdatedDatabase,
-        explain_retention_error,
     },
 };
 use pagestore_types::{ApiError, DatabaseName, DatabaseStatus, ErrorCode, LimitsUpdate};
@@ -171,7 +170,7 @@ impl Leader {
                 None => Ok(None),
             }
         };
-        calls.await.map_err(explain_retention_error).inspect_err(|error: &ApiError| {
+        calls.await.inspect_err(|error: &ApiError| {
             if error.code != ErrorCode::InvalidArgument {
                 self.fleet.record_blocked_request(&owner);
             }

@@ -33,10 +33,8 @@ pub struct DatabaseGrant {
     pub access: Access,
     pub expires_at: Timestamp,
     /// The database's token generation at the issue. A higher one revokes the token.
-    #[serde(default)]
     pub token_generation: u64,
     /// The token gives no access to versions below this LSN.
-    #[serde(default)]
     pub oldest_lsn: Lsn,
     /// Identifies the admin token that has signed the token. Its verification sets this.
     #[serde(default, skip_serializing_if = "Option::is_none")]

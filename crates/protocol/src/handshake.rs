@@ -33,9 +33,6 @@ pub struct ConnectionLimits {
     pub max_bytes_in_flight: usize,
     /// The most record bytes in one commit.
     pub max_commit_bytes: usize,
-    /// Whether a read may have `deadline_ms`. Release 0.1.0 refuses the field.
-    #[serde(default)]
-    pub accepts_deadlines: bool,
 }
 
 impl ConnectionLimits {
@@ -51,7 +48,6 @@ impl Default for ConnectionLimits {
             max_requests_in_flight: 4096,
             max_bytes_in_flight: 32 << 20,
             max_commit_bytes: 1 << 30,
-            accepts_deadlines: true,
         }
     }
 }
@@ -73,9 +69,12 @@ pub(crate) struct Welcome {
     version: u32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub process_id: Option<ProcessId>,
-    /// The locations by which the node knows its store, its own first.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub store_locations: Vec<u32>,
+    /// The locations by which the node knows its store, its own first. A controller or page server
+    /// that omits the field is older than release 0.3.0, and [`Connection`](crate::Connection) refuses it.
+    pub store_locations: Option<Vec<u32>>,
+    /// Always true: a read may have `deadline_ms`.
+    #[serde(skip_deserializing)]
+    accepts_deadlines: bool,
     #[serde(flatten)]
     pub limits: ConnectionLimits,
 }
@@ -103,7 +102,8 @@ pub async fn accept_handshake(
             let welcome = encode_json(&Welcome {
                 version: PROTOCOL_VERSION,
                 process_id: authenticator.get_process_id(),
-                store_locations: authenticator.store_locations.list_presented_locations(),
+                store_locations: Some(authenticator.store_locations.list_presented_locations()),
+                accepts_deadlines: true,
                 limits,
             });
             output.push_frame(kind::WELCOME, RequestId::CONNECTION, &[], &[welcome]);

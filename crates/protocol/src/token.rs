@@ -18,7 +18,7 @@ use crate::{
 };
 
 const BASIC_TOKEN_PREFIX: &str = "psdb1";
-/// Adds `token_generation` and `oldest_lsn`. Release 0.1.0 cannot enforce them, and refuses it.
+/// Adds `token_generation` and `oldest_lsn`.
 const EXTENDED_TOKEN_PREFIX: &str = "psdb2";
 const SIGNING_KEY_CONTEXT: &str = "pagestore database token signing key, version 1";
 const KEY_ID_CONTEXT: &str = "pagestore signing key id, version 1";
@@ -152,7 +152,7 @@ impl Authenticator {
         self.store_binding.as_ref().map(|binding| binding.get_process_id())
     }
 
-    /// Fails if `peer_id` is not in this node's store. Release 0.1.0 presents no id.
+    /// Fails if `peer_id` is not in this node's store. A client need not present an id.
     pub async fn verify_peer(&self, peer_id: Option<ProcessId>) -> Result<(), ApiError> {
         match self.store_binding.as_ref().zip(peer_id) {
             Some((binding, peer_id)) => binding.verify_peer(peer_id).await,

@@ -18,16 +18,12 @@ pub struct DatabaseStatus {
     pub oldest_lsn: Lsn,
     pub retention_s: Option<u64>,
     /// Rises with every call that sets `retention_s`.
-    #[serde(default)]
     pub retention_version: u64,
     /// The limits in force: those of the database, or else the cluster defaults.
-    #[serde(default)]
     pub limits: DatabaseLimits,
     pub writer_epoch: WriterEpoch,
-    #[serde(default)]
     pub branch_point: Option<BranchPoint>,
     /// Rises before each rename.
-    #[serde(default)]
     pub name_version: u64,
 }
 
@@ -76,7 +72,6 @@ pub struct DatabaseDiagnostics {
     /// The newest layers, at most [`Self::MAX_LAYER_COUNT`], ordered by `end_lsn`.
     pub layers: Vec<LayerDiagnostics>,
     /// What the database's server was short of during the last second.
-    #[serde(default)]
     pub server_shortages: Vec<ResourceShortage>,
 }
 
@@ -127,14 +122,11 @@ pub struct ChangeSet {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub records: Option<RecordBatch>,
     /// The version that the request named is known not to be in the database's history.
-    #[serde(default)]
     pub is_diverged: bool,
     /// The server cannot confirm that version: it has diverged, or its epoch is no longer remembered.
-    #[serde(default)]
     pub is_start_unknown: bool,
     /// The current epoch. With `lsn` it identifies this version, even if the bucket is later
-    /// restored and the LSN reused. A server of release 0.1.0 reports 0.
-    #[serde(default)]
+    /// restored and the LSN reused.
     pub writer_epoch: WriterEpoch,
 }
 
@@ -155,7 +147,6 @@ pub struct ReservationOutcome {
     pub writer_epoch: WriterEpoch,
     /// The server's limit for the encoded records of one commit.
     pub max_commit_bytes: u64,
-    /// The same limit for a streamed commit. A server of release 0.1.0 has no streams, and reports 0.
-    #[serde(default)]
+    /// The same limit for a streamed commit.
     pub max_streamed_commit_bytes: u64,
 }

@@ -4,7 +4,7 @@ use pagestore_protocol::control::{
     ControllerRequest, DatabaseInfo, DatabaseSelector, DeletedDatabase, DeletedDatabaseList,
     DeletionMode, DeletionResult,
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode};
 
 use super::Client;
 
@@ -48,48 +48,13 @@ impl Client {
         let result = retry
             .call_controller(controller, create_request(false), self.1, ApiError::is_retryable)
             .await;
-        let result = match result {
+        match result {
             // An attempt whose response was lost may have purged it.
             Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
                 let request = create_request(true);
-                match retry
-                    .call_controller(controller, request, self.1, ApiError::is_retryable)
-                    .await
-                {
-                    Err(error) if error.code == ErrorCode::DatabaseNotFound => self
-                        .check_deletion_by_older_controller(database.id, error)
-                        .await
-                        .map(|()| None),
-                    result => result,
-                }
+                retry.call_controller(controller, request, self.1, ApiError::is_retryable).await
             }
             result => result,
-        };
-        // A controller of release 0.1.0 always purges, and has no result.
-        result.map(Option::unwrap_or_default)
-    }
-
-    /// Explains `error` if the controller runs release 0.2.0 or earlier, which ignores `is_retry` and
-    /// reports no `process_id`. It succeeds only if the lost result can have had no content.
-    async fn check_deletion_by_older_controller(
-        &self,
-        id: Option<DatabaseId>,
-        error: ApiError,
-    ) -> Result<(), ApiError> {
-        let cluster = self.get_cluster().await?;
-        if cluster.process_id.is_some() {
-            return Err(error);
-        }
-        match self.get_catalog_entry(DatabaseSelector { name: None, id }).await {
-            // The name is unbound because of a rename.
-            Ok(_) => Err(error),
-            Err(error) if error.code != ErrorCode::DatabaseNotFound => Err(error),
-            // That level has neither branches nor a grace period.
-            Err(_) if cluster.format_level == FormatLevel::V1 => Ok(()),
-            Err(_) => Err(ApiError::database_not_found(
-                "the database is deleted, but the response was lost, and a controller of release \
-                 0.2.0 cannot repeat it; its branches, if it has any, still have its data",
-            )),
         }
     }
 

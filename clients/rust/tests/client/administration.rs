@@ -35,21 +35,6 @@ async fn deletion_succeeds_when_its_response_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn purge_has_a_true_result_when_the_response_of_an_older_controller_is_lost() {
-    for format_level in [1, 2] {
-        let cluster = MockCluster::start(1).await;
-        let client = Client::new(cluster.create_config()).unwrap();
-        cluster.lock_model().older_format_level = Some(format_level);
-        cluster.lock_model().faults.push_back(Fault::LoseResponse);
-        let result = client.purge_database("orders".parse::<DatabaseName>().unwrap()).await;
-        match format_level {
-            1 => assert_eq!(result, Ok(Default::default())),
-            _ => assert!(result.unwrap_err().message.starts_with("the database is deleted")),
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn wrong_token_and_wrong_address_fail_without_retries() {
     let cluster = MockCluster::start(1).await;
     let start_time = Instant::now();

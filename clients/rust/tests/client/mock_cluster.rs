@@ -16,7 +16,7 @@ use pagestore_protocol::{
     control::{ControllerRequest, ServerRequest},
     detect_protocol, serve_requests,
 };
-use pagestore_types::{Generation, ReservationOutcome, ServerAddress, StreamState};
+use pagestore_types::{Generation, ServerAddress, StreamState};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -44,8 +44,6 @@ pub struct Model {
     /// While set, each server names the other one as the owner.
     pub is_moving: bool,
     pub is_deleted: bool,
-    /// Makes the controller answer like one of an earlier release, at this format level.
-    pub older_format_level: Option<u8>,
     pub faults: VecDeque<Fault>,
     pub commits: Vec<(WriterEpoch, Commit)>,
     /// The token and the start LSN of each epoch.
@@ -134,18 +132,6 @@ impl Model {
                     pagestore_protocol::control::StreamProgress { state, merge_queue_progress };
                 Ok(Response::encode_json(&progress))
             }
-            // This is the answer of release 0.1.0.
-            Request::Server { request, .. }
-                if matches!(*request, ServerRequest::ReserveCommit(_)) =>
-            {
-                Ok(Response::encode_json(&ReservationOutcome {
-                    is_granted: false,
-                    durable_lsn: self.get_durable_lsn(),
-                    writer_epoch: self.get_epoch(),
-                    max_commit_bytes: 1 << 20,
-                    max_streamed_commit_bytes: 0,
-                }))
-            }
             Request::GetStatus { .. } => Ok(Response::encode_json(&DatabaseStatus {
                 branch_point: None,
                 name_version: 0,
@@ -212,16 +198,8 @@ impl Model {
             return Err(ApiError::unavailable("standby"));
         }
         match request {
-            ControllerRequest::DeleteDatabase { is_retry: true, .. }
-                if self.is_deleted && self.older_format_level.is_none() =>
-            {
-                Ok(Response::encode_json(&()))
-            }
-            ControllerRequest::GetCluster => {
-                let level = self.older_format_level.unwrap_or(1);
-                Ok(Response::Json(
-                    format!(r#"{{{OLDER_CLUSTER_FIELDS}, "format_level": {level}}}"#).into(),
-                ))
+            ControllerRequest::DeleteDatabase { is_retry: true, .. } if self.is_deleted => {
+                Ok(Response::encode_json(&DeletionResult::default()))
             }
             _ if self.is_deleted => Err(ApiError::database_not_found("deleted")),
             ControllerRequest::GetDatabase { .. } | ControllerRequest::MoveDatabase { .. } => {
@@ -240,15 +218,12 @@ impl Model {
             ControllerRequest::DeleteDatabase { database, .. } => self.apply_fault(|model| {
                 assert_eq!(database.id, Some(DATABASE_ID));
                 model.is_deleted = true;
-                Ok(Response::encode_json(&()))
+                Ok(Response::encode_json(&DeletionResult::default()))
             }),
             request => panic!("unexpected request {request:?}"),
         }
     }
 }
-
-const OLDER_CLUSTER_FIELDS: &str = r#""database_count": 0, "servers": [], "rebalance_state": "disabled",
-    "operation_count": 0, "operations": [], "pending_purge_count": 0, "retired_log_count": 0"#;
 
 pub fn create_page(page: u64) -> Vec<u8> {
     page.to_le_bytes().repeat(PageSize::MIN.as_usize() / 8)

@@ -101,12 +101,3 @@ async fn stream_times_out_behind_a_commit_that_is_still_resent() {
     writer.wait_until_durable(Lsn(1)).await.unwrap();
     assert_writer_has_ended(&writer).await;
 }
-
-#[tokio::test(start_paused = true)]
-async fn rewind_fences_nobody_on_a_server_without_streams() {
-    let (cluster, writer) = start_writer().await;
-    let database = cluster.open_database().await;
-    let error = database.rewind_to_version(VersionQuery::Lsn(Lsn::ZERO)).await.unwrap_err();
-    assert!(error.message.contains("runs 0.1.0"), "{error}");
-    writer.check_epoch().await.unwrap();
-}

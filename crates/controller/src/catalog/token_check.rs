@@ -56,9 +56,9 @@ impl TokenCheck {
     async fn check_server(&self, address: &str, token: &Secret) -> Option<bool> {
         let Ok(connection) = self.present_token(address, token).await? else { return Some(false) };
         let request = ServerRequest::GetSigningKeyId;
-        // A server of an earlier release does not know the request.
-        let key_id = connection.call_server(DatabaseId(0), request, HANDSHAKE_TIMEOUT).await.ok();
-        Some(key_id.is_none_or(|id| self.authenticator.find_key_removal(id).is_some()))
+        let key_id =
+            connection.call_server(DatabaseId(0), request, HANDSHAKE_TIMEOUT).await.ok()?;
+        Some(self.authenticator.find_key_removal(key_id).is_some())
     }
 
     /// Presents the token to a `leader` that has just written the head.

@@ -116,11 +116,6 @@ impl ImportCleaner {
         };
         match self.fleet.call_server::<IgnoredAny>(&owner, record.id, request).await {
             Err(error) if error.code == ErrorCode::LsnConflict => Ok(false),
-            // A server of release 0.1.0 lacks that request, but a flush also shows a later commit.
-            Err(error) if error.code == ErrorCode::InvalidArgument => {
-                self.fleet.call_server::<()>(&owner, record.id, ServerRequest::Flush).await?;
-                Ok(self.term.read_manifest(record.id).await?.flushed.lsn == flushed_lsn)
-            }
             result => result.map(|_| true),
         }
     }

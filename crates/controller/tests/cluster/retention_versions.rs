@@ -144,18 +144,6 @@ async fn an_update_that_a_concurrent_retention_refuses_changes_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_limit_that_needs_the_finalization_leaves_the_retention_unchanged() {
-    let cluster = start_cluster_at_level(FormatLevel::V1).await;
-    let database = cluster.create_counter("orders", 0).await.database;
-    for request_id in [None, Some(1)] {
-        let body = json!({"retention_s": 1, "max_size_bytes": 8192, "request_id": request_id});
-        let reply = send_update(&cluster, DATABASE_URI, &body).await;
-        assert_eq!(reply["error"]["code"], "invalid_argument");
-        assert_eq!(database.get_status().await.unwrap().retention_s, None);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_retention_version_that_no_owner_has_stored_outlasts_the_finalization() {
     for is_crash in [true, false] {
         let mut cluster = start_cluster_at_level(FormatLevel::V2).await;

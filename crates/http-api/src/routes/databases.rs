@@ -8,7 +8,7 @@ use pagestore_protocol::control::{
 };
 use pagestore_types::{
     ApiError, DatabaseDiagnostics, DatabaseId, DatabaseName, ErrorCode, LimitsUpdate, PageSize,
-    RetentionCondition, ServerId, deserialize_present, envelope::FormatLevel,
+    RetentionCondition, ServerId, deserialize_present,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -214,11 +214,6 @@ pub(super) fn create_retention_condition(
     Ok(retention_s.map(|_| RetentionCondition { expected_version }))
 }
 
-/// A controller before release 0.3.0 reports no `process_id`.
-pub(super) async fn is_leader_of_earlier_release(client: &Client) -> Result<bool, ApiError> {
-    Ok(client.get_cluster().await?.process_id.is_none())
-}
-
 /// Changes the name, the retention, the limits, the deletion protection or the pin of a database.
 #[utoipa::path(
     patch, path = "/v1/databases/{name}", params(DatabaseParameters),
@@ -252,18 +247,6 @@ pub(super) async fn update_database(
     // The controller remembers a `request_id` with the name that it has bound, even an unchanged one.
     let name = name.or(request_id.and(selector.name.clone()));
     let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
-    // Such a controller would change the name and the flags before the owner checks the condition.
-    if name.is_some()
-        && (name != selector.name || flags != DatabaseUpdate::default())
-        && retention_condition.is_some_and(|it| it.may_refuse_change(retention_s.flatten()))
-        && is_leader_of_earlier_release(&client).await?
-    {
-        return Err(ApiError::invalid_argument(
-            "the active controller runs a release before 0.3.0, which cannot change retention_s \
-             together with name, is_protected or is_pinned; send retention_s in a separate call",
-        )
-        .into());
-    }
     let update = match name {
         Some(_) => {
             let owner_settings =
@@ -277,20 +260,13 @@ pub(super) async fn update_database(
     if let Some(status) = status {
         return Ok(Json(DatabaseDetails::new(info, &status)));
     }
-    // There is no rename, or the active controller is of release 0.2.0.
+    // Without a rename, the controller has only selected the database.
     let database = client.open_database_from_info(info.clone());
-    let has_limits = limits != LimitsUpdate::default();
-    // The retention is first, because only its condition can refuse the call once limits are supported.
+    // The retention is first, because only its condition can refuse the call.
     if let Some(retention_s) = retention_s {
-        if has_limits && client.get_cluster().await?.format_level < FormatLevel::V2 {
-            return Err(ApiError::invalid_argument(
-                "a limit needs format level 2; run `pagestore cluster finalize` first",
-            )
-            .into());
-        }
         database.set_retention_if(retention_s, retention_condition).await?;
     }
-    if has_limits {
+    if limits != LimitsUpdate::default() {
         database.update_limits(limits).await?;
     }
     if flags != DatabaseUpdate::default() {

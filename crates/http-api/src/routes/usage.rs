@@ -2,11 +2,11 @@
 
 use axum::Json;
 use pagestore_protocol::control::{DefaultsUpdate, UsageList};
-use pagestore_types::{ApiError, LimitsUpdate, deserialize_present};
+use pagestore_types::{LimitsUpdate, deserialize_present};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-use super::databases::{create_retention_condition, is_leader_of_earlier_release};
+use super::databases::create_retention_condition;
 use crate::{
     body::JsonBody,
     caller::Caller,
@@ -89,16 +89,6 @@ pub(super) async fn update_defaults(
     } = request;
     let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
     let retention_condition = create_retention_condition(retention_s, expected_retention_version)?;
-    // A controller of an earlier release ignores the condition.
-    if retention_condition.is_some_and(|it| it.may_refuse_change(retention_s.flatten()))
-        && is_leader_of_earlier_release(&client).await?
-    {
-        return Err(ApiError::invalid_argument(
-            "the active controller runs a release before 0.3.0, which cannot keep a delayed call \
-             from reverting a later retention_s; upgrade that controller first",
-        )
-        .into());
-    }
     client.update_defaults(DefaultsUpdate { retention_s, retention_condition, limits }).await?;
     Ok(Json(client.get_cluster().await?.into()))
 }

@@ -123,6 +123,12 @@ impl Connection {
                     Err(create_transport_error(format!("no handshake within {CONNECT_TIMEOUT:?}")))
                 })
                 .map_err(|error| prefix_address(address, error))?;
+        // Such a node ignores request fields that it does not know, such as `is_dry_run`.
+        let store_locations = store_locations.ok_or_else(|| {
+            ApiError::invalid_argument(format!(
+                "the node at {address} runs a release before 0.3.0, which is not supported; upgrade it"
+            ))
+        })?;
         let state = Mutex::new(State { requests: RequestTable::new(limits), task_waker: None });
         let shared = Arc::new(Shared {
             environment: environment.clone(),
@@ -146,12 +152,11 @@ impl Connection {
         &self.get_shared().address
     }
 
-    /// Returns nothing for a node before release 0.3.0.
     pub(crate) fn get_store_locations(&self) -> &[u32] {
         &self.get_shared().store_locations
     }
 
-    /// Returns the process id of the node, unless it is of release 0.1.0.
+    /// Returns the process id of the node, if it has a [`StoreBinding`](crate::StoreBinding).
     pub fn get_peer_id(&self) -> Option<ProcessId> {
         self.get_shared().peer_id
     }

@@ -177,11 +177,9 @@ impl RequestTable {
         let Request::ReadPages(read) = request else {
             return self.output.push_request(request_id, request);
         };
-        let deadline_ms = self
-            .limits
-            .accepts_deadlines
-            .then(|| u32::try_from((deadline - Instant::now()).as_millis()).unwrap_or(u32::MAX));
-        self.output.push_read(request_id, read, deadline_ms);
+        let deadline_ms =
+            u32::try_from((deadline - Instant::now()).as_millis()).unwrap_or(u32::MAX);
+        self.output.push_read(request_id, read, Some(deadline_ms));
     }
 
     /// Delivers a response and spends the returned credit. It fails if no such request is in

@@ -26,7 +26,7 @@ pub enum ControllerRequest {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         unreachable_server: Option<ServerId>,
         /// Needs the admin token. The lookup does not wait for a usable route, and a name also selects
-        /// an unfinished import. Controllers before release 0.3.0 ignore it.
+        /// an unfinished import.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_catalog_only: bool,
     },
@@ -50,8 +50,8 @@ pub enum ControllerRequest {
         version: Option<VersionQuery>,
         request_id: u64,
     },
-    /// -> [`DeletionResult`](super::DeletionResult), once the tombstone is durable. Release 0.1.0 sends no
-    /// `mode`, which makes the deletion recoverable and the reply `()`. A purge needs the id.
+    /// -> [`DeletionResult`](super::DeletionResult), once the tombstone is durable. Without `mode`, the
+    /// deletion is recoverable and the reply is `()`. A purge needs the id.
     DeleteDatabase {
         database: DatabaseSelector,
         #[serde(default)]
@@ -78,7 +78,6 @@ pub enum ControllerRequest {
         database: DatabaseSelector,
         access: Access,
         ttl_s: u64,
-        /// A controller of release 0.1.0 ignores it.
         #[serde(default)]
         oldest_lsn: Lsn,
     },
@@ -160,12 +159,11 @@ pub struct CreateOptions {
     /// Hides the database from lookups by name and from lists until it is published. The key
     /// identifies the source: a create with the same key returns the same database.
     pub import_key: Option<String>,
-    /// Needs `import_key`. It applies only to a new database. Controllers before release 0.3.0 ignore it.
+    /// Needs `import_key`. It applies only to a new database.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restored_settings: Option<RestoredSettings>,
-    /// Encoded as a null `retention_s` without `is_retention_unlimited`. Release 0.1.0 sends that
-    /// both for an unlimited and for an unspecified retention, so a new database keeps all history, and
-    /// an existing one is not compared.
+    /// Encoded as a null `retention_s` without `is_retention_unlimited`. A new database then keeps all
+    /// history, and the retention of an existing one is not compared.
     #[serde(skip)]
     pub ignores_default_retention: bool,
 }
@@ -244,13 +242,11 @@ pub struct DatabaseUpdate {
     /// Identifies a rename. Once it has taken effect, the same `request_id` and `name` select the
     /// renamed database, and change nothing.
     pub request_id: Option<u64>,
-    /// Returns the selected database or the refusal, and changes nothing. Controllers before release
-    /// 0.3.0 ignore it.
+    /// Returns the selected database or the refusal, and changes nothing.
     pub is_dry_run: bool,
     /// Leaves `is_protected` and `is_pinned` of a published database unchanged.
     pub if_importing: bool,
-    /// Needs `name`. They are applied once nothing can refuse the rename, and before it. Controllers
-    /// before release 0.3.0 ignore it.
+    /// Needs `name`. They are applied once nothing can refuse the rename, and before it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub owner_settings: Option<OwnerSettingsUpdate>,
 }
@@ -285,10 +281,8 @@ pub struct DatabaseInfo {
     pub is_protected: bool,
     pub is_pinned: bool,
     /// While the owner reports the same value, `name` is still bound to `id`.
-    #[serde(default)]
     pub name_version: u64,
     /// Tokens of a lower generation are revoked.
-    #[serde(default)]
     pub token_generation: u64,
 }
 
@@ -306,7 +300,6 @@ pub struct DatabaseList {
     pub databases: Vec<DatabaseInfo>,
     pub next_cursor: Option<DatabaseName>,
     /// The controller no longer has the catalog of `snapshot_id`, so this is the first page again.
-    #[serde(default)]
     pub is_restarted: bool,
 }
 
@@ -344,7 +337,6 @@ pub struct UsageEntry {
 pub struct ServerInfo {
     pub id: ServerId,
     pub address: String,
-    #[serde(default)]
     pub zone: Option<Zone>,
     pub state: ServerState,
     pub database_count: usize,
@@ -381,23 +373,16 @@ pub struct ClusterInfo {
     /// Logs of ended processes that are not fully trimmed.
     pub retired_log_count: usize,
     /// The stored formats that may be written.
-    #[serde(default)]
     pub format_level: FormatLevel,
-    #[serde(default)]
     pub replication: ReplicationInfo,
-    #[serde(default)]
     pub defaults: DatabaseDefaults,
     /// Rises with every call that sets `defaults.retention_s`.
-    #[serde(default)]
     pub default_retention_version: u64,
     /// The 10 databases with the most reads and the 10 with the most ingest, ordered by reads.
-    #[serde(default)]
     pub busiest_databases: Vec<DatabaseRates>,
     /// The id of the controller's process marker, which is in the cluster's bucket.
-    #[serde(default)]
     pub process_id: Option<ProcessId>,
     /// A checksum of the controller's endpoints and bucket names. A cluster on a copy has another.
-    #[serde(default)]
     pub location_checksum: Option<u32>,
 }
 

@@ -2,9 +2,9 @@
 
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
-    ApiError, ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ProcessId,
-    ReservationOutcome, RetentionCondition, ServerAddress, StreamId, StreamState, VersionQuery,
-    WriterEpoch, WriterToken,
+    ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ProcessId, ReservationOutcome,
+    RetentionCondition, ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch,
+    WriterToken,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -29,7 +29,7 @@ pub enum ServerRequest {
     Release {
         successor: Option<ServerAddress>,
         /// Responds once `successor` can attach, and serves reads at or below the durable LSN until
-        /// `FinishRelease` or a timeout. A server of release 0.1.0 ignores it.
+        /// `FinishRelease` or a timeout.
         #[serde(default)]
         has_read_period: bool,
     },
@@ -57,7 +57,7 @@ pub enum ServerRequest {
     SetRetention {
         retention_s: Option<u64>,
     },
-    /// A server of an earlier release would ignore a new field, but refuses a new type.
+    /// Like `SetRetention`, but it is refused unless `condition` holds.
     SetRetentionIf {
         retention_s: Option<u64>,
         condition: RetentionCondition,
@@ -132,7 +132,7 @@ pub enum ServerRequest {
         #[serde(flatten)]
         header: CommitHeader,
         /// The hash of the `CommitDigest` of an earlier attempt. If the stored commit has it, no part
-        /// has to be sent again. A server of release 0.2.0 ignores it.
+        /// has to be sent again.
         #[serde(default)]
         digest: Option<u64>,
         /// Whether every attempt has the same records. Otherwise they need only have the same effect.
@@ -198,7 +198,6 @@ pub struct ReservationRequest {
     pub holder_id: u64,
     pub previous_lsn: Lsn,
     pub duration_ms: u32,
-    /// A server of release 0.1.0 ignores it.
     #[serde(default)]
     pub transaction: Option<TransactionStart>,
 }
@@ -280,17 +279,6 @@ pub enum FailpointCommand {
     ShiftClock {
         offset_ms: i64,
     },
-}
-
-/// Replaces the parse error with which a server of an earlier release answers `SetRetentionIf`.
-pub fn explain_retention_error(error: ApiError) -> ApiError {
-    if !error.message.contains("unknown variant `set_retention_if`") {
-        return error;
-    }
-    ApiError::invalid_argument(
-        "the server of the database runs a release before 0.3.0, which cannot keep a delayed call \
-         from reverting a later retention_s; upgrade that server, or use `pagestore db update`",
-    )
 }
 
 impl ServerRequest {

@@ -247,13 +247,39 @@ async fn backlog_in_the_other_classes_delays_no_request() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn read_has_a_deadline_only_if_the_peer_accepts_one() {
-    let welcome_of_first_release = r#"{"version": 1, "max_requests_in_flight": 1024,
-        "max_bytes_in_flight": 33554432, "max_commit_bytes": 1073741824}"#;
-    let old_limits = serde_json::from_str(welcome_of_first_release).unwrap();
-    for (limits, deadline_ms) in [(old_limits, None), (ConnectionLimits::default(), Some(60_000))] {
-        let (connection, mut peer) = connect_to_peer(limits).await;
-        let _response = send_request(&connection, &create_read(0, None));
-        assert_eq!(peer.receive_requests().await[0].1, create_read(0, deadline_ms));
+async fn read_has_the_deadline_of_its_caller() {
+    let (connection, mut peer) = connect_to_peer(ConnectionLimits::default()).await;
+    let _response = send_request(&connection, &create_read(0, None));
+    assert_eq!(peer.receive_requests().await[0].1, create_read(0, Some(60_000)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_before_release_0_3_0_is_refused() {
+    let network = SimulatedNetwork::new(1);
+    let mut listener =
+        Environment::simulated(&network, "node").network.listen("node:1").await.unwrap();
+    let (environment, token) = (Environment::simulated(&network, "client"), TOKEN.into());
+    let process_fields = r#", "accepts_deadlines": true, "process_id": "00000000000000a1""#;
+    for (release, fields) in [
+        ("0.1.0", String::new()),
+        ("0.2.0", process_fields.to_owned()),
+        ("0.3.0", format!(r#"{process_fields}, "store_locations": [7]"#)),
+    ] {
+        let welcome = format!(
+            r#"{{"version": 1, "max_requests_in_flight": 8, "max_bytes_in_flight": 8,
+                "max_commit_bytes": 8 {fields}}}"#
+        );
+        let send_welcome = async {
+            let mut stream = listener.accept().await.unwrap().into_stream().await.unwrap();
+            let header = [welcome.len() as u32, 129, 0, 0].map(u32::to_le_bytes);
+            stream.write_all(&[header.as_flattened(), welcome.as_bytes()].concat()).await.unwrap();
+            stream
+        };
+        let (result, _stream) =
+            tokio::join!(Connection::connect(&environment, "node:1", &token), send_welcome);
+        assert_eq!(result.is_ok(), release == "0.3.0", "release {release}");
+        if let Err(error) = result {
+            assert!(!error.is_retryable() && error.message.contains("before 0.3.0"), "{error}");
+        }
     }
 }
