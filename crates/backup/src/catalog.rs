@@ -13,8 +13,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagestore_bucket::{CLUSTER_KEY, ObjectVersion, StoredObject, WriteOutcome};
+use pagestore_bucket::{ObjectVersion, StoredObject, WriteOutcome};
 use pagestore_platform::Environment;
+use pagestore_store_identity::CLUSTER_KEY;
 use pagestore_types::{ApiError, ClusterId, Timestamp, envelope::StoredFormat};
 use serde::{Deserialize, Serialize};
 

@@ -1,9 +1,12 @@
 //! The two ends of a backup.
 
-use pagestore_bucket::{Bucket, VerificationError, rejoin_cluster};
+use pagestore_bucket::Bucket;
 use pagestore_client::{Client, ClusterInfo};
 use pagestore_node::has_process;
 use pagestore_platform::Environment;
+use pagestore_store_identity::{
+    VerificationError, bind_to_cluster, read_cluster_marker, rejoin_cluster,
+};
 use pagestore_types::{ApiError, ClusterId};
 
 /// A bucket with the backups of any number of clusters.
@@ -56,7 +59,7 @@ impl Cluster {
         environment: &Environment,
     ) -> Result<ClusterIdentity, ApiError> {
         let verify_markers = async {
-            let id = self.bucket.read_cluster_marker(environment).await?.cluster_id;
+            let id = read_cluster_marker(&self.bucket, environment).await?.cluster_id;
             rejoin_cluster(&self.bucket, environment, id).await
         };
         let id = verify_markers.await.map_err(|error| match error {
@@ -75,7 +78,7 @@ impl Cluster {
                 )));
             }
         }
-        self.bucket.bind_to_cluster(id);
+        bind_to_cluster(&self.bucket, id);
         Ok(ClusterIdentity { id, location_checksum: info.location_checksum })
     }
 }

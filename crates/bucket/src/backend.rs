@@ -57,7 +57,7 @@ impl Precondition {
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
-pub(crate) enum RequestError {
+pub enum RequestError {
     /// Status 412, or 409, which does not imply that the precondition is false.
     #[error("the store reported a failed precondition or a conflicting request")]
     PreconditionFailed,

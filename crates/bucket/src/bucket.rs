@@ -7,9 +7,10 @@
 //!   sent may still be applied.
 //! - A conditional write reports a conflict only after a read has shown that the key holds other
 //!   bytes and that the precondition is false.
-//! - Once the cluster is known, no result comes from a store that lacks its data; see `identity`.
+//! - Once the cluster is known, no result comes from a store that lacks its data; see [`StoreVerifier`].
 
 use std::{
+    any::Any,
     fmt,
     ops::Range,
     pin::pin,
@@ -20,6 +21,7 @@ use std::{
     time::Duration,
 };
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all};
 use pagestore_platform::{ClockReading, ClockSource, Environment};
@@ -31,12 +33,10 @@ use crate::{
     Result, RetryPolicy, StorePosition, StoredObject, WriteOutcome,
     altered_upload::WriteId,
     backend::{ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
-    cluster::BucketPairing,
-    cluster::SPACE_PROBE_PREFIX,
-    memory::OverlayBackend,
+    config::BucketPairing,
     request_context::REQUEST_TARGET,
     retry::apply_timeout,
-    routing::{Endpoint, Routes},
+    routing::{Endpoint, Routes, SPACE_PROBE_PREFIX},
     statistics::BucketCounters,
     upload_timeout::UploadTimer,
 };
@@ -48,19 +48,45 @@ const MAX_LISTING_TRANSFER_TIME: Duration = Duration::from_secs(64);
 /// A bulk delete shows no progress. This allows for a key's transfer in both directions at the
 /// lowest supported rate, and for a store that deletes one key at a time.
 const DELETION_TIME_PER_KEY: Duration = Duration::from_millis(20);
+/// How long before a request the check may have started. It is shorter than any restart.
+const MAX_CHECK_AGE: Duration = Duration::from_millis(100);
+/// The same before a response. A request that takes longer may have waited for a restart.
+const MAX_AGE_AT_RESPONSE: Duration = Duration::from_secs(1);
+
+/// Checks that a third-party store still has the data of the cluster. The object server does that itself.
+///
+/// A store cannot restart without a pause or a failed connection, so a result counts only with a check
+/// that started after the last such failure, and shortly before the request or later.
+#[async_trait]
+pub trait StoreVerifier: Any + Send + Sync {
+    /// Waits for a successful check of the store at `position` that started after its last failure,
+    /// and at most `max_age` ago.
+    async fn verify_store(
+        &self,
+        bucket: &Bucket,
+        position: StorePosition,
+        cluster_id: ClusterId,
+        max_age: Duration,
+    ) -> Result<(), RequestError>;
+
+    /// Returns whether that store answers listings but fails GETs. Another failed GET is then no sign
+    /// of a restart.
+    fn fails_only_reads(&self, position: StorePosition) -> bool;
+}
 
 /// A handle to the object storage of a cluster. Clones share connections and counters.
 #[derive(Clone)]
 pub struct Bucket {
     pub(crate) routes: Arc<Routes>,
     counters: Arc<BucketCounters>,
-    pub(crate) retry_policy: RetryPolicy,
+    pub retry_policy: RetryPolicy,
     upload_timer: Arc<UploadTimer>,
     list_page_size: usize,
     /// Receives the time of the store from each GET response.
     clock_observer: Arc<OnceLock<Environment>>,
     format_level: Arc<AtomicU32>,
     cluster_id: Arc<OnceLock<ClusterId>>,
+    verifier: Arc<OnceLock<Arc<dyn StoreVerifier>>>,
     pairing: Option<Arc<BucketPairing>>,
 }
 
@@ -75,6 +101,7 @@ impl Bucket {
             list_page_size: MAX_KEYS_PER_REQUEST,
             format_level: Arc::new(AtomicU32::new(FormatLevel::V1.0)),
             cluster_id: Arc::default(),
+            verifier: Arc::default(),
             pairing: None,
         }
     }
@@ -95,9 +122,10 @@ impl Bucket {
     #[must_use]
     pub fn with_format_level_of(self, other: &Self) -> Self {
         Self {
-            routes: Arc::new(self.routes.share_identities_with(&other.routes)),
+            routes: Arc::new(self.routes.share_states_with(&other.routes)),
             format_level: other.format_level.clone(),
             cluster_id: other.cluster_id.clone(),
+            verifier: other.verifier.clone(),
             ..self
         }
     }
@@ -105,12 +133,6 @@ impl Bucket {
     #[must_use]
     pub fn with_retry_policy(self, retry_policy: RetryPolicy) -> Self {
         Self { retry_policy, ..self }
-    }
-
-    /// Returns a handle for a dry run. It reads its own writes, and sends none to the store.
-    #[must_use]
-    pub fn with_writes_in_memory(self) -> Self {
-        Self { routes: Arc::new(self.routes.map_backends(OverlayBackend::wrap)), ..self }
     }
 
     pub fn get_statistics(&self) -> BucketStatistics {
@@ -121,26 +143,26 @@ impl Bucket {
     /// of requests in progress and of the pools that [`Self::with_format_level_of`] has joined.
     pub fn count_transferred_bytes(&self) -> u64 {
         let endpoints = self.routes.get_backends().iter();
-        endpoints.map(|endpoint| endpoint.identity.transferred_bytes.load(Relaxed)).sum()
+        endpoints.map(|endpoint| endpoint.state.transferred_bytes.load(Relaxed)).sum()
     }
 
     /// Returns whether any store has refused a write for lack of space within `max_age`.
     pub fn was_full_within(&self, max_age: Duration) -> bool {
-        self.routes.get_backends().iter().any(|endpoint| endpoint.identity.was_full_within(max_age))
+        self.routes.get_backends().iter().any(|endpoint| endpoint.state.was_full_within(max_age))
     }
 
     /// Returns the size of the largest write under [`LOG_PREFIX`] that a store has refused for lack of
     /// space in the last 5 s, or 0.
     pub fn get_refused_log_write_bytes(&self) -> u64 {
         let endpoints = self.routes.get_backends().iter();
-        endpoints.map(|endpoint| endpoint.identity.get_refused_log_write_bytes()).max().unwrap_or(0)
+        endpoints.map(|endpoint| endpoint.state.get_refused_log_write_bytes()).max().unwrap_or(0)
     }
 
     /// Returns the size of the largest object of a database that a store has rejected, or refused for lack
     /// of space, in the last 5 s, or 0.
     pub fn get_refused_database_write_bytes(&self) -> u64 {
         let endpoints = self.routes.get_backends().iter();
-        endpoints.map(|it| it.identity.refused_database_writes.get_max_bytes()).max().unwrap_or(0)
+        endpoints.map(|it| it.state.refused_database_writes.get_max_bytes()).max().unwrap_or(0)
     }
 
     /// Reads a whole object. Returns `None` if `key` does not exist.
@@ -228,8 +250,16 @@ impl Bucket {
         self.cluster_id.get_or_init(|| cluster_id);
     }
 
+    /// Returns the verifier of all clones, which applies once they are bound to a cluster.
+    pub fn get_or_create_verifier(
+        &self,
+        create_verifier: impl FnOnce() -> Arc<dyn StoreVerifier>,
+    ) -> &Arc<dyn StoreVerifier> {
+        self.verifier.get_or_init(create_verifier)
+    }
+
     /// Returns a handle that is bound to `cluster_id`, without binding this one.
-    pub(crate) fn create_bound_handle(&self, cluster_id: ClusterId) -> Self {
+    pub fn create_bound_handle(&self, cluster_id: ClusterId) -> Self {
         Self { cluster_id: Arc::new(cluster_id.into()), ..self.clone() }
     }
 
@@ -238,7 +268,7 @@ impl Bucket {
         self.cluster_id.get().copied()
     }
 
-    pub(crate) fn report_store_time_to(&self, environment: &Environment) {
+    pub fn report_store_time_to(&self, environment: &Environment) {
         self.clock_observer.get_or_init(|| environment.clone());
     }
 
@@ -250,11 +280,11 @@ impl Bucket {
         Self { pairing: pairing.map(Arc::new), ..self }
     }
 
-    pub(crate) fn get_pairing(&self) -> Option<&BucketPairing> {
+    pub fn get_pairing(&self) -> Option<&BucketPairing> {
         self.pairing.as_deref()
     }
 
-    pub(crate) fn get_main_bucket_name(&self) -> Option<&str> {
+    pub fn get_main_bucket_name(&self) -> Option<&str> {
         self.routes.get_backends()[0].backend.get_bucket_name()
     }
 
@@ -264,9 +294,9 @@ impl Bucket {
 
     /// Returns one handle per store, which sends all keys to that store.
     pub fn split_into_stores(&self) -> impl Iterator<Item = (StorePosition, Self)> {
-        self.routes.get_backends().iter().enumerate().map(|(index, backend)| {
+        self.routes.get_backends().iter().map(|backend| {
             let routes = Arc::new(Routes::from_endpoint(backend.clone()));
-            (self.routes.get_position(index), Self { routes, ..self.clone() })
+            (backend.position, Self { routes, ..self.clone() })
         })
     }
 
@@ -277,7 +307,7 @@ impl Bucket {
         precondition: &Precondition,
     ) -> Result<WriteOutcome> {
         let endpoint = self.routes.find_backend(key);
-        let uploads = &endpoint.identity.unconfirmed_uploads;
+        let uploads = &endpoint.state.unconfirmed_uploads;
         let id = WriteId::new(key, precondition, content);
         // After a lost response the retry fails its precondition, and the read finds `content`.
         let attempt = || async move {
@@ -393,7 +423,7 @@ impl Bucket {
         if range.is_some() {
             let download = self.download_object(endpoint, key, range.clone());
             let object = self.count_request(endpoint, RequestKind::Get, download).await?;
-            if object.is_some() || !endpoint.identity.needs_check() {
+            if object.is_some() || !endpoint.state.needs_check() {
                 return Ok(object);
             }
         }
@@ -419,7 +449,7 @@ impl Bucket {
             environment.record_clock_reading(ClockSource::ObjectStore, reading);
         }
         let count_chunk = |chunk: &Bytes| {
-            _ = endpoint.identity.transferred_bytes.fetch_add(chunk.len() as u64, Relaxed)
+            _ = endpoint.state.transferred_bytes.fetch_add(chunk.len() as u64, Relaxed)
         };
         let body = download.body.inspect_ok(count_chunk).boxed();
         let content = policy.receive_body(download.byte_count, body).await?;
@@ -439,13 +469,13 @@ impl Bucket {
         let request = self.upload_timer.run_upload(self.retry_policy.request_timeout, upload);
         let result = self.send_verified(endpoint, RequestKind::Put, request).await;
         if let Err(RequestError::Full(_)) = result {
-            endpoint.identity.record_full_disk(key.starts_with(LOG_PREFIX).then_some(byte_count));
+            endpoint.state.record_full_disk(key.starts_with(LOG_PREFIX).then_some(byte_count));
         }
         if let Err(RequestError::Full(_) | RequestError::Permanent(_)) = result
             && key.starts_with("databases/")
             && !key.starts_with(SPACE_PROBE_PREFIX)
         {
-            endpoint.identity.refused_database_writes.record_refusal(byte_count);
+            endpoint.state.refused_database_writes.record_refusal(byte_count);
         }
         let version = result?;
         self.count_bytes(RequestKind::Put, byte_count);
@@ -460,10 +490,34 @@ impl Bucket {
     ) -> Result<T, RequestError> {
         let request = pin!(request);
         let request = self.count_request(endpoint, kind, request);
-        match self.get_cluster_id() {
-            Some(cluster_id) => self.run_verified(endpoint, cluster_id, request).await,
+        match self.get_cluster_id().zip(self.verifier.get()) {
+            Some(binding) => self.run_verified(endpoint, binding, request).await,
             None => request.await,
         }
+    }
+
+    /// Runs `request`, and fails if the store is empty, is an older copy, or belongs to another
+    /// cluster than `cluster_id`.
+    async fn run_verified<T>(
+        &self,
+        endpoint: &Endpoint,
+        (cluster_id, verifier): (ClusterId, &Arc<dyn StoreVerifier>),
+        request: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let (request, state) = (pin!(request), &endpoint.state);
+        let verify = |max_age| verifier.verify_store(self, endpoint.position, cluster_id, max_age);
+        let value = if state.needs_check() {
+            // After a failure the check comes first, so that nothing is written into a wrong store.
+            verify(Duration::MAX).await?;
+            let (verification, result) = tokio::join!(biased; verify(MAX_CHECK_AGE), request);
+            verification.and(result)?
+        } else {
+            request.await?
+        };
+        if state.needs_check() {
+            verify(MAX_AGE_AT_RESPONSE).await?;
+        }
+        Ok(value)
     }
 
     pub(crate) async fn count_request<T>(
@@ -479,17 +533,17 @@ impl Bucket {
         let counters = self.counters.get_counters(kind);
         counters.request_count.fetch_add(1, Relaxed);
         let start_time = Instant::now();
-        let target = (self.get_cluster_id(), endpoint.identity.clone());
+        let target = (self.get_cluster_id(), endpoint.state.clone());
         let result = REQUEST_TARGET.scope(target, request).await;
         counters.duration_us.fetch_add(start_time.elapsed().as_micros() as u64, Relaxed);
         if let Err(error) = &result
             && !matches!(error, RequestError::PreconditionFailed)
         {
             counters.failure_count.fetch_add(1, Relaxed);
-            let is_expected =
-                kind == RequestKind::Get && endpoint.identity.sentinels.fails_only_reads();
+            let is_expected = kind == RequestKind::Get
+                && self.verifier.get().is_some_and(|it| it.fails_only_reads(endpoint.position));
             if !matches!(error, RequestError::Busy(_) | RequestError::Full(_)) && !is_expected {
-                endpoint.identity.record_failure();
+                endpoint.state.record_failure();
             }
         }
         result

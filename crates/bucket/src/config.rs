@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use pagestore_types::Secret;
+use pagestore_types::{Secret, compute_checksum};
 
 const DEFAULT_BUCKET: &str = "pagestore";
 const DEFAULT_REGION: &str = "us-east-1";
@@ -99,6 +99,34 @@ impl BucketConfig {
             std::fs::read(path).map_err(|source| ConfigError::CaFile { path: path.clone(), source })
         };
         self.s3_ca_file.as_ref().map(read_file).transpose()
+    }
+}
+
+/// The configured combination of a main bucket and a separate log bucket.
+pub struct BucketPairing {
+    pub main_name: String,
+    pub log_name: String,
+    /// 0 if both have the same URLs. Those may change, because that applies to both buckets.
+    pub url_checksum: u32,
+    pub confirmed_id: Option<String>,
+}
+
+impl BucketPairing {
+    /// Returns `None` if `config` has no separate log bucket.
+    pub(crate) fn from_config(config: &BucketConfig) -> Option<Self> {
+        let (main_name, log_name) = (config.s3_bucket.clone(), config.s3_log_bucket.clone()?);
+        let (main_urls, log_urls) =
+            (config.s3_endpoints.join(","), config.s3_log_endpoints.join(","));
+        let url_checksum = match log_urls.is_empty() || log_urls == main_urls {
+            true => 0,
+            false => compute_checksum(format!("{main_urls} {log_urls}").as_bytes()),
+        };
+        Some(Self {
+            main_name,
+            log_name,
+            url_checksum,
+            confirmed_id: config.s3_confirm_pairing.clone(),
+        })
     }
 }
 

@@ -7,42 +7,34 @@
 mod altered_upload;
 mod backend;
 mod bucket;
-mod cluster;
 mod config;
-mod confirmation;
 mod error;
-mod evidence;
-mod identity;
 mod memory;
 mod object;
-mod refusal;
+mod probe;
 mod request_context;
 mod retry;
 mod routing;
 mod s3;
-mod sentinel;
-mod sentinel_file;
+mod single_request;
 mod statistics;
-mod store_check;
+mod store_state;
 mod upload_timeout;
 
-pub use backend::RequestKind;
-pub use bucket::Bucket;
-pub use cluster::{
-    CLUSTER_KEY, ClusterMarker, StoreDefect, StorePosition, VerificationError,
-    create_cluster_at_level, rejoin_cluster, verify_cluster, wait_for_cluster,
-};
-pub use config::{BucketConfig, ConfigError, CredentialSource};
+pub use backend::{RequestError, RequestKind};
+pub use bucket::{Bucket, StoreVerifier};
+pub use config::{BucketConfig, BucketPairing, ConfigError, CredentialSource};
 pub use error::{BucketError, Result};
 pub use memory::{
     Interception, InterceptionHandle, LoggedRequest, MemoryFaults, MemoryStore, RequestFilter,
 };
 pub use object::{ListedObject, ObjectVersion, Payload, StoredObject, WriteOutcome};
+pub use probe::{ProbeError, StoreDefect, probe_store};
 pub use request_context::{
     CLUSTER_ID_HEADER, DIRECTORY_LOCATION_HEADER, RECORDED_SEQUENCE_HEADER, STORE_CONFIRMED_HEADER,
     WRITE_SEQUENCE_HEADER,
 };
 pub use retry::RetryPolicy;
-pub use routing::LOG_PREFIX;
-pub use sentinel_file::{RESTORE_ADVICE, read_host_name};
+pub use routing::{LOG_PREFIX, StorePosition};
 pub use statistics::{BucketStatistics, RequestStatistics};
+pub use store_state::StoreState;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 /// S3 derives it from the content, so an object that is updated by compare-and-swap must contain a
 /// counter that increases on every write.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct ObjectVersion(pub(crate) Arc<str>);
+pub struct ObjectVersion(pub Arc<str>);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredObject {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use pagestore_types::ClusterId;
 
-use crate::{identity::StoreIdentity, upload_timeout::UploadProgress};
+use crate::store_state::StoreState;
 
 /// In a request to the object server: the cluster that the bucket must belong to.
 pub const CLUSTER_ID_HEADER: &str = "x-pagestore-cluster-id";
@@ -23,7 +23,5 @@ pub const STORE_CONFIRMED_HEADER: &str = "x-pagestore-store-confirmed";
 
 tokio::task_local! {
     /// The cluster id is `None` until the start-up check has identified the cluster.
-    pub(crate) static REQUEST_TARGET: (Option<ClusterId>, Arc<StoreIdentity>);
-    /// Set during a PUT or a listing.
-    pub(crate) static UPLOAD_PROGRESS: Arc<UploadProgress>;
+    pub(crate) static REQUEST_TARGET: (Option<ClusterId>, Arc<StoreState>);
 }

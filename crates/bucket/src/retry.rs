@@ -82,7 +82,7 @@ impl RetryPolicy {
     }
 
     /// Repeats `attempt` until it succeeds, fails permanently, or `retry_period` ends.
-    pub(crate) async fn run_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
+    pub async fn run_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         kind: RequestKind,
         key: &str,

@@ -1,19 +1,39 @@
 //! Maps keys to the backends that store them.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use pagestore_types::compute_checksum;
+use serde::{Deserialize, Serialize};
 
-use crate::{StorePosition, backend::Backend, identity::StoreIdentity};
+use crate::{backend::Backend, store_state::StoreState};
 
 /// Keys with this prefix are stored in the log bucket, if one is configured.
 pub const LOG_PREFIX: &str = "logs/";
+/// The prefix of probes of free space, to which a gateway's rule for the keys of databases must apply.
+/// `probes` is no database id, so listings of databases skip it.
+pub(crate) const SPACE_PROBE_PREFIX: &str = "databases/probes/";
+
+/// The position of a store in the configuration. Log stores follow the main stores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorePosition {
+    pub index: usize,
+    pub main_store_count: usize,
+    pub log_store_count: usize,
+}
+
+impl fmt::Display for StorePosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { index, main_store_count, log_store_count } = self;
+        write!(formatter, "store {index} of {main_store_count} main + {log_store_count} log stores")
+    }
+}
 
 /// The connections to one store, and what the process knows about that store.
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     pub backend: Arc<dyn Backend>,
-    pub identity: Arc<StoreIdentity>,
+    pub state: Arc<StoreState>,
+    pub position: StorePosition,
 }
 
 /// The mapping is part of the storage format: a change makes existing objects unreachable.
@@ -26,10 +46,17 @@ pub(crate) struct Routes {
 impl Routes {
     /// `main_backends` must not be empty.
     pub fn new(main_backends: Vec<Arc<dyn Backend>>, log_backends: Vec<Arc<dyn Backend>>) -> Self {
-        let main_backend_count = main_backends.len();
-        let backends = (main_backends.into_iter().chain(log_backends))
-            .map(|backend| Endpoint { backend, identity: Arc::default() });
-        Self { backends: backends.collect(), main_backend_count }
+        let (main_store_count, log_store_count) = (main_backends.len(), log_backends.len());
+        let create_endpoint = |(index, backend)| Endpoint {
+            backend,
+            state: Arc::default(),
+            position: StorePosition { index, main_store_count, log_store_count },
+        };
+        let backends = main_backends.into_iter().chain(log_backends).enumerate();
+        Self {
+            backends: backends.map(create_endpoint).collect(),
+            main_backend_count: main_store_count,
+        }
     }
 
     pub fn from_endpoint(endpoint: Endpoint) -> Self {
@@ -37,28 +64,22 @@ impl Routes {
     }
 
     /// `other` must have the same stores in the same order.
-    pub fn share_identities_with(&self, other: &Self) -> Self {
+    pub fn share_states_with(&self, other: &Self) -> Self {
         let mut backends = self.backends.clone();
         for (endpoint, other_endpoint) in backends.iter_mut().zip(&other.backends) {
-            endpoint.identity = other_endpoint.identity.clone();
+            endpoint.state = other_endpoint.state.clone();
         }
         Self { backends, ..*self }
     }
 
     pub fn map_backends(&self, map: impl Fn(Arc<dyn Backend>) -> Arc<dyn Backend>) -> Self {
         let map_endpoint =
-            |Endpoint { backend, identity }| Endpoint { backend: map(backend), identity };
+            |endpoint: Endpoint| Endpoint { backend: map(endpoint.backend), ..endpoint };
         Self { backends: self.backends.iter().cloned().map(map_endpoint).collect(), ..*self }
     }
 
     pub fn get_backends(&self) -> &[Endpoint] {
         &self.backends
-    }
-
-    pub fn get_position(&self, index: usize) -> StorePosition {
-        let main_store_count = self.main_backend_count;
-        let log_store_count = self.backends.len() - main_store_count;
-        StorePosition { index, main_store_count, log_store_count }
     }
 
     pub fn find_backend(&self, key: &str) -> &Endpoint {

@@ -16,11 +16,12 @@ use std::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{
-    backend::RequestError,
-    identity::StoreIdentity,
-    request_context::{REQUEST_TARGET, UPLOAD_PROGRESS},
-};
+use crate::{backend::RequestError, request_context::REQUEST_TARGET, store_state::StoreState};
+
+tokio::task_local! {
+    /// Set during a PUT or a listing.
+    static UPLOAD_PROGRESS: Arc<UploadProgress>;
+}
 
 /// The largest socket buffers of Linux are 4 MiB for sending and 6 MiB for receiving by default.
 /// This is their sum over two connections, as with a proxy.
@@ -30,7 +31,7 @@ const MAX_ASSUMED_RATE: u64 = 4 << 20;
 pub(crate) const MIN_ASSUMED_RATE: u64 = 32 << 10;
 
 /// The bytes of an upload that the transport has accepted, and when it last accepted any.
-pub(crate) struct UploadProgress(Mutex<(u64, Instant)>, Option<Arc<StoreIdentity>>);
+pub(crate) struct UploadProgress(Mutex<(u64, Instant)>, Option<Arc<StoreState>>);
 
 impl UploadProgress {
     /// Returns the progress of the upload that the current task is sending.
@@ -46,8 +47,8 @@ impl UploadProgress {
     pub fn record_bytes(&self, byte_count: u64) {
         let mut state = self.0.lock();
         *state = (state.0 + byte_count, Instant::now());
-        if let Some(identity) = &self.1 {
-            identity.transferred_bytes.fetch_add(byte_count, Relaxed);
+        if let Some(state) = &self.1 {
+            state.transferred_bytes.fetch_add(byte_count, Relaxed);
         }
     }
 }
@@ -71,8 +72,8 @@ impl UploadTimer {
         upload: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
         let (start_time, assumed_rate) = (Instant::now(), self.assumed_rate.load(Relaxed));
-        let identity = REQUEST_TARGET.try_with(|(_, identity)| identity.clone()).ok();
-        let progress = Arc::new(UploadProgress(Mutex::new((0, start_time)), identity));
+        let state = REQUEST_TARGET.try_with(|(_, state)| state.clone()).ok();
+        let progress = Arc::new(UploadProgress(Mutex::new((0, start_time)), state));
         let get_sent_bytes = || progress.0.lock().0;
         let compute_deadline = || {
             let (sent_bytes, progress_time) = *progress.0.lock();

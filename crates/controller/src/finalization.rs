@@ -20,6 +20,7 @@ use pagestore_manifest::{
     replace_manifest,
 };
 use pagestore_protocol::control::FinalizationResult;
+use pagestore_store_identity::{raise_marker_levels, read_cluster_marker};
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, ServerId, envelope::FormatLevel};
 use tokio::time::sleep;
 
@@ -50,13 +51,13 @@ impl Finalization<'_> {
             false => Vec::new(),
         };
         catalog.transact(|it| self.require_latest_level(it, &older_log_servers)).await?;
-        let marker = bucket.read_cluster_marker(environment).await.map_err(convert_error)?;
+        let marker = read_cluster_marker(bucket, environment).await.map_err(convert_error)?;
         if marker.format_level < level {
-            let require = bucket.raise_marker_levels(environment, level, marker.format_level);
+            let require = raise_marker_levels(bucket, environment, level, marker.format_level);
             require.await.map_err(convert_error)?;
             self.seal_unregistered_logs().await?;
             self.fence_databases_of_down_servers().await?;
-            bucket.raise_marker_levels(environment, level, level).await.map_err(convert_error)?;
+            raise_marker_levels(bucket, environment, level, level).await.map_err(convert_error)?;
         }
         let is_behind = |levels: Option<(_, _)>| levels.is_none_or(|(_, current)| current < level);
         while !self.list_live_servers(&catalog.get_state(), is_behind).is_empty() {

@@ -4,7 +4,7 @@ use std::{io, sync::Arc, time::Duration};
 
 use axum::Router;
 use futures::FutureExt;
-use pagestore_bucket::{Bucket, ConfigError, VerificationError, wait_for_cluster};
+use pagestore_bucket::{Bucket, ConfigError};
 use pagestore_commit_log::LogRecovery;
 use pagestore_node::{Acceptor, AuthenticatedConnection, ProcessMarker, create_monitoring_router};
 use pagestore_platform::Environment;
@@ -13,6 +13,7 @@ use pagestore_protocol::{
     control::{ControllerRequest, DatabaseInfo, DatabaseSelector},
     serve_requests,
 };
+use pagestore_store_identity::{StoreIdentity, VerificationError, wait_for_cluster};
 use pagestore_types::{ApiError, ProcessId, RetentionCondition, envelope::FormatLevel};
 use tokio::{runtime::Handle, sync::watch, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
@@ -183,7 +184,7 @@ pub async fn start(
     );
     let bucket = node.bucket.clone();
     let sentinels = tokio::spawn(async move {
-        tokio::join!(biased; bucket.maintain_sentinels(), bucket.monitor_refusals(None));
+        tokio::join!(biased; StoreIdentity::from_bucket(&bucket).maintain_sentinels(), StoreIdentity::from_bucket(&bucket).monitor_refusals(None));
     });
     tracing::info!(%cluster_id, address = local_address, "controller started");
     Ok(Controller {
@@ -252,7 +253,7 @@ impl Node {
                     && !heartbeat.has_unconfirmed_store
                     && heartbeat.store_read_stall_ms.unwrap_or(0) < MAX_CONFIRMING_STALL_MS
                 {
-                    self.bucket.confirm_stores();
+                    StoreIdentity::from_bucket(&self.bucket).confirm_stores();
                 }
             }
             self.handle_request(principal, &lookup_permits, request)

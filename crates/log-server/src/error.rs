@@ -2,7 +2,8 @@
 
 use std::io;
 
-use pagestore_bucket::{ConfigError, VerificationError};
+use pagestore_bucket::ConfigError;
+use pagestore_store_identity::VerificationError;
 use pagestore_types::{ApiError, ClusterId, ServerId, envelope::FormatError};
 
 #[derive(Debug, thiserror::Error)]

@@ -7,6 +7,7 @@ use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_node::{ProcessSignals, SecurityConfig};
 use pagestore_platform::raise_descriptor_limit;
 use pagestore_protocol::parse_node_url;
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ApiError, ServerId, Zone};
 use tokio::{
     net::lookup_host,
@@ -112,7 +113,7 @@ async fn start_server(config: LogServerConfig) -> Result<LogServer, LogServerErr
         journal_runtime: start_journal_thread()
             .map_err(LogServerError::wrap_system("start the journal thread"))?,
     };
-    services.bucket.set_data_directory(&config.data_dir);
+    StoreIdentity::from_bucket(&services.bucket).set_data_directory(&config.data_dir);
     let settings = LogServerSettings {
         id: config.id,
         zone: config.zone,

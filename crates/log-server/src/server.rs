@@ -2,11 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_bucket::{Bucket, wait_for_cluster};
+use pagestore_bucket::Bucket;
 use pagestore_commit_log::LogRecovery;
 use pagestore_node::{Acceptor, ProcessMarker, create_monitoring_router};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, ConnectionLimits, ControllerLink};
+use pagestore_store_identity::{StoreIdentity, wait_for_cluster};
 use pagestore_types::{DiskId, Incarnation, LogMember, ProcessId};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify, task::JoinSet, time::timeout};
@@ -101,7 +102,7 @@ impl LogServer {
         tasks.spawn_on(run_journal(node.clone()), &journal_runtime);
         tasks.spawn(poll_headers(node.clone()));
         let bucket = node.bucket.clone();
-        tasks.spawn(async move { bucket.maintain_sentinels().await });
+        tasks.spawn(async move { StoreIdentity::from_bucket(&bucket).maintain_sentinels().await });
         tasks.spawn(watch_drain(node.clone()));
         tasks.spawn(publish_records(node.clone()));
         if !node.settings.controller_addresses.is_empty() {

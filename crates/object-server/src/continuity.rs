@@ -26,9 +26,9 @@ use std::{
 use crc_fast::CrcAlgorithm;
 use hyper::HeaderMap;
 use pagestore_bucket::{
-    CLUSTER_ID_HEADER, CLUSTER_KEY, ClusterMarker, RECORDED_SEQUENCE_HEADER,
-    STORE_CONFIRMED_HEADER, WRITE_SEQUENCE_HEADER, read_host_name,
+    CLUSTER_ID_HEADER, RECORDED_SEQUENCE_HEADER, STORE_CONFIRMED_HEADER, WRITE_SEQUENCE_HEADER,
 };
+use pagestore_store_identity::{CLUSTER_KEY, ClusterMarker, read_host_name};
 use pagestore_types::{ClusterId, envelope::StoredFormat};
 use parking_lot::RwLock;
 

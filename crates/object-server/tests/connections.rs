@@ -5,12 +5,12 @@ mod support;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use pagestore_bucket::{
-    Bucket, BucketConfig, BucketError, RetryPolicy, VerificationError, create_cluster_at_level,
-    verify_cluster,
-};
+use pagestore_bucket::{Bucket, BucketConfig, BucketError, RetryPolicy};
 use pagestore_object_server::{AdminClient, AdminError};
 use pagestore_platform::Environment;
+use pagestore_store_identity::{
+    VerificationError, create_cluster_at_level, restore_markers, verify_cluster,
+};
 use pagestore_types::envelope::FormatLevel;
 use support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content, wait_until};
 use tokio::{
@@ -150,7 +150,7 @@ async fn a_copy_of_one_bucket_is_refused_with_the_original_of_the_other() {
         }
         for bucket in [connect_pair(main_copy, log, None), connect_pair(main, log_copy, None)] {
             let start_error = verify_cluster(&bucket, environment).await.unwrap_err();
-            let recovery_error = bucket.restore_markers(environment, None).await.unwrap_err();
+            let recovery_error = restore_markers(&bucket, environment, None).await.unwrap_err();
             assert_eq!(start_error.to_string(), recovery_error.to_string());
             let VerificationError::UnconfirmedPairing { pairing_id, .. } = start_error else {
                 panic!("expected UnconfirmedPairing: {start_error}");

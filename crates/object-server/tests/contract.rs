@@ -9,9 +9,10 @@ mod support;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use pagestore_bucket::{
-    Bucket, BucketConfig, BucketError, ListedObject, MemoryStore, WriteOutcome, verify_cluster,
+    Bucket, BucketConfig, BucketError, ListedObject, MemoryStore, WriteOutcome,
 };
 use pagestore_platform::Environment;
+use pagestore_store_identity::verify_cluster;
 use support::{TestServer, expect_written, generate_content};
 
 /// Runs each check with a bucket and a key prefix that no other check uses.

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use pagestore_bucket::{BucketError, VerificationError};
+use pagestore_bucket::BucketError;
 use pagestore_commit_log::LogError;
 use pagestore_controller::CatalogError;
 use pagestore_manifest::ManifestError;
+use pagestore_store_identity::VerificationError;
 use pagestore_types::{ClusterId, LogId};
 
 #[derive(Debug, thiserror::Error)]

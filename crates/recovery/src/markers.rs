@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use pagestore_bucket::CLUSTER_KEY;
 use pagestore_controller::CatalogRecovery;
 use pagestore_node::PROCESS_MARKER_PREFIX;
+use pagestore_store_identity::{CLUSTER_KEY, restore_markers};
 use pagestore_types::{ClusterId, envelope::FormatLevel};
 
 use crate::{ClusterRecovery, Finding, Outcome, RecoveryError};
@@ -17,7 +17,7 @@ impl ClusterRecovery {
         has_databases: bool,
     ) -> Result<(ClusterId, Vec<Finding>), RecoveryError> {
         let mut detail = "the marker is written again".to_owned();
-        let mut restored = self.bucket.restore_markers(&self.environment, None).await?;
+        let mut restored = restore_markers(&self.bucket, &self.environment, None).await?;
         if restored.is_none() && self.bucket.split_into_stores().count() == 1 {
             let (mut cluster_ids, format_level) =
                 CatalogRecovery::find_identity(&self.bucket).await?;
@@ -39,7 +39,7 @@ impl ClusterRecovery {
                 level
             });
             let fallback = Some((cluster_id, level));
-            restored = self.bucket.restore_markers(&self.environment, fallback).await?;
+            restored = restore_markers(&self.bucket, &self.environment, fallback).await?;
         }
         let (cluster_id, positions) = restored.ok_or(RecoveryError::NoCluster)?;
         let findings = Vec::from_iter(positions.into_iter().map(|position| {

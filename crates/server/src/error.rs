@@ -2,8 +2,9 @@
 
 use std::{io, path::PathBuf};
 
-use pagestore_bucket::{ConfigError, VerificationError};
+use pagestore_bucket::ConfigError;
 use pagestore_commit_log::LogError;
+use pagestore_store_identity::VerificationError;
 use pagestore_types::ApiError;
 
 /// Why a server cannot start or restart.

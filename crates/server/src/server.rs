@@ -3,7 +3,6 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::TryFutureExt;
-use pagestore_bucket::wait_for_cluster;
 use pagestore_commit_log::{
     CommitLog, IoRuntime, LogError, LogRecovery, LogRuntimes, ReplicationServices,
 };
@@ -15,6 +14,7 @@ use pagestore_protocol::{
     Authenticator, ChangeSequencer, ConnectionLimits, ControllerLink, FrameWriter,
 };
 use pagestore_storage::{StorageEngine, StorageServices};
+use pagestore_store_identity::wait_for_cluster;
 use pagestore_types::{LogId, ServerAddress};
 use tokio::{
     sync::watch,

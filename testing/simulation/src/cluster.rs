@@ -14,6 +14,7 @@ use pagestore_platform::{Environment, MemoryDisk};
 use pagestore_protocol::Authenticator;
 use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
 use pagestore_storage::StorageEngine;
+use pagestore_store_identity::bind_to_cluster;
 use pagestore_types::ServerId;
 use tokio::{
     runtime::Handle,
@@ -185,7 +186,7 @@ async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
         let (bucket, address) =
             (context.store.connect_as(&process.name), format!("{}:{PORT}", host.name));
         if let Some(cluster_id) = inherited_cluster_id {
-            bucket.bind_to_cluster(cluster_id);
+            bind_to_cluster(&bucket, cluster_id);
         }
         let mut execution = Box::pin(async {
             let (id, bucket) = (host.name.parse().expect("the id is valid"), bucket.clone());

@@ -172,6 +172,11 @@ impl Backend for MemoryClient {
         content: &Payload,
         precondition: &Precondition,
     ) -> Result<ObjectVersion, RequestError> {
+        let precondition = match (precondition, self.store.state.lock().ignored_header) {
+            (Precondition::Absent, Some("If-None-Match"))
+            | (Precondition::Version(_), Some("If-Match")) => &Precondition::None,
+            _ => precondition,
+        };
         if let Some(progress) = UploadProgress::get_current() {
             progress.record_bytes(content.get_byte_count());
         }

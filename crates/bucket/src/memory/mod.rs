@@ -19,8 +19,9 @@ use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 
 pub use self::faults::{Interception, InterceptionHandle, MemoryFaults, RequestFilter};
-pub(crate) use self::overlay::OverlayBackend;
-use self::{client::MemoryClient, faults::InterceptionRule, objects::ObjectMap};
+use self::{
+    client::MemoryClient, faults::InterceptionRule, objects::ObjectMap, overlay::OverlayBackend,
+};
 use crate::{Bucket, RequestKind, backend::Backend, routing::Routes};
 
 /// The request log keeps this many of the most recent entries.
@@ -46,6 +47,7 @@ struct StoreState {
     random: StdRng,
     faults: MemoryFaults,
     has_outage: bool,
+    ignored_header: Option<&'static str>,
     disconnected_clients: BTreeSet<String>,
     /// By the prefix of a client's name.
     extra_latencies: BTreeMap<String, Duration>,
@@ -56,6 +58,15 @@ struct StoreState {
 impl Default for MemoryStore {
     fn default() -> Self {
         Self::new()
+    }
+}
+
+impl Bucket {
+    /// Returns a handle for a dry run. It reads its own writes, and sends none to the store.
+    #[must_use]
+    pub fn with_writes_in_memory(mut self) -> Self {
+        self.routes = Arc::new(self.routes.map_backends(OverlayBackend::wrap));
+        self
     }
 }
 
@@ -72,6 +83,7 @@ impl MemoryStore {
             random: StdRng::seed_from_u64(seed),
             faults: MemoryFaults::default(),
             has_outage: false,
+            ignored_header: None,
             disconnected_clients: BTreeSet::new(),
             extra_latencies: BTreeMap::new(),
             rules: Vec::new(),
@@ -91,8 +103,22 @@ impl MemoryStore {
 
     /// Connects to a bucket whose keys are spread over `stores`, which must not be empty.
     pub fn connect_to_all(stores: &[Self]) -> Bucket {
-        let backends = stores.iter().map(|store| store.create_backend(""));
-        Bucket::new(Routes::new(backends.collect(), Vec::new()))
+        Self::connect_with_log_bucket(stores, [])
+    }
+
+    /// Like [`Self::connect_to_all`], with the commit logs in `log_stores` unless that is empty.
+    pub fn connect_with_log_bucket<'a>(
+        main_stores: impl IntoIterator<Item = &'a Self>,
+        log_stores: impl IntoIterator<Item = &'a Self>,
+    ) -> Bucket {
+        let connect = |store: &Self| store.create_backend("");
+        let main_backends = main_stores.into_iter().map(connect).collect();
+        Bucket::new(Routes::new(main_backends, log_stores.into_iter().map(connect).collect()))
+    }
+
+    /// Makes PUTs ignore `If-None-Match` or `If-Match`.
+    pub fn set_ignored_header(&self, header: Option<&'static str>) {
+        self.state.lock().ignored_header = header;
     }
 
     pub(crate) fn create_backend(&self, client_name: &str) -> Arc<dyn Backend> {

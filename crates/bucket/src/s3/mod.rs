@@ -2,6 +2,7 @@
 
 mod credentials;
 mod errors;
+mod inspection;
 mod integrity;
 mod range;
 mod transport;
@@ -30,15 +31,14 @@ pub(crate) use self::range::RangeIgnored;
 use self::{
     credentials::{RenewableCredentials, create_credential_provider},
     errors::{classify_error, classify_list_error, find_error_response},
+    inspection::is_loopback,
     integrity::ContentDigest,
-    transport::{
-        AlteredBody, ChecksumConfirmed, ListingRequest, ListingStatus, SharedTransport, is_loopback,
-    },
+    transport::{AlteredBody, ChecksumConfirmed, ListingRequest, ListingStatus, SharedTransport},
 };
 use crate::{
     Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
     backend::{Backend, Download, ListCursor, ListPage, ListRequest, Precondition, RequestError},
-    cluster::BucketPairing,
+    config::BucketPairing,
     routing::Routes,
     upload_timeout::UploadProgress,
 };

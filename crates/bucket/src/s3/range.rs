@@ -7,7 +7,7 @@ use http::{
     response::Parts,
 };
 
-use super::transport::get_header;
+use super::inspection::get_header;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the store has ignored the Range header")]

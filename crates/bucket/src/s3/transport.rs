@@ -24,10 +24,13 @@ use pagestore_platform::NameResolver;
 use rand::seq::SliceRandom;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use serde::Deserialize;
-use url::{Host, Url};
+use url::Url;
 
 use super::{
-    credentials::RenewableCredentials, integrity::ContentDigest, range::normalize_range_response,
+    credentials::RenewableCredentials,
+    inspection::{get_header, is_loopback},
+    integrity::ContentDigest,
+    range::normalize_range_response,
 };
 use crate::{
     request_context::{
@@ -121,14 +124,6 @@ impl HttpConnector for SharedTransport {
     }
 }
 
-pub(super) fn is_loopback(url: &Url) -> bool {
-    match url.host() {
-        Some(Host::Ipv4(address)) => address.is_loopback(),
-        Some(Host::Ipv6(address)) => address.is_loopback(),
-        host => host == Some(Host::Domain("localhost")),
-    }
-}
-
 /// Spreads connections over all addresses of an endpoint.
 #[derive(Default)]
 struct ShufflingResolver(Arc<NameResolver>);
@@ -152,7 +147,7 @@ struct Transport {
 
 impl Transport {
     async fn send_request(&self, mut request: HttpRequest) -> reqwest::Result<reqwest::Response> {
-        let (cluster_id, identity) = REQUEST_TARGET.try_with(Clone::clone).unwrap_or_default();
+        let (cluster_id, state) = REQUEST_TARGET.try_with(Clone::clone).unwrap_or_default();
         if request.method() == Method::GET {
             request.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
         }
@@ -160,15 +155,12 @@ impl Transport {
             let cluster_id = cluster_id.to_string().try_into().expect("an id is hexadecimal");
             let headers = request.headers_mut();
             headers.insert(CLUSTER_ID_HEADER, cluster_id);
-            let write_sequence = identity.get_write_sequence();
+            let write_sequence = state.get_write_sequence();
             headers.insert(WRITE_SEQUENCE_HEADER, write_sequence.into());
-            if let (0, Some((sequence, location))) =
-                (write_sequence, identity.recorded_sequence.get())
-            {
-                let value = format!("{sequence},{location},{}", identity.sentinels.describe_node());
+            if let (0, Some(value)) = (write_sequence, state.recorded_sequence.get()) {
                 headers.insert(RECORDED_SEQUENCE_HEADER, value.try_into().expect("it is ASCII"));
             }
-            if write_sequence > 0 && identity.confirmation.lock().is_confirmed {
+            if write_sequence > 0 && state.is_confirmed.load(SeqCst) {
                 headers.insert(STORE_CONFIRMED_HEADER, HeaderValue::from_static("1"));
             }
         }
@@ -200,13 +192,13 @@ impl Transport {
         }
         if matches!(response.status().as_u16(), 200..300 | 404 | 412) {
             let write_sequence = get_header(response.headers(), WRITE_SEQUENCE_HEADER);
-            identity.set_needs_check(write_sequence.is_none());
+            state.set_needs_check(write_sequence.is_none());
             if let Some(text) = write_sequence.filter(|_| cluster_id.is_some()) {
                 let location = get_header(response.headers(), DIRECTORY_LOCATION_HEADER);
                 let location = location.and_then(|text| text.parse().ok());
-                identity.directory_location.store(location.unwrap_or(0), SeqCst);
-                identity.confirmation.lock().has_accepted_request = true;
-                identity.raise_write_sequence(text.parse().unwrap_or(0));
+                state.directory_location.store(location.unwrap_or(0), SeqCst);
+                state.has_accepted_request.store(true, SeqCst);
+                state.raise_write_sequence(text.parse().unwrap_or(0));
             }
         }
         Ok(response)
@@ -263,10 +255,6 @@ fn check_response_source(status: StatusCode, headers: &HeaderMap) -> Result<(), 
         None | Some("0") => Ok(()),
         Some(age) => Err(EndpointError::CachedResponse(age.to_owned())),
     }
-}
-
-pub(super) fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
-    headers.get(name)?.to_str().ok()
 }
 
 fn wrap_transport_error(error: reqwest::Error) -> HttpError {

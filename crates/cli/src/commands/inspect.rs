@@ -8,9 +8,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use pagestore_bucket::ClusterMarker;
 use pagestore_manifest::{LayerList, Manifest, ManifestCopy};
 use pagestore_object_server::{StoredObjectFile, list_stored_objects};
+use pagestore_store_identity::ClusterMarker;
 use pagestore_types::envelope::{FormatError, StoredFormat};
 use serde::Serialize;
 

@@ -7,13 +7,14 @@ use std::{
 };
 
 use futures::future::join_all;
-use pagestore_bucket::{Bucket, BucketConfig, CLUSTER_KEY, RetryPolicy};
+use pagestore_bucket::{Bucket, BucketConfig, RetryPolicy};
 use pagestore_client::{Lsn, Operation, RecordBatchBuilder, Writer};
 use pagestore_commit_log::LogRecovery;
 use pagestore_fault_runner::observation::connect_to_object_server;
 use pagestore_local_cluster::{Node, Role, Secrets};
 use pagestore_object_server::{FaultAction, FaultRule, Faults};
 use pagestore_platform::Environment;
+use pagestore_store_identity::CLUSTER_KEY;
 use tokio::time::{sleep, timeout};
 
 use crate::support::{

@@ -15,11 +15,12 @@ use std::{
     time::Duration,
 };
 
-use pagestore_bucket::{Bucket, BucketConfig, CLUSTER_KEY};
+use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_client::{Client, ClientConfig, DatabaseName, Lsn};
 use pagestore_local_cluster::{Node, Role};
 use pagestore_manifest::{LayerId, LayerList, Manifest, ObjectName};
 use pagestore_object_server::list_stored_objects;
+use pagestore_store_identity::CLUSTER_KEY;
 use pagestore_types::{ErrorCode, compute_checksum, envelope::StoredFormat};
 use serde_json::{Value, json};
 

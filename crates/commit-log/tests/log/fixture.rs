@@ -4,8 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use pagestore_bucket::{
-    Bucket, Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter,
-    RequestKind, create_cluster_at_level,
+    Bucket, Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter, RequestKind,
 };
 use pagestore_commit_log::{
     CommitLog, Coverage, DurabilityTicket, EntryReader, LogConfig, LogEntry, LogError, LogPayload,
@@ -13,6 +12,7 @@ use pagestore_commit_log::{
 };
 use pagestore_manifest::{Manifest, Ownership, get_manifest_key};
 use pagestore_platform::{Environment, SimulatedNetwork};
+use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{
     Commit, DatabaseId, Generation, LogId, Lsn, PageSize, RecordBatch, ServerAddress, Timestamp,
     WriterEpoch, WriterEpochStart, WriterToken,

@@ -11,9 +11,10 @@ use std::{
     time::Duration,
 };
 
-use pagestore_bucket::{Bucket, VerificationError};
+use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
 use pagestore_protocol::Authenticator;
+use pagestore_store_identity::{VerificationError, read_cluster_marker};
 use tokio::time::sleep;
 
 use super::{
@@ -121,14 +122,14 @@ impl Candidate {
     }
 
     async fn attempt_takeover(&mut self) -> Result<(CatalogStore, CatalogState), CatalogError> {
-        let cluster_id = self.bucket.read_cluster_marker(&self.environment).await?.cluster_id;
+        let cluster_id = read_cluster_marker(&self.bucket, &self.environment).await?.cluster_id;
         let reader = CatalogReader { bucket: self.bucket.clone(), cluster_id };
         let stored = self.wait_for_vacancy(&reader).await?;
         let leader = Some(self.identity.clone());
         let mut head = Head { term: stored.head.term + 1, leader, ..stored.head.clone() };
         // The cluster may have been finalized while this process was a standby.
         let (marker, state) = futures::join!(
-            self.bucket.read_cluster_marker(&self.environment),
+            read_cluster_marker(&self.bucket, &self.environment),
             self.load_verified_state(&reader, &stored, &mut head)
         );
         let required_level = marker?.required_level;

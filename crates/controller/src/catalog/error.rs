@@ -1,6 +1,7 @@
 //! The errors of the catalog.
 
-use pagestore_bucket::{BucketError, VerificationError};
+use pagestore_bucket::BucketError;
+use pagestore_store_identity::VerificationError;
 use pagestore_types::envelope::FormatError;
 
 #[derive(Debug, thiserror::Error)]

@@ -3,10 +3,9 @@ mod damage;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use pagestore_bucket::{
-    Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind, wait_for_cluster,
-};
+use pagestore_bucket::{Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind};
 use pagestore_platform::{Environment, SimulatedNetwork};
+use pagestore_store_identity::wait_for_cluster;
 use pagestore_types::{ErrorCode, LogId, PageSize, envelope::StoredFormat};
 use tokio_util::task::AbortOnDropHandle;
 

@@ -250,9 +250,13 @@ async fn without_a_controller_a_cached_name_opens_its_database_only_until_a_rena
 async fn before_the_finalization_no_request_stores_a_new_format() {
     let cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "creator");
-    pagestore_bucket::create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V1)
-        .await
-        .unwrap();
+    pagestore_store_identity::create_cluster_at_level(
+        &cluster.bucket,
+        &environment,
+        FormatLevel::V1,
+    )
+    .await
+    .unwrap();
     let cluster = cluster.start_nodes(1).await;
     let (client, id) = (&cluster.client, cluster.create_counter("orders", 0).await.id);
     for result in [

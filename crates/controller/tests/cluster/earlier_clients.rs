@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::create_cluster_at_level;
 use pagestore_client::{
     ApiError, Database, ErrorCode, Lsn, Operation, RecordBatch, RecordBatchBuilder, VersionQuery,
 };
 use pagestore_platform::Environment;
 use pagestore_protocol::Request;
+use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{StreamId, StreamState, envelope::FormatLevel};
 use serde_json::{Value, json};
 use tokio::time::Instant;

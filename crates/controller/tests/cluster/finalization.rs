@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::{Interception, RequestFilter, RequestKind, create_cluster_at_level};
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_commit_log::{CommitLog, LogConfig};
 use pagestore_platform::Environment;
 use pagestore_protocol::control::{
     ControllerRequest, HeartbeatReply, LogServerRequest, ServerRequest, ServerState,
 };
+use pagestore_store_identity::{create_cluster_at_level, read_cluster_marker};
 use pagestore_types::{DiskId, ErrorCode, Incarnation, LogMember, Lsn, envelope::FormatLevel};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -112,7 +113,7 @@ async fn a_standby_resumes_a_finalization_and_fences_an_unregistered_server_firs
     let request = cluster.call_controller::<()>(CONTROLLER, ControllerRequest::FinalizeCluster);
     assert!(timeout(Duration::from_secs(1), request).await.is_err());
     assert!(stall.get_match_count() > 0);
-    let marker = cluster.bucket.read_cluster_marker(&environment).await.unwrap();
+    let marker = read_cluster_marker(&cluster.bucket, &environment).await.unwrap();
     assert_eq!(
         (marker.required_level, marker.format_level),
         (FormatLevel::LATEST, FormatLevel::V1)

@@ -24,9 +24,13 @@ async fn call_orders(cluster: &Cluster, method: &str, body: &'static str) -> Val
 async fn a_rename_that_needs_the_finalization_changes_no_other_field() {
     let cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "creator");
-    pagestore_bucket::create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V1)
-        .await
-        .unwrap();
+    pagestore_store_identity::create_cluster_at_level(
+        &cluster.bucket,
+        &environment,
+        FormatLevel::V1,
+    )
+    .await
+    .unwrap();
     let cluster = cluster.start_nodes(1).await;
     let id = cluster.create_counter("orders", 0).await.id;
     let expected = (call_orders(&cluster, "GET", "").await, cluster.get_manifest(id).await);
@@ -357,7 +361,9 @@ async fn the_update_of_a_former_leader_reverts_no_later_retention() {
 async fn check_update_after_failure(level: FormatLevel, is_leader_failure: bool) {
     let mut cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "creator");
-    pagestore_bucket::create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+    pagestore_store_identity::create_cluster_at_level(&cluster.bucket, &environment, level)
+        .await
+        .unwrap();
     cluster = cluster.start_nodes(2).await;
     cluster.start_controller(STANDBY).await;
     let id = cluster.create_counter("orders", 0).await.id;

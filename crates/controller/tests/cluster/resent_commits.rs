@@ -1,8 +1,8 @@
 //! Resends of a stored commit that the next owner would refuse as a new one.
 
-use pagestore_bucket::create_cluster_at_level;
 use pagestore_client::{Commit, Database, ErrorCode, Lsn, Operation, RecordBatchBuilder, Writer};
 use pagestore_platform::Environment;
+use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::envelope::FormatLevel;
 
 use crate::harness::*;

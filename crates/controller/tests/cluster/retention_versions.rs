@@ -42,7 +42,9 @@ async fn check_delayed_calls_are_refused(cluster: &Cluster, uri: &str) {
 async fn start_cluster_at_level(level: FormatLevel) -> Cluster {
     let cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "creator");
-    pagestore_bucket::create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+    pagestore_store_identity::create_cluster_at_level(&cluster.bucket, &environment, level)
+        .await
+        .unwrap();
     cluster.start_nodes(2).await
 }
 

@@ -21,7 +21,7 @@ pub(crate) enum S3Error {
     #[error(
         "the data directory of the object server lacks data of this cluster: {0}; start the object \
          server on the right directory or, {advice}",
-        advice = pagestore_bucket::RESTORE_ADVICE
+        advice = pagestore_store_identity::RESTORE_ADVICE
     )]
     ClusterDataMissing(String),
     #[error("a conflicting operation is in progress")]

@@ -6,11 +6,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pagestore_bucket::{
-    Bucket, BucketError, CLUSTER_KEY, RetryPolicy, VerificationError, verify_cluster,
-};
+use pagestore_bucket::{Bucket, BucketError, RetryPolicy};
 use pagestore_object_server::ObjectServer;
 use pagestore_platform::Environment;
+use pagestore_store_identity::{CLUSTER_KEY, StoreIdentity, VerificationError, verify_cluster};
 use tempfile::TempDir;
 
 use crate::support::{TestServer, wait_until};
@@ -82,7 +81,7 @@ async fn older_copy_of_the_directory_is_an_outage() {
 
 async fn start_node(server: &TestServer, directory: &TempDir) -> Result<Bucket, VerificationError> {
     let bucket = server.connect();
-    bucket.set_data_directory(directory.path());
+    StoreIdentity::from_bucket(&bucket).set_data_directory(directory.path());
     verify_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
 }
 
@@ -93,7 +92,7 @@ async fn create_node_directory(server: &TestServer) -> TempDir {
     bucket.put("key", "content").await.unwrap();
     let path = directory.path().join("store-sentinel-0");
     tokio::select! {
-        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
         () = wait_until(async || path.metadata().is_ok_and(|it| it.len() > 0)) => directory,
     }
 }
@@ -127,7 +126,9 @@ async fn write_after_later_refusal(is_confirmed: bool) -> [bool; 2] {
     running_node.get("other").await.unwrap();
     running_node.put("other", "content").await.unwrap();
     if is_confirmed {
-        running_node.monitor_refusals(Some(Duration::from_secs(1))).await;
+        StoreIdentity::from_bucket(&running_node)
+            .monitor_refusals(Some(Duration::from_secs(1)))
+            .await;
         running_node.get("other").await.unwrap();
     }
     let error = start_node(&server, &directory).await.expect_err("the node accepts the older copy");

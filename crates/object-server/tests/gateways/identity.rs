@@ -11,10 +11,12 @@ use std::{
 use futures::future::{pending, try_join_all};
 use hyper::{Method, header::IF_MATCH};
 use pagestore_bucket::{
-    Bucket, BucketConfig, BucketError, CLUSTER_ID_HEADER, CLUSTER_KEY, RetryPolicy,
-    WRITE_SEQUENCE_HEADER, verify_cluster, wait_for_cluster,
+    Bucket, BucketConfig, BucketError, CLUSTER_ID_HEADER, RetryPolicy, WRITE_SEQUENCE_HEADER,
 };
 use pagestore_platform::Environment;
+use pagestore_store_identity::{
+    CLUSTER_KEY, StoreIdentity, bind_to_cluster, verify_cluster, wait_for_cluster,
+};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -131,7 +133,7 @@ async fn renew_sentinel(bucket: &Bucket, disk: &TestServer) {
         keys.iter().any(|key| !current_keys.contains(key))
     };
     tokio::select! {
-        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = StoreIdentity::from_bucket(bucket).maintain_write_sequences() => unreachable!(),
         () = wait_until(is_renewed) => {}
     }
 }
@@ -349,7 +351,7 @@ async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
     let new_node = connect_node(&config).await;
     new_node.put("other", "content").await.unwrap();
     tokio::select! {
-        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
         () = renew_sentinel(&new_node, &copy) => {}
     }
     assert_data_missing(bucket.put("key", "content").await);
@@ -380,7 +382,7 @@ async fn node_that_starts_on_an_older_copy_loses_no_write() {
             wait_for_cluster(&new_node, &environment).await.unwrap();
         };
         tokio::select! {
-            () = bucket.maintain_write_sequences() => unreachable!(),
+            () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
             () = start_node => {}
         }
         new_node.put("key", "content").await.unwrap();
@@ -406,7 +408,7 @@ async fn node_stores_no_refusal_in_an_empty_or_foreign_store() {
         store.check_count.store(0, SeqCst);
         // Each failed renewal reads the sentinel twice, and the marker.
         tokio::select! {
-            () = bucket.maintain_write_sequences() => unreachable!(),
+            () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
             () = wait_until(async || store.check_count.load(SeqCst) > 3) => {}
         }
         assert_eq!(wrong_disk.connect().list("").await, objects);
@@ -422,15 +424,16 @@ async fn node_that_restarts_itself_refuses_an_older_copy() {
     renew_sentinel(&bucket, &disk).await;
     let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
     let successor = Bucket::connect(&config).unwrap().with_retry_policy(policy);
-    successor.bind_to_cluster(bucket.get_cluster_id().unwrap());
-    successor.import_store_evidence(&bucket.export_store_evidence());
+    bind_to_cluster(&successor, bucket.get_cluster_id().unwrap());
+    StoreIdentity::from_bucket(&successor)
+        .import_store_evidence(&StoreIdentity::from_bucket(&bucket).export_store_evidence());
     // A renewal after the export must not delete the exported sentinel.
     let last_key = list_sentinels(&disk).await.pop();
     let count_new_sentinels = async || {
         list_sentinels(&disk).await.into_iter().filter(|key| Some(key) > last_key.as_ref()).count()
     };
     tokio::select! {
-        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
         () = wait_until(async || count_new_sentinels().await >= 2) => {}
     }
     store.set_disk(Some(&copy));
@@ -462,7 +465,7 @@ async fn cluster_that_starts_on_an_older_copy_loses_no_write() {
     let (store, config) = ThirdPartyStore::start(&disk).await;
     let start_node = async || {
         let bucket = Bucket::connect(&config).unwrap();
-        bucket.set_data_directory(directory.path());
+        StoreIdentity::from_bucket(&bucket).set_data_directory(directory.path());
         verify_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
     };
     let bucket = start_node().await.unwrap();
@@ -473,7 +476,7 @@ async fn cluster_that_starts_on_an_older_copy_loses_no_write() {
     wait_until(async || !read_file().is_empty()).await;
     let earlier_content = read_file();
     tokio::select! {
-        () = bucket.maintain_sentinels() => unreachable!(),
+        () = StoreIdentity::from_bucket(&bucket).maintain_sentinels() => unreachable!(),
         () = wait_until(async || read_file() != earlier_content) => {}
     }
 
@@ -519,7 +522,7 @@ async fn sentinel_that_has_reached_a_wrong_store_does_not_become_current() {
     let bucket = connect_node(&config).await;
     *store.sentinel_upload_address.lock() = Some(wrong_disk.server.get_address().to_owned());
     tokio::select! {
-        () = bucket.maintain_write_sequences() => unreachable!(),
+        () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
         () = wait_until(async || list_sentinels(&wrong_disk).await.len() >= 2) => {}
     }
     restart_store(&store, &bucket, &wrong_disk).await;
@@ -537,7 +540,7 @@ async fn process_without_a_sentinel_checks_the_marker() {
     let (store, config) = ThirdPartyStore::start(&disk).await;
     let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
     let bucket = Bucket::connect(&config).unwrap().with_retry_policy(policy);
-    bucket.bind_to_cluster(connect_node(&config).await.get_cluster_id().unwrap());
+    bind_to_cluster(&bucket, connect_node(&config).await.get_cluster_id().unwrap());
     assert_eq!(bucket.get("key").await, Ok(None));
     for wrong_disk in [&empty_disk, &foreign_disk] {
         restart_store(&store, &bucket, wrong_disk).await;
@@ -557,7 +560,7 @@ async fn listings_skip_deleted_sentinels_only_in_a_versioned_bucket() {
             first_key.is_some_and(|key| key.rsplit('/').next() >= Some("0000000000000004"))
         };
         tokio::select! {
-            () = bucket.maintain_write_sequences() => unreachable!(),
+            () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
             () = wait_until(has_deleted_three_sentinels) => {}
         }
         assert_eq!(store.partial_listing_count.load(SeqCst) > 0, has_versioning);

@@ -12,8 +12,9 @@ use hyper::{
     header::{CONTENT_RANGE, RANGE},
 };
 use md5::{Digest, Md5};
-use pagestore_bucket::{Bucket, WRITE_SEQUENCE_HEADER, WriteOutcome, verify_cluster};
+use pagestore_bucket::{Bucket, WRITE_SEQUENCE_HEADER, WriteOutcome};
 use pagestore_platform::Environment;
+use pagestore_store_identity::verify_cluster;
 use pagestore_types::envelope::encode_envelope;
 
 use super::assert_startup_refused;

@@ -14,10 +14,9 @@ use std::{
 
 use futures::{StreamExt, stream};
 use hyper::{Method, header::HeaderValue};
-use pagestore_bucket::{
-    Bucket, BucketConfig, RetryPolicy, WRITE_SEQUENCE_HEADER, verify_cluster, wait_for_cluster,
-};
+use pagestore_bucket::{Bucket, BucketConfig, RetryPolicy, WRITE_SEQUENCE_HEADER};
 use pagestore_platform::Environment;
+use pagestore_store_identity::{verify_cluster, wait_for_cluster};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},

@@ -32,6 +32,7 @@ use pagestore_protocol::{
     CallFailure, ControllerLink,
     control::{ControllerRequest, Heartbeat, HeartbeatReply, ServerLoad},
 };
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ApiError, DatabaseLimits, ServerAddress, Zone, envelope::FormatLevel};
 use tokio::{
     sync::{Notify, watch},
@@ -176,7 +177,7 @@ impl Membership {
             biased;
             monitor.run_ownership_checks(),
             monitor.run_latency_probes(),
-            self.bucket.monitor_refusals(Some(STORE_CONFIRMATION_PERIOD)),
+            StoreIdentity::from_bucket(&self.bucket).monitor_refusals(Some(STORE_CONFIRMATION_PERIOD)),
             self.store_reachability.run_probes(),
             store_heartbeats,
             monitor.probe_all_stores(&marker),
@@ -219,7 +220,7 @@ impl Membership {
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);
                     if !reply.has_unconfirmed_store {
-                        self.bucket.confirm_stores();
+                        StoreIdentity::from_bucket(&self.bucket).confirm_stores();
                     }
                     set_default_limits(reply.default_limits);
                     if let Some(time) = reply.time {
@@ -306,7 +307,7 @@ impl Membership {
             stored_heartbeat_sequence: self.store_monitor.get_sequence(),
             supported_format_level: FormatLevel::LATEST,
             format_level: self.bucket.get_format_level(),
-            has_unconfirmed_store: self.bucket.has_unconfirmed_store(),
+            has_unconfirmed_store: StoreIdentity::from_bucket(&self.bucket).has_unconfirmed_store(),
             load: ServerLoad {
                 store_bytes_per_s: self.store_monitor.measure_transfer_rate(),
                 ..report.load

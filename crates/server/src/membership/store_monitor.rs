@@ -19,6 +19,7 @@ use pagestore_commit_log::{CommitLog, LogStatistics};
 use pagestore_node::ProcessMarker;
 use pagestore_platform::Environment;
 use pagestore_protocol::control::{StoredHeartbeat, WriteSizes};
+use pagestore_store_identity::StoreIdentity;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -180,7 +181,7 @@ impl StoreMonitor {
 
     /// Never returns.
     pub async fn run_latency_probes(&self) {
-        tokio::join!(biased; self.measure_latencies(), self.bucket.maintain_write_sequences());
+        tokio::join!(biased; self.measure_latencies(), StoreIdentity::from_bucket(&self.bucket).maintain_write_sequences());
     }
 
     /// A latency counts from the probe's due time, so it includes any wait for a CPU. After a slow probe

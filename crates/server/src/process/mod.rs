@@ -13,12 +13,13 @@ mod tuning;
 
 use std::{env, fmt::Display, io, path::Path, sync::Arc, thread, time::Duration};
 
-use pagestore_bucket::{Bucket, wait_for_cluster};
+use pagestore_bucket::Bucket;
 use pagestore_node::{LogQueue, ProcessSignals};
 use pagestore_platform::{
     Listener, NameResolver, Network, Runtimes, SystemDisk, raise_descriptor_limit,
     replace_process_image,
 };
+use pagestore_store_identity::{StoreIdentity, bind_to_cluster, wait_for_cluster};
 use pagestore_types::ApiError;
 use rustix::io::Errno;
 use tokio::{runtime::Builder, time::timeout};
@@ -51,10 +52,11 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
     let descriptor_limit =
         raise_descriptor_limit().map_err(ServerError::wrap_system("raise RLIMIT_NOFILE"))?;
     let bucket = Bucket::connect(&config.bucket)?;
-    bucket.set_data_directory(&config.data_dir);
+    StoreIdentity::from_bucket(&bucket).set_data_directory(&config.data_dir);
     if let Some(cluster_id) = env::var(CLUSTER_ID_VARIABLE).ok().and_then(|id| id.parse().ok()) {
-        bucket.bind_to_cluster(cluster_id);
-        bucket.import_store_evidence(&env::var(STORE_EVIDENCE_VARIABLE).unwrap_or_default());
+        bind_to_cluster(&bucket, cluster_id);
+        StoreIdentity::from_bucket(&bucket)
+            .import_store_evidence(&env::var(STORE_EVIDENCE_VARIABLE).unwrap_or_default());
     }
     let main_runtime = Builder::new_current_thread().enable_all().build();
     let main_runtime = main_runtime.map_err(ServerError::wrap_system("start the main runtime"))?;
@@ -220,7 +222,7 @@ async fn replace_process(
         return Ok(());
     }
     let cluster_id = bucket.get_cluster_id().map(|id| id.to_string()).unwrap_or_default();
-    let evidence = bucket.export_store_evidence();
+    let evidence = StoreIdentity::from_bucket(bucket).export_store_evidence();
     let variables = [(CLUSTER_ID_VARIABLE, &*cluster_id), (STORE_EVIDENCE_VARIABLE, &*evidence)];
     let cause = replace_process_image(executable, env::args_os(), &variables);
     Err(ServerError::System { operation: "restart the fenced server", cause })

@@ -9,7 +9,7 @@ use object_store::{
 use url::Url;
 
 pub(super) use self::renewal::RenewableCredentials;
-use super::transport::is_loopback;
+use super::inspection::is_loopback;
 use crate::{BucketConfig, ConfigError, CredentialSource};
 
 type Settings = Vec<(Key, String)>;

@@ -1,8 +1,8 @@
 //! A catalog object that is missing, misplaced or outdated is reported, and nothing is written.
 
 use bytes::Bytes;
-use pagestore_bucket::create_cluster_at_level;
 use pagestore_manifest::{Manifest, create_manifest};
+use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::envelope::FormatLevel;
 use tokio::time::sleep;
 

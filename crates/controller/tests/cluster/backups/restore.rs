@@ -327,9 +327,13 @@ async fn a_restore_at_format_level_2_writes_no_later_format() {
     let mut cluster = Cluster::with_parts(SimulatedNetwork::new(2), MemoryStore::new());
     cluster.store_location = "other store";
     let environment = pagestore_platform::Environment::simulated(&cluster.network, "creator");
-    pagestore_bucket::create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V2)
-        .await
-        .unwrap();
+    pagestore_store_identity::create_cluster_at_level(
+        &cluster.bucket,
+        &environment,
+        FormatLevel::V2,
+    )
+    .await
+    .unwrap();
     let cluster = cluster.start_nodes(1).await;
     assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
     let get_latest_version = |cluster: &Cluster, magic: &[u8]| {

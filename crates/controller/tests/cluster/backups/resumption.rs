@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use pagestore_backup::BackupId;
-use pagestore_bucket::create_cluster_at_level;
 use pagestore_client::{Database, LimitsUpdate, Lsn};
 use pagestore_manifest::{
     Manifest, RESTORED_GENERATION, get_copy_key, get_manifest_key, read_latest_copy, read_manifest,
     replace_manifest,
 };
+use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{WriterToken, envelope::FormatLevel};
 use tokio::time::sleep;
 

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream;
-use pagestore_bucket::create_cluster_at_level;
 use pagestore_manifest::{Manifest, get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::Environment;
 use pagestore_recovery::Outcome;
+use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{
     CommitHeader, DatabaseId, ErrorCode, Lsn, Operation, PageSize, RecordBatchBuilder, WriterToken,
     envelope::{FormatLevel, StoredFormat},

@@ -1,7 +1,7 @@
 //! The recovery of the marker together with the objects that name its cluster.
 
-use pagestore_bucket::ClusterMarker;
 use pagestore_recovery::RecoveryError;
+use pagestore_store_identity::ClusterMarker;
 use pagestore_types::envelope::{FormatLevel, StoredFormat};
 
 use super::{check_all_right, run_paused, snapshot::*};

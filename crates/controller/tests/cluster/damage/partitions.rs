@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::create_cluster_at_level;
 use pagestore_client::Database;
 use pagestore_manifest::get_manifest_key;
 use pagestore_platform::Environment;
 use pagestore_protocol::control::{CreateOptions, ServerRequest};
 use pagestore_recovery::Outcome;
+use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{Lsn, Operation, PageSize, RecordBatchBuilder, envelope::FormatLevel};
 use tokio::time::sleep;
 

@@ -2,14 +2,13 @@
 
 use std::{cmp::Ordering, time::Duration};
 
-use pagestore_bucket::{
-    Interception, MemoryStore, RequestFilter, RequestKind, create_cluster_at_level,
-};
+use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
 use pagestore_client::LimitsUpdate;
 use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::control::{DatabaseUpdate, DefaultsUpdate};
 use pagestore_recovery::Outcome;
+use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{DatabaseId, Lsn, WriterEpoch, envelope::FormatLevel};
 use tokio::time::{sleep, timeout};
 

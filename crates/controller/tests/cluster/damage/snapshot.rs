@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use pagestore_bucket::{MemoryStore, create_cluster_at_level};
+use pagestore_bucket::MemoryStore;
 use pagestore_client::Database;
 use pagestore_platform::{Environment, MemoryDisk, SimulatedNetwork};
 use pagestore_protocol::control::{CreateOptions, ServerRequest};
 use pagestore_recovery::{ClusterRecovery, Finding, RecoveryError};
+use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{
     ApiError, ClusterId, Commit, Lsn, Operation, PageSize, RecordBatchBuilder, WriterToken,
     envelope::FormatLevel,

@@ -1,7 +1,5 @@
-use std::{ops::Range, sync::Arc};
-
-use async_trait::async_trait;
 use futures::future::join_all;
+use pagestore_bucket::{Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind};
 
 use super::{
     VerificationError::{
@@ -9,20 +7,14 @@ use super::{
     },
     *,
 };
-use crate::{
-    Interception, MemoryFaults, MemoryStore, Payload, RequestFilter, RequestKind,
-    backend::{Backend, Download, ListPage, ListRequest, Precondition, RequestError},
-    routing::Routes,
-};
 
 fn create_stores<const COUNT: usize>() -> [MemoryStore; COUNT] {
     std::array::from_fn(|index| MemoryStore::with_seed(index as u64))
 }
 
 async fn verify_stores(main: &[&MemoryStore], log: &[&MemoryStore]) -> Result<ClusterId> {
-    let [main, log] =
-        [main, log].map(|stores| stores.iter().map(|store| store.create_backend("")).collect());
-    verify_cluster(&Bucket::new(Routes::new(main, log)), &Environment::system()).await
+    let bucket = MemoryStore::connect_with_log_bucket(main.iter().copied(), log.iter().copied());
+    verify_cluster(&bucket, &Environment::system()).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -77,9 +69,9 @@ async fn refuses_other_stores_than_those_of_the_cluster() {
 async fn refuses_a_store_that_ignores_a_condition() {
     for ignored_header in ["If-None-Match", "If-Match"] {
         let [main, log] = &create_stores();
-        let faulty = Arc::new(FaultyBackend { inner: log.create_backend(""), ignored_header });
-        let bucket = Bucket::new(Routes::new(vec![main.create_backend("")], vec![faulty]));
-        let error = verify_cluster(&bucket, &Environment::system()).await.unwrap_err();
+        log.set_ignored_header(Some(ignored_header));
+        let error = verify_stores(&[main], &[log]).await.unwrap_err();
+        log.set_ignored_header(None);
         assert!(matches!(error, ConditionIgnored { header, .. } if header == ignored_header));
         // The probe that was applied has left the marker valid.
         verify_stores(&[main], &[log]).await.unwrap();
@@ -114,9 +106,8 @@ async fn restores_a_lost_marker_but_not_that_of_a_misconfigured_store() {
     let [main, log, empty] = &create_stores();
     let cluster_id = verify_stores(&[main], &[log]).await.unwrap();
     let restore_markers = async |main: &MemoryStore, log: &MemoryStore| {
-        let bucket =
-            Bucket::new(Routes::new(vec![main.create_backend("")], vec![log.create_backend("")]));
-        bucket.restore_markers(&Environment::system(), None).await
+        let bucket = MemoryStore::connect_with_log_bucket([main], [log]);
+        crate::restore_markers(&bucket, &Environment::system(), None).await
     };
     assert!(matches!(restore_markers(log, empty).await, Err(WrongPosition { .. })));
     assert!(matches!(restore_markers(empty, empty).await, Ok(None)));
@@ -176,42 +167,5 @@ async fn start_succeeds_while_the_keys_of_databases_are_unavailable() {
         let verification = verify_stores(&stores, &[]);
         let result = tokio::time::timeout(std::time::Duration::from_secs(20), verification).await;
         result.expect("the start waits for a listing below databases/").unwrap();
-    }
-}
-
-struct FaultyBackend {
-    inner: Arc<dyn Backend>,
-    ignored_header: &'static str,
-}
-
-type RequestResult<T> = std::result::Result<T, RequestError>;
-
-#[async_trait]
-impl Backend for FaultyBackend {
-    async fn get(&self, key: &str, range: Option<Range<u64>>) -> RequestResult<Option<Download>> {
-        self.inner.get(key, range).await
-    }
-
-    async fn put(
-        &self,
-        key: &str,
-        content: &Payload,
-        precondition: &Precondition,
-    ) -> RequestResult<ObjectVersion> {
-        let precondition = match (precondition, self.ignored_header) {
-            (Precondition::Absent, "If-None-Match") | (Precondition::Version(_), "If-Match") => {
-                &Precondition::None
-            }
-            _ => precondition,
-        };
-        self.inner.put(key, content, precondition).await
-    }
-
-    async fn delete(&self, keys: &[&str]) -> RequestResult<()> {
-        self.inner.delete(keys).await
-    }
-
-    async fn list(&self, request: ListRequest<'_>) -> RequestResult<ListPage> {
-        self.inner.list(request).await
     }
 }

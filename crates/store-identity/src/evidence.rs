@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
+use pagestore_bucket::RequestError;
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
 };
-
-use crate::backend::RequestError;
 
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// A check that has not ended by then is also run by another waiting request.

@@ -9,13 +9,12 @@ use bytes::Bytes;
 use futures::{FutureExt, future::join_all, join, try_join};
 use pagestore_platform::Environment;
 
-use crate::{Bucket, BucketError, RetryPolicy, WriteOutcome, s3::RangeIgnored};
+use crate::{
+    Bucket, BucketError, RetryPolicy, WriteOutcome, routing::SPACE_PROBE_PREFIX, s3::RangeIgnored,
+};
 
 /// The prefix of the objects of the start-up probes. They contain no data of the cluster.
 const PROBE_PREFIX: &str = "probes/";
-/// The same for probes of free space, to which a gateway's rule for the keys of databases must apply.
-/// `probes` is no database id, so listings of databases skip it.
-pub(crate) const SPACE_PROBE_PREFIX: &str = "databases/probes/";
 const DIRECTORY_NAMES: [&str; 2] = ["a", "b"];
 const KEY_SUFFIX: &str = "/pagestore-probe";
 /// How many writes with one condition compete.
@@ -72,7 +71,7 @@ pub enum StoreDefect {
     ClockOffset(BucketError),
 }
 
-pub(super) enum ProbeError {
+pub enum ProbeError {
     Unavailable(BucketError),
     Defect(StoreDefect),
 }
@@ -132,10 +131,7 @@ fn generate_prefix(parent_prefix: &str, environment: &Environment) -> String {
 }
 
 /// `store` must be a handle of a single store.
-pub(super) async fn probe_store(
-    store: &Bucket,
-    environment: &Environment,
-) -> Result<(), ProbeError> {
+pub async fn probe_store(store: &Bucket, environment: &Environment) -> Result<(), ProbeError> {
     let now_s = get_time_s(environment);
     // The listing comes first, so that nothing is written through a wrong endpoint URL.
     let (expired_keys, ()) = try_join!(
@@ -148,7 +144,7 @@ pub(super) async fn probe_store(
     let mut write_result = probe_writes_and_reads(store, &prefix, &keys).await;
     let mut keys = keys.to_vec();
     // The object server needs neither probe.
-    if write_result.is_ok() && store.routes.get_backends()[0].identity.needs_check() {
+    if write_result.is_ok() && store.get_store_state().needs_check() {
         let [contended_key, altered_key] =
             ["contended", "altered"].map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
         let (contention_result, digest_result) =

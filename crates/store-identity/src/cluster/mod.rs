@@ -5,87 +5,27 @@
 //! in three steps, which any number of processes may run concurrently or resume after a crash:
 //! create the first store's marker, create the others, then set `is_complete` in the first.
 
-mod marker;
-mod pairing;
-mod probe;
-mod restore;
 #[cfg(test)]
 mod tests;
 
 use std::time::Duration;
 
-pub(crate) use self::probe::SPACE_PROBE_PREFIX;
 use futures::{TryFutureExt, future::try_join_all};
-use marker::Store;
-pub use marker::{CLUSTER_KEY, ClusterMarker, StorePosition};
+use pagestore_bucket::{Bucket, BucketError, ObjectVersion, ProbeError, WriteOutcome, probe_store};
 use pagestore_platform::{Backoff, Environment};
-use pagestore_types::{
-    ClusterId,
-    envelope::{FormatError, FormatLevel},
-};
-pub(crate) use pairing::BucketPairing;
-pub use probe::StoreDefect;
-use probe::{ProbeError, probe_store};
+use pagestore_types::{ClusterId, envelope::FormatLevel};
 
-use crate::{Bucket, BucketError, ObjectVersion, WriteOutcome};
+use crate::{
+    error::{Result, VerificationError},
+    identity::StoreIdentity,
+    keys::CLUSTER_KEY,
+    marker::{ClusterMarker, Store},
+    pairing::verify_pairing,
+};
 
 /// Objects under these prefixes are written only after the markers, so they prove that a cluster
 /// exists.
 const DATA_DIRECTORIES: [&str; 4] = ["catalog", "catalog-backup", "databases", "logs"];
-
-/// Why a process must not use the configured object storage.
-#[derive(Debug, thiserror::Error)]
-pub enum VerificationError {
-    #[error(transparent)]
-    Bucket(#[from] BucketError),
-    #[error("object {CLUSTER_KEY:?} in {position} is invalid: {source}")]
-    InvalidMarker { position: StorePosition, source: FormatError },
-    #[error("{position} ignores the {header} header, so it cannot protect data from two writers")]
-    ConditionIgnored { position: StorePosition, header: &'static str },
-    #[error(
-        "the S3 endpoints or buckets differ from those the cluster was created with: the store \
-         configured as {configured} was created as {stored}"
-    )]
-    WrongPosition { configured: StorePosition, stored: StorePosition },
-    #[error("{position} belongs to cluster {actual}, not to cluster {expected}")]
-    WrongCluster { position: StorePosition, expected: ClusterId, actual: ClusterId },
-    #[error(
-        "{position} has no object {CLUSTER_KEY:?} although the cluster exists: its endpoint or \
-         bucket name is wrong, or it has lost its data, in which case `pagestore cluster recover` \
-         recovers what is left"
-    )]
-    MissingMarker { position: StorePosition },
-    #[error(
-        "the cluster has been finalized at format level {}, but this release supports only level \
-         {}; start a newer release",
-        required.0,
-        FormatLevel::LATEST.0
-    )]
-    UnsupportedLevel { required: FormatLevel },
-    #[error("{position} is unusable: {defect}")]
-    DefectiveStore { position: StorePosition, defect: StoreDefect },
-    #[error(
-        "the bucket has a cluster under the prefix \"{bucket_name}/\", which an endpoint URL that \
-         contained the bucket name has created; stop all nodes and move those objects to the root \
-         of the bucket"
-    )]
-    MisplacedCluster { bucket_name: String },
-    #[error(
-        "the cluster has used bucket {main_name:?} with log bucket {log_name:?}, and a name or URL \
-         now differs. A copy of one bucket with the original of the other would lose commits, so a \
-         copy needs copies of both. If no other cluster uses either configured bucket, start once \
-         with --s3-confirm-pairing={pairing_id}"
-    )]
-    UnconfirmedPairing { main_name: String, log_name: String, pairing_id: String },
-    #[error(
-        "release 0.1.0 has not recorded which bucket and log bucket the cluster uses. A copy of one \
-         with the original of the other would lose commits. If both are the originals, or both are \
-         copies, start once with --s3-confirm-pairing={pairing_id}"
-    )]
-    UnrecordedPairing { pairing_id: String },
-}
-
-type Result<T> = std::result::Result<T, VerificationError>;
 
 /// Returns the id of the cluster that owns `bucket`, and creates the cluster if `bucket` is new.
 /// `bucket` learns the cluster's format level.
@@ -118,11 +58,12 @@ pub async fn create_cluster_at_level(
         Some(result) => result?,
         None => complete_cluster(bucket, &stores, initial_level).await?,
     };
-    bucket.verify_pairing(marker.required_level).await?;
+    verify_pairing(bucket, marker.required_level).await?;
     bucket.raise_format_level(marker.format_level);
-    bucket.create_sentinels(marker.cluster_id, !marker.is_complete).await?;
+    let identity = StoreIdentity::from_bucket(bucket);
+    identity.create_sentinels(marker.cluster_id, !marker.is_complete).await?;
     if !marker.is_complete {
-        bucket.confirm_stores();
+        identity.confirm_stores();
     }
     bucket.bind_to_cluster(marker.cluster_id);
     Ok(marker.cluster_id)
@@ -192,12 +133,12 @@ async fn check_markers(stores: &[Store<'_>], first_marker: ClusterMarker) -> Res
 /// configuration is known to be right. It waits through every error, and creates no cluster.
 pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
     let mut backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));
-    let known_id = bucket.get_cluster_id();
+    let (known_id, identity) = (bucket.get_cluster_id(), StoreIdentity::from_bucket(bucket));
     loop {
         let result = match known_id {
             Some(cluster_id) => {
                 let create_sentinels =
-                    async |id| Ok(bucket.create_sentinels(id, false).await.map(|()| id)?);
+                    async |id| Ok(identity.create_sentinels(id, false).await.map(|()| id)?);
                 rejoin_cluster(bucket, environment, cluster_id).and_then(create_sentinels).await
             }
             None => verify_cluster(bucket, environment).await,
@@ -231,17 +172,6 @@ pub async fn rejoin_cluster(
 }
 
 impl Store<'_> {
-    fn check_cluster_id(&self, actual: ClusterId, expected: ClusterId) -> Result<()> {
-        if actual != expected {
-            return Err(VerificationError::WrongCluster {
-                position: self.position,
-                expected,
-                actual,
-            });
-        }
-        Ok(())
-    }
-
     async fn check_operations(&self) -> Result<()> {
         let position = self.position;
         probe_store(&self.bucket, self.environment).await.map_err(|error| match error {

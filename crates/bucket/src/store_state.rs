@@ -1,10 +1,4 @@
-//! Accepts a response only from a store that still has the data of the cluster.
-//!
-//! A store that comes back empty or older accepts writes that vanish when it gets its data back, and
-//! reports objects as absent. The object server refuses such requests itself, because they name the
-//! cluster and the write sequence. Any other store must have an object; see `store_check`. A store
-//! cannot restart without a pause or a failed connection, so a result counts only with a check that
-//! started after the last such failure, and shortly before the request or later.
+//! What a process has learned about one store from its responses.
 
 use std::{
     sync::{
@@ -16,10 +10,7 @@ use std::{
 
 use tokio::time::Instant;
 
-use crate::{
-    altered_upload::UnconfirmedUploads, confirmation::Confirmation, evidence::Evidence,
-    sentinel::Sentinels,
-};
+use crate::altered_upload::UnconfirmedUploads;
 
 /// A write that the store refuses is sent again within this time.
 const MAX_REFUSAL_AGE: Duration = Duration::from_secs(5);
@@ -44,20 +35,20 @@ impl RefusedWrites {
 
 /// What a process knows about one store. All its connection pools share it.
 /// Times are microseconds since `creation_time`.
-pub(crate) struct StoreIdentity {
+pub struct StoreState {
     creation_time: Instant,
     /// The highest write sequence that the object server has reported.
     write_sequence: AtomicU64,
     /// The location that the object server has last reported with a write sequence, or 0.
     pub directory_location: AtomicU64,
-    /// The write sequence and the directory location in the sentinel file at the start.
-    pub recorded_sequence: OnceLock<(u64, u64)>,
+    /// The value of `RECORDED_SEQUENCE_HEADER`.
+    pub recorded_sequence: OnceLock<String>,
     /// The last response had no write sequence, so the store does not check requests itself.
     needs_check: AtomicBool,
-    pub sentinels: Sentinels,
-    pub confirmation: parking_lot::Mutex<Confirmation>,
-    pub evidence: Evidence,
-    pub unconfirmed_uploads: UnconfirmedUploads,
+    pub is_confirmed: AtomicBool,
+    /// The object server has accepted a request since this was last cleared.
+    pub has_accepted_request: AtomicBool,
+    pub(crate) unconfirmed_uploads: UnconfirmedUploads,
     /// The last failure that a restart of the store may have caused.
     failure_time_us: AtomicU64,
     /// When the store last refused a write for lack of space, or 0.
@@ -65,12 +56,12 @@ pub(crate) struct StoreIdentity {
     /// Such writes of a commit log.
     refused_log_write: RefusedWrites,
     /// The writes of databases' objects that the store has answered with an error.
-    pub refused_database_writes: RefusedWrites,
+    pub(crate) refused_database_writes: RefusedWrites,
     /// The bytes of objects sent and received so far, also by requests in progress.
-    pub transferred_bytes: AtomicU64,
+    pub(crate) transferred_bytes: AtomicU64,
 }
 
-impl Default for StoreIdentity {
+impl Default for StoreState {
     fn default() -> Self {
         Self {
             creation_time: Instant::now(),
@@ -78,9 +69,8 @@ impl Default for StoreIdentity {
             directory_location: 0.into(),
             recorded_sequence: OnceLock::new(),
             needs_check: false.into(),
-            sentinels: Sentinels::default(),
-            confirmation: parking_lot::Mutex::default(),
-            evidence: Evidence::default(),
+            is_confirmed: false.into(),
+            has_accepted_request: false.into(),
             unconfirmed_uploads: UnconfirmedUploads::default(),
             failure_time_us: 0.into(),
             full_disk_time_us: 0.into(),
@@ -91,7 +81,7 @@ impl Default for StoreIdentity {
     }
 }
 
-impl StoreIdentity {
+impl StoreState {
     pub fn get_write_sequence(&self) -> u64 {
         self.write_sequence.load(SeqCst)
     }
@@ -109,18 +99,18 @@ impl StoreIdentity {
     }
 
     /// `log_write_bytes` is the size of the refused write, if that belongs to a commit log.
-    pub fn record_full_disk(&self, log_write_bytes: Option<u64>) {
+    pub(crate) fn record_full_disk(&self, log_write_bytes: Option<u64>) {
         self.full_disk_time_us.store(self.get_time_us(), SeqCst);
         if let Some(bytes) = log_write_bytes {
             self.refused_log_write.record_refusal(bytes);
         }
     }
 
-    pub fn get_refused_log_write_bytes(&self) -> u64 {
+    pub(crate) fn get_refused_log_write_bytes(&self) -> u64 {
         self.refused_log_write.get_max_bytes()
     }
 
-    pub fn was_full_within(&self, max_age: Duration) -> bool {
+    pub(crate) fn was_full_within(&self, max_age: Duration) -> bool {
         let time_us = self.full_disk_time_us.load(SeqCst);
         time_us > 0 && self.compute_age(time_us) < max_age
     }

@@ -7,13 +7,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use pagestore_bucket::{BucketError, RequestKind, Result};
 use pagestore_types::ClusterId;
 use tokio::time::sleep;
 
-use crate::{
-    Bucket, BucketError, RequestKind, Result, backend::Precondition, routing::Endpoint,
-    sentinel::SENTINEL_PREFIX, sentinel_file::RESTORE_ADVICE,
-};
+use crate::{identity::CheckedStore, sentinel::SENTINEL_PREFIX, sentinel_file::RESTORE_ADVICE};
 
 /// Only a change of its content has a meaning, so it is written without a condition.
 pub(crate) const REFUSAL_KEY: &str = "sentinel-refusal";
@@ -29,30 +27,22 @@ pub(crate) fn describe_refusal(refusal: &str) -> String {
     )
 }
 
-impl Bucket {
+impl CheckedStore {
     /// Stores a refusal if the store has the marker of `cluster_id` but not this process's sentinel.
-    pub(crate) async fn refuse_older_copy(&self, endpoint: &Endpoint, cluster_id: ClusterId) {
-        let Some(key) = endpoint.identity.sentinels.get_current_key() else { return };
-        if let Ok(false) = self.find_sentinel(endpoint, &key).await {
-            self.store_refusal(endpoint, cluster_id, &key).await;
+    pub(crate) async fn refuse_older_copy(&self, cluster_id: ClusterId) {
+        let Some(key) = self.history.sentinels.get_current_key() else { return };
+        if let Ok(false) = self.find_sentinel(&key).await {
+            self.store_refusal(cluster_id, &key).await;
         }
     }
 
     /// Stores a refusal that names this node and the missing `key`, if the store has the marker of
     /// `cluster_id`.
-    pub(crate) async fn store_refusal(
-        &self,
-        endpoint: &Endpoint,
-        cluster_id: ClusterId,
-        key: &str,
-    ) {
-        if self.check_marker(endpoint, cluster_id).await.is_ok() {
-            let node = endpoint.identity.sentinels.describe_node();
+    pub(crate) async fn store_refusal(&self, cluster_id: ClusterId, key: &str) {
+        if self.check_marker(cluster_id).await.is_ok() {
+            let node = self.history.sentinels.describe_node();
             let content = format!("{key} is missing for {node}; {:016x}", rand::random::<u64>());
-            let content = content.into_bytes().into();
-            let upload = endpoint.backend.put(REFUSAL_KEY, &content, &Precondition::None);
-            let upload = self.retry_policy.run_with_timeout(upload);
-            _ = self.count_request(endpoint, RequestKind::Put, upload).await;
+            _ = self.bucket.put_unverified(REFUSAL_KEY, content.into_bytes().into()).await;
         }
     }
 
@@ -77,23 +67,23 @@ impl Bucket {
             }
         }
         match first_refusal {
-            Some(_) => self.delete(&[REFUSAL_KEY.to_owned()]).await,
+            Some(_) => self.bucket.delete(&[REFUSAL_KEY.to_owned()]).await,
             None => Ok(()),
         }
     }
 
     async fn read_refusal(&self) -> Result<Option<String>> {
-        let object = self.get(REFUSAL_KEY).await?;
+        let object = self.bucket.get(REFUSAL_KEY).await?;
         Ok(object.map(|object| String::from_utf8_lossy(&object.content).into_owned()))
     }
 
     /// Returns the number of each process's last sentinel. Returns none for a bucket with
     /// versioning, whose listing would scan a delete marker for every renewal.
     async fn list_renewals(&self) -> Result<BTreeMap<String, String>> {
-        if self.routes.get_backends()[0].backend.has_versioning() {
+        if self.bucket.has_versioning() {
             return Ok(BTreeMap::new());
         }
-        let objects = self.list(SENTINEL_PREFIX).await?;
+        let objects = self.bucket.list(SENTINEL_PREFIX).await?;
         let keys = objects.iter().filter_map(|object| object.key.rsplit_once('/'));
         Ok(keys.map(|(process, number)| (process.to_owned(), number.to_owned())).collect())
     }

@@ -20,17 +20,15 @@ use std::{
 };
 
 use futures::future::{join_all, try_join_all};
+use pagestore_bucket::{ListedObject, RequestError, RequestKind, Result};
 use pagestore_types::ClusterId;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
-    Bucket, ListedObject, RequestKind, Result,
-    backend::{Precondition, RequestError},
-    identity::StoreIdentity,
-    routing::Endpoint,
+    identity::{CheckedStore, StoreHistory, StoreIdentity},
     sentinel_file::{SentinelFileWriter, SentinelRecord, read_host_name},
-    store_check::{READ_HEDGE_DELAY, create_missing_data_error},
+    store_check::READ_HEDGE_DELAY,
 };
 
 pub(crate) const SENTINEL_PREFIX: &str = "sentinels/";
@@ -115,7 +113,7 @@ impl Sentinels {
     }
 }
 
-impl StoreIdentity {
+impl StoreHistory {
     /// No renewal may be in progress, because the record would count it as failed.
     fn create_record(&self, cluster_id: ClusterId) -> Option<SentinelRecord> {
         let record = SentinelRecord {
@@ -123,41 +121,40 @@ impl StoreIdentity {
             process_id: self.sentinels.process_id.load(SeqCst),
             current_number: self.sentinels.current_number.load(SeqCst),
             last_written_number: self.sentinels.last_written_number.load(SeqCst),
-            write_sequence: self.get_write_sequence(),
-            directory_location: self.directory_location.load(SeqCst),
+            write_sequence: self.state.get_write_sequence(),
+            directory_location: self.state.directory_location.load(SeqCst),
         };
         (record.current_number > 0 || record.write_sequence > 0).then_some(record)
     }
 }
 
-impl Bucket {
+impl StoreIdentity {
     /// Returns the write sequence and the sentinel of each store, for the process image that replaces
     /// this one. A restart that no operator has asked for must not accept an older copy.
     pub fn export_store_evidence(&self) -> String {
-        let numbers =
-            self.routes.get_backends().iter().flat_map(|Endpoint { identity, .. }| {
-                let sentinels = &identity.sentinels;
-                sentinels.is_exported.store(true, SeqCst);
-                [
-                    identity.get_write_sequence(),
-                    sentinels.process_id.load(SeqCst),
-                    sentinels.current_number.load(SeqCst),
-                    sentinels.last_written_number.load(SeqCst),
-                ]
-            });
+        let numbers = self.stores.iter().flat_map(|CheckedStore { history, .. }| {
+            let sentinels = &history.sentinels;
+            sentinels.is_exported.store(true, SeqCst);
+            [
+                history.state.get_write_sequence(),
+                sentinels.process_id.load(SeqCst),
+                sentinels.current_number.load(SeqCst),
+                sentinels.last_written_number.load(SeqCst),
+            ]
+        });
         numbers.map(|number| number.to_string()).collect::<Vec<_>>().join(",")
     }
 
     /// Continues from a result of [`Self::export_store_evidence`]. Call it before the first request.
     pub fn import_store_evidence(&self, evidence: &str) {
         let numbers: Vec<u64> = evidence.split(',').map_while(|text| text.parse().ok()).collect();
-        let stores = self.routes.get_backends().iter().zip(numbers.as_chunks().0);
-        for (Endpoint { identity, .. }, &[write_sequence, process_id, current, last]) in stores {
-            identity.raise_write_sequence(write_sequence);
-            identity.sentinels.process_id.store(process_id, SeqCst);
-            identity.sentinels.current_number.store(current, SeqCst);
-            identity.sentinels.last_written_number.store(last + IMPORT_NUMBER_GAP, SeqCst);
-            identity.confirmation.lock().ignores_first_refusal = true;
+        let stores = self.stores.iter().zip(numbers.as_chunks().0);
+        for (CheckedStore { history, .. }, &[write_sequence, process_id, current, last]) in stores {
+            history.state.raise_write_sequence(write_sequence);
+            history.sentinels.process_id.store(process_id, SeqCst);
+            history.sentinels.current_number.store(current, SeqCst);
+            history.sentinels.last_written_number.store(last + IMPORT_NUMBER_GAP, SeqCst);
+            history.confirmation.lock().ignores_first_refusal = true;
         }
     }
 
@@ -168,12 +165,12 @@ impl Bucket {
         cluster_id: ClusterId,
         is_new_cluster: bool,
     ) -> Result<()> {
-        let creations = self.split_into_stores().map(|(_, store)| async move {
-            let endpoint @ Endpoint { identity, .. } = &store.routes.get_backends()[0];
-            if !identity.needs_check() {
+        let creations = self.stores.iter().map(|store| async move {
+            let history = &store.history;
+            if !history.state.needs_check() {
                 return store.check_recorded_sequence(cluster_id).await;
             }
-            if identity.sentinels.get_current_key().is_some() {
+            if history.sentinels.get_current_key().is_some() {
                 return Ok(());
             }
             if !is_new_cluster {
@@ -182,90 +179,84 @@ impl Bucket {
                 // The store may have been exchanged during the wait.
                 store.check_sentinel_file(cluster_id).await?;
             }
-            let attempt = || self.advance_sentinel(endpoint, cluster_id);
-            let prefix = identity.sentinels.get_prefix();
-            self.retry_policy.run_with_retries(RequestKind::Put, &prefix, attempt).await.map(drop)
+            let attempt = || store.advance_sentinel(cluster_id);
+            let prefix = history.sentinels.get_prefix();
+            store
+                .bucket
+                .retry_policy
+                .run_with_retries(RequestKind::Put, &prefix, attempt)
+                .await
+                .map(drop)
         });
         try_join_all(creations).await.map(drop)
     }
 
     /// Replaces this process's sentinel in each third-party store once a second, so that a copy of
     /// the store which is older than that is refused. It never returns.
-    pub async fn maintain_sentinels(&self) {
-        let stores = self.split_into_stores();
-        join_all(stores.map(|(_, store)| store.run_renewals(RENEWALS_PER_SWEEP))).await;
+    pub async fn maintain_sentinels(self) {
+        join_all(self.stores.iter().map(|store| store.run_renewals(RENEWALS_PER_SWEEP))).await;
     }
+}
 
-    /// `self` must be a handle of a single store.
-    async fn run_renewals(self, renewals_per_sweep: u64) {
-        let endpoint = &self.routes.get_backends()[0];
+impl CheckedStore {
+    async fn run_renewals(&self, renewals_per_sweep: u64) {
         let (mut renewal_count, mut swept_objects) = (0, BTreeSet::new());
-        let (sentinels, mut file_writer) =
-            (&endpoint.identity.sentinels, SentinelFileWriter::default());
+        let (sentinels, mut file_writer) = (&self.history.sentinels, SentinelFileWriter::default());
         loop {
             if let Some(path) = sentinels.file_path.get()
                 && let Some(record) =
-                    self.get_cluster_id().and_then(|id| endpoint.identity.create_record(id))
+                    self.bucket.get_cluster_id().and_then(|id| self.history.create_record(id))
             {
                 file_writer.start_write(path.clone(), record);
             }
             sleep(RENEWAL_INTERVAL).await;
-            let cluster_id = self.get_cluster_id().filter(|_| endpoint.identity.needs_check());
+            let cluster_id =
+                self.bucket.get_cluster_id().filter(|_| self.history.state.needs_check());
             let Some(cluster_id) = cluster_id else { continue };
-            if self.renew_sentinel(endpoint, cluster_id).await.is_ok() {
+            if self.renew_sentinel(cluster_id).await.is_ok() {
                 if renewal_count % renewals_per_sweep == 0 {
                     let sweep = self.sweep_sentinels(&swept_objects);
                     swept_objects = sweep.await.unwrap_or_default();
                 }
                 renewal_count += 1;
             } else {
-                self.refuse_older_copy(endpoint, cluster_id).await;
+                self.refuse_older_copy(cluster_id).await;
             }
-            self.retry_sentinel_read(endpoint).await;
+            self.retry_sentinel_read().await;
         }
     }
 
-    async fn renew_sentinel(
-        &self,
-        endpoint: &Endpoint,
-        cluster_id: ClusterId,
-    ) -> Result<(), RequestError> {
-        let obsolete_keys = self.advance_sentinel(endpoint, cluster_id).await?;
-        if !obsolete_keys.is_empty() && !endpoint.identity.sentinels.is_exported.load(SeqCst) {
+    async fn renew_sentinel(&self, cluster_id: ClusterId) -> Result<(), RequestError> {
+        let obsolete_keys = self.advance_sentinel(cluster_id).await?;
+        if !obsolete_keys.is_empty() && !self.history.sentinels.is_exported.load(SeqCst) {
             let keys: Vec<_> = obsolete_keys.iter().map(String::as_str).collect();
-            let deletion = self.retry_policy.run_with_timeout(endpoint.backend.delete(&keys));
             // After a failure, the next renewal lists these keys again.
-            if self.count_request(endpoint, RequestKind::Delete, deletion).await.is_ok() {
-                *endpoint.identity.sentinels.last_deleted_key.lock() =
-                    obsolete_keys.into_iter().max();
+            if self.bucket.delete_unverified(&keys).await.is_ok() {
+                *self.history.sentinels.last_deleted_key.lock() = obsolete_keys.into_iter().max();
             }
         }
         Ok(())
     }
 
     /// Stores a new sentinel and makes it current. Returns the keys of earlier ones.
-    async fn advance_sentinel(
-        &self,
-        endpoint: &Endpoint,
-        cluster_id: ClusterId,
-    ) -> Result<Vec<String>, RequestError> {
-        let sentinels = &endpoint.identity.sentinels;
+    async fn advance_sentinel(&self, cluster_id: ClusterId) -> Result<Vec<String>, RequestError> {
+        let sentinels = &self.history.sentinels;
         let previous_key = sentinels.get_current_key();
         let number = sentinels.last_written_number.fetch_add(1, SeqCst) + 1;
         let (key, content) = (sentinels.format_key(number), cluster_id.to_string().into_bytes());
         // This is a single attempt, because a retry could store the key in a second store.
-        self.send_put(endpoint, &key, &content.into(), &Precondition::None).await?;
+        self.bucket.put_once(&key, content.into()).await?;
         let mut keys = Vec::new();
         if previous_key.is_some()
-            && let Ok(page) = self.list_sentinels(endpoint).await
+            && let Ok((objects, _)) = self.list_sentinels().await
         {
-            keys.extend(page.objects.into_iter().map(|object| object.key));
+            keys.extend(objects.into_iter().map(|object| object.key));
         }
         if !(keys.contains(&key) && previous_key.as_ref().is_some_and(|it| keys.contains(it))) {
             // In this order, a key in a wrong store passes only if the store is exchanged twice.
-            self.check_store(endpoint, cluster_id).await?;
-            if !self.read_sentinel(endpoint, &key).await? {
-                return Err(create_missing_data_error(endpoint, cluster_id, &key));
+            self.check_store(cluster_id).await?;
+            if !self.read_sentinel(&key).await? {
+                return Err(self.create_missing_data_error(cluster_id, &key));
             }
             keys.extend(previous_key.clone().filter(|_| keys.is_empty()));
         }
@@ -278,11 +269,11 @@ impl Bucket {
     }
 
     /// Returns the checks to GETs once those work again, because a listing costs more.
-    async fn retry_sentinel_read(&self, endpoint: &Endpoint) {
-        let sentinels = &endpoint.identity.sentinels;
+    async fn retry_sentinel_read(&self) {
+        let sentinels = &self.history.sentinels;
         if sentinels.prefers_listing.load(SeqCst)
             && let Some(key) = sentinels.get_current_key()
-            && let Ok(Ok(_)) = timeout(READ_HEDGE_DELAY, self.read_sentinel(endpoint, &key)).await
+            && let Ok(Ok(_)) = timeout(READ_HEDGE_DELAY, self.read_sentinel(&key)).await
         {
             sentinels.prefers_listing.store(false, SeqCst);
         }
@@ -293,14 +284,14 @@ impl Bucket {
         &self,
         swept_objects: &BTreeSet<ListedObject>,
     ) -> Result<BTreeSet<ListedObject>> {
-        let own_prefix = &self.routes.get_backends()[0].identity.sentinels.get_prefix();
-        let mut objects = BTreeSet::from_iter(self.list(SENTINEL_PREFIX).await?);
+        let own_prefix = &self.history.sentinels.get_prefix();
+        let mut objects = BTreeSet::from_iter(self.bucket.list(SENTINEL_PREFIX).await?);
         objects.retain(|object| !object.key.starts_with(own_prefix));
         let keys: Vec<_> = objects.intersection(swept_objects).map(|it| it.key.clone()).collect();
         for key in &keys {
-            self.put(&format_tombstone_key(key), "swept").await?;
+            self.bucket.put(&format_tombstone_key(key), "swept").await?;
         }
-        self.delete(&keys).await?;
+        self.bucket.delete(&keys).await?;
         Ok(objects)
     }
 }
@@ -309,38 +300,42 @@ impl Bucket {
 mod tests {
     use std::path::Path;
 
+    use pagestore_bucket::{Bucket, Interception, MemoryStore, RequestFilter, RetryPolicy};
     use pagestore_types::envelope::StoredFormat;
     use tokio::time::Instant;
 
     use super::*;
-    use crate::{Interception, MemoryStore, RequestFilter, RetryPolicy};
 
     const CLUSTER_ID: ClusterId = ClusterId(1);
+
+    fn get_store(bucket: &Bucket) -> CheckedStore {
+        StoreIdentity::from_bucket(bucket).stores.remove(0)
+    }
 
     async fn connect_node(store: &MemoryStore) -> Bucket {
         let bucket = MemoryStore::connect_to_all(std::slice::from_ref(store));
         bucket.put(crate::CLUSTER_KEY, "damaged").await.unwrap();
-        bucket.routes.get_backends()[0].identity.set_needs_check(true);
-        bucket.create_sentinels(CLUSTER_ID, true).await.unwrap();
+        get_store(&bucket).history.state.set_needs_check(true);
+        StoreIdentity::from_bucket(&bucket).create_sentinels(CLUSTER_ID, true).await.unwrap();
         bucket.bind_to_cluster(CLUSTER_ID);
         bucket
     }
 
     /// Returns a starting node whose file in `directory` has the current sentinel of `predecessor`.
     fn connect_successor(store: &MemoryStore, predecessor: &Bucket, directory: &Path) -> Bucket {
-        let record = predecessor.routes.get_backends()[0].identity.create_record(CLUSTER_ID);
+        let record = get_store(predecessor).history.create_record(CLUSTER_ID);
         std::fs::write(directory.join("store-sentinel-0"), record.unwrap().encode()).unwrap();
         let bucket = MemoryStore::connect_to_all(std::slice::from_ref(store));
-        bucket.set_data_directory(directory);
+        StoreIdentity::from_bucket(&bucket).set_data_directory(directory);
         bucket
     }
 
     fn get_current_key(bucket: &Bucket) -> String {
-        bucket.routes.get_backends()[0].identity.sentinels.get_current_key().unwrap()
+        get_store(bucket).history.sentinels.get_current_key().unwrap()
     }
 
     async fn run_nodes(buckets: &[&Bucket], duration_s: f64) {
-        let renewals = buckets.iter().map(|&bucket| bucket.clone().run_renewals(10));
+        let renewals = buckets.iter().map(async |bucket| get_store(bucket).run_renewals(10).await);
         timeout(Duration::from_secs_f64(duration_s), join_all(renewals)).await.unwrap_err();
     }
 
@@ -363,10 +358,10 @@ mod tests {
         let (ended, running) = (connect_node(&store).await, connect_node(&store).await);
         let successor = connect_successor(&store, &ended, directory.path());
         run_nodes(&[&ended], 3.5).await;
-        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+        get_store(&successor).check_sentinel_file(CLUSTER_ID).await.unwrap();
         run_nodes(&[&running], 11.5).await;
         assert!(store.get_object(&get_current_key(&ended)).is_none());
-        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+        get_store(&successor).check_sentinel_file(CLUSTER_ID).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
@@ -376,29 +371,29 @@ mod tests {
         store.remove_object(&get_current_key(&ended));
         run_nodes(&[&ended], 1.5).await;
         let successor = connect_successor(&store, &ended, directory.path());
-        let failed_key = ended.routes.get_backends()[0].identity.sentinels.format_key(2);
+        let failed_key = get_store(&ended).history.sentinels.format_key(2);
         successor.put(&failed_key, "content").await.unwrap();
-        successor.check_sentinel_file(CLUSTER_ID).await.unwrap_err();
+        get_store(&successor).check_sentinel_file(CLUSTER_ID).await.unwrap_err();
 
-        successor.check_sentinel_file(ClusterId(2)).await.unwrap();
+        get_store(&successor).check_sentinel_file(ClusterId(2)).await.unwrap();
         std::fs::write(directory.path().join("store-sentinel-0"), "damaged").unwrap();
-        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+        get_store(&successor).check_sentinel_file(CLUSTER_ID).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
     async fn interrupted_renewal_satisfies_the_sentinel_file_only_in_the_original_store() {
         let (store, directory) = (MemoryStore::new(), tempfile::tempdir().unwrap());
         let ended = connect_node(&store).await;
-        ended.set_data_directory(directory.path());
+        StoreIdentity::from_bucket(&ended).set_data_directory(directory.path());
         let successor = connect_successor(&store, &ended, directory.path());
-        let (recorded_key, endpoint) = (get_current_key(&ended), &ended.routes.get_backends()[0]);
-        ended.renew_sentinel(endpoint, CLUSTER_ID).await.unwrap();
-        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+        let recorded_key = get_current_key(&ended);
+        get_store(&ended).renew_sentinel(CLUSTER_ID).await.unwrap();
+        get_store(&successor).check_sentinel_file(CLUSTER_ID).await.unwrap();
         // An older copy has received only the upload of that renewal.
         store.remove_object(&recorded_key);
-        successor.check_sentinel_file(CLUSTER_ID).await.unwrap_err();
-        ended.renew_sentinel(endpoint, CLUSTER_ID).await.unwrap();
-        successor.check_sentinel_file(CLUSTER_ID).await.unwrap();
+        get_store(&successor).check_sentinel_file(CLUSTER_ID).await.unwrap_err();
+        get_store(&ended).renew_sentinel(CLUSTER_ID).await.unwrap();
+        get_store(&successor).check_sentinel_file(CLUSTER_ID).await.unwrap();
     }
 
     /// Returns how many of 200 writes succeed in 20 s of refusals, which begin 2 s earlier.
@@ -407,7 +402,7 @@ mod tests {
         let (node, mut write_count) = (node.clone().with_retry_policy(policy), 0);
         for index in 0..220 {
             if index % 10 == 0 {
-                node.store_refusal(&node.routes.get_backends()[0], CLUSTER_ID, "key").await;
+                get_store(&node).store_refusal(CLUSTER_ID, "key").await;
             }
             sleep(Duration::from_millis(100)).await;
             match node.put("key", "content").await {
@@ -421,9 +416,12 @@ mod tests {
     }
 
     fn spawn_monitor(node: &Bucket, confirmation_period: Option<Duration>) {
-        let node = node.clone();
+        let node = StoreIdentity::from_bucket(node);
         tokio::spawn(async move {
-            tokio::join!(node.maintain_sentinels(), node.monitor_refusals(confirmation_period))
+            tokio::join!(
+                node.clone().maintain_sentinels(),
+                node.monitor_refusals(confirmation_period)
+            )
         });
     }
 
@@ -433,7 +431,7 @@ mod tests {
         spawn_monitor(&node, None);
         sleep(Duration::from_secs(1000)).await;
         assert_eq!(count_writes_during_refusals(&node).await, 0);
-        node.confirm_stores();
+        StoreIdentity::from_bucket(&node).confirm_stores();
         assert_eq!(count_writes_during_refusals(&node).await, 200);
     }
 
@@ -442,7 +440,7 @@ mod tests {
         let node = connect_node(&MemoryStore::new()).await;
         spawn_monitor(&node, Some(Duration::from_secs(10)));
         assert_eq!(count_writes_during_refusals(&node).await, 0);
-        assert!(node.has_unconfirmed_store());
+        assert!(StoreIdentity::from_bucket(&node).has_unconfirmed_store());
         sleep(Duration::from_secs(10)).await;
         assert_eq!(count_writes_during_refusals(&node).await, 200);
     }
@@ -450,12 +448,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn expired_refusal_does_not_stop_a_replaced_process_image() {
         let node = connect_node(&MemoryStore::new()).await;
-        let endpoint = &node.routes.get_backends()[0];
-        node.store_refusal(endpoint, CLUSTER_ID, "key").await;
-        node.import_store_evidence(&node.export_store_evidence());
+        get_store(&node).store_refusal(CLUSTER_ID, "key").await;
+        StoreIdentity::from_bucket(&node)
+            .import_store_evidence(&StoreIdentity::from_bucket(&node).export_store_evidence());
         spawn_monitor(&node, None);
         sleep(Duration::from_millis(2500)).await;
-        node.check_store(endpoint, CLUSTER_ID).await.unwrap();
+        get_store(&node).check_store(CLUSTER_ID).await.unwrap();
         assert_eq!(count_writes_during_refusals(&node).await, 0);
     }
 

@@ -6,16 +6,15 @@
 //! with a process that has confirmed it. Afterwards it ignores refusals, so that a sentinel file from
 //! before a deliberate restore cannot stop the cluster.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use futures::future::join_all;
+use pagestore_bucket::RequestError;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    Bucket,
-    backend::RequestError,
+    identity::{CheckedStore, StoreIdentity},
     refusal::{REFUSAL_KEY, describe_refusal},
-    routing::Endpoint,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -25,9 +24,6 @@ const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
 /// The state of one store in this process.
 #[derive(Default)]
 pub(crate) struct Confirmation {
-    pub is_confirmed: bool,
-    /// The object server, which enforces refusals itself, has accepted a request since the last poll.
-    pub has_accepted_request: bool,
     /// The process has skipped the start-up check, which deletes an expired refusal.
     pub ignores_first_refusal: bool,
     /// The content of [`REFUSAL_KEY`] at the last successful poll.
@@ -39,7 +35,7 @@ pub(crate) struct Confirmation {
 impl Confirmation {
     pub fn check_refusal(&self) -> Result<(), RequestError> {
         match &self.refusal {
-            Some(refusal) if self.change_time.is_some() && !self.is_confirmed => {
+            Some(refusal) if self.change_time.is_some() => {
                 Err(RequestError::Transient(describe_refusal(refusal)))
             }
             _ => Ok(()),
@@ -47,52 +43,54 @@ impl Confirmation {
     }
 }
 
-impl Bucket {
+impl StoreIdentity {
     /// Makes this process ignore refusals of other nodes.
     pub fn confirm_stores(&self) {
-        for endpoint in self.routes.get_backends() {
-            endpoint.identity.confirmation.lock().is_confirmed = true;
+        for store in &self.stores {
+            store.history.state.is_confirmed.store(true, SeqCst);
         }
     }
 
     pub fn has_unconfirmed_store(&self) -> bool {
-        self.routes.get_backends().iter().any(|it| !it.identity.confirmation.lock().is_confirmed)
+        self.stores.iter().any(|it| !it.history.state.is_confirmed.load(SeqCst))
     }
 
     /// Turns refusals into outages, and returns once all stores are confirmed. It confirms a store that
     /// has answered without a refusal for `confirmation_period` in total, unless that is `None`.
-    pub async fn monitor_refusals(&self, confirmation_period: Option<Duration>) {
-        let monitors = self.routes.get_backends().iter().map(|endpoint| async move {
-            let confirmation = &endpoint.identity.confirmation;
+    pub async fn monitor_refusals(self, confirmation_period: Option<Duration>) {
+        let monitors = self.stores.iter().map(|store| async move {
+            let is_confirmed = &store.history.state.is_confirmed;
             let mut usage_duration = Duration::ZERO;
             while confirmation_period.is_none_or(|period| usage_duration < period) {
                 sleep(POLL_INTERVAL).await;
-                if confirmation.lock().is_confirmed {
+                if is_confirmed.load(SeqCst) {
                     return;
                 }
-                if self.poll_refusal(endpoint).await {
+                if store.poll_refusal().await {
                     usage_duration += POLL_INTERVAL;
                 }
             }
-            confirmation.lock().is_confirmed = true;
+            is_confirmed.store(true, SeqCst);
         });
         join_all(monitors).await;
     }
+}
 
+impl CheckedStore {
     /// Returns whether the store answers and no node refuses it.
-    async fn poll_refusal(&self, endpoint @ Endpoint { identity, .. }: &Endpoint) -> bool {
-        if !identity.needs_check() {
-            return std::mem::take(&mut identity.confirmation.lock().has_accepted_request);
+    async fn poll_refusal(&self) -> bool {
+        if !self.history.state.needs_check() {
+            return self.history.state.has_accepted_request.swap(false, SeqCst);
         }
-        let Ok(object) = self.download_object(endpoint, REFUSAL_KEY, None).await else {
+        let Ok(object) = self.bucket.get_unverified(REFUSAL_KEY).await else {
             return false;
         };
         let refusal = object.map(|object| String::from_utf8_lossy(&object.content).into_owned());
-        let mut state = identity.confirmation.lock();
+        let mut state = self.history.confirmation.lock();
         let is_ignored = std::mem::take(&mut state.ignores_first_refusal);
         if refusal.is_some() && refusal != state.refusal && !is_ignored {
             state.change_time = Some(Instant::now());
-            identity.record_failure();
+            self.history.state.record_failure();
         }
         state.change_time.take_if(|time| time.elapsed() >= REFUSAL_PERIOD);
         state.refusal = refusal;

@@ -12,11 +12,13 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+use pagestore_bucket::{BucketError, RequestKind, Result};
 use pagestore_types::{ClusterId, envelope::StoredFormat};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bucket, BucketError, CLUSTER_KEY, RequestKind, Result,
+    identity::{CheckedStore, StoreIdentity},
+    keys::CLUSTER_KEY,
     sentinel::{format_process_prefix, format_tombstone_key},
 };
 
@@ -48,34 +50,37 @@ impl StoredFormat for SentinelRecord {
     const FORMAT_VERSION: u32 = 1;
 }
 
-impl Bucket {
+impl StoreIdentity {
     /// Makes the start-up check refuse a store that is older than the sentinel files in
     /// `data_directory`, and [`Self::maintain_sentinels`] update them.
     pub fn set_data_directory(&self, data_directory: &Path) {
-        for (index, endpoint) in self.routes.get_backends().iter().enumerate() {
+        for (index, store) in self.stores.iter().enumerate() {
             let path = data_directory.join(format!("{FILE_PREFIX}{index}"));
-            endpoint.identity.sentinels.file_path.get_or_init(|| path);
+            store.history.sentinels.file_path.get_or_init(|| path);
         }
     }
+}
 
+impl CheckedStore {
     /// A node refuses the data directory of another cluster itself, so such a record is ignored.
     fn read_sentinel_file(&self, cluster_id: ClusterId) -> Option<(&Path, SentinelRecord)> {
-        let path = self.routes.get_backends()[0].identity.sentinels.file_path.get()?;
+        let path = self.history.sentinels.file_path.get()?;
         Some((path, read_record(path).filter(|record| record.cluster_id == cluster_id)?))
     }
 
     /// Fails if the object server refuses the write sequence in this node's file. `self` must be a
     /// handle of a single store.
     pub(crate) async fn check_recorded_sequence(&self, cluster_id: ClusterId) -> Result<()> {
-        let identity = &self.routes.get_backends()[0].identity;
-        if identity.get_write_sequence() == 0
+        let state = &self.history.state;
+        if state.get_write_sequence() == 0
             && let Some((_, record)) = self.read_sentinel_file(cluster_id)
             && record.directory_location != 0
         {
-            identity
-                .recorded_sequence
-                .get_or_init(|| (record.write_sequence, record.directory_location));
-            self.create_bound_handle(cluster_id).get(CLUSTER_KEY).await?;
+            let node = self.history.sentinels.describe_node();
+            state.recorded_sequence.get_or_init(|| {
+                format!("{},{},{node}", record.write_sequence, record.directory_location)
+            });
+            self.bucket.create_bound_handle(cluster_id).get(CLUSTER_KEY).await?;
         }
         Ok(())
     }
@@ -83,7 +88,6 @@ impl Bucket {
     /// Fails, and stores a refusal for other starting nodes, if the store has neither the sentinel
     /// in this node's file nor a successor. `self` must be a handle of a single store.
     pub(crate) async fn check_sentinel_file(&self, cluster_id: ClusterId) -> Result<()> {
-        let endpoint = &self.routes.get_backends()[0];
         let file = self.read_sentinel_file(cluster_id);
         let Some((path, record)) = file.filter(|(_, record)| record.current_number > 0) else {
             return Ok(());
@@ -97,11 +101,11 @@ impl Bucket {
         let key = format_process_prefix(record.process_id);
         // A sweep stores the tombstone first, so this order finds one of the two.
         for prefix in [&key, &format_tombstone_key(&key)] {
-            if self.list(prefix).await?.iter().any(|object| is_proof(&object.key)) {
+            if self.bucket.list(prefix).await?.iter().any(|object| is_proof(&object.key)) {
                 return Ok(());
             }
         }
-        self.store_refusal(endpoint, cluster_id, &key).await;
+        self.store_refusal(cluster_id, &key).await;
         let reason = format!(
             "the store lacks the data of cluster {cluster_id}: it is older than {path:?} records; \
              start the store on the right disk or, {RESTORE_ADVICE}"

@@ -1,8 +1,7 @@
 //! The cluster marker: its stored form, and the reads and writes of one store's marker.
 
-use std::fmt;
-
 use bytes::Bytes;
+use pagestore_bucket::{Bucket, ObjectVersion, StorePosition, StoredObject, WriteOutcome};
 use pagestore_platform::Environment;
 use pagestore_types::{
     ClusterId,
@@ -10,26 +9,10 @@ use pagestore_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Result, VerificationError};
-use crate::{Bucket, ObjectVersion, StoredObject, WriteOutcome};
-
-/// The key of the marker in each store.
-pub const CLUSTER_KEY: &str = "cluster";
-
-/// The position of a store in the configuration. Log stores follow the main stores.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StorePosition {
-    pub index: usize,
-    pub main_store_count: usize,
-    pub log_store_count: usize,
-}
-
-impl fmt::Display for StorePosition {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { index, main_store_count, log_store_count } = self;
-        write!(formatter, "store {index} of {main_store_count} main + {log_store_count} log stores")
-    }
-}
+use crate::{
+    error::{Result, VerificationError},
+    keys::CLUSTER_KEY,
+};
 
 /// The content of [`CLUSTER_KEY`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,32 +58,33 @@ impl StoredFormat for MarkerV1 {
     const FORMAT_VERSION: u32 = 1;
 }
 
-impl Bucket {
-    /// Reads the marker of the first store, and learns its format level.
-    pub async fn read_cluster_marker(&self, environment: &Environment) -> Result<ClusterMarker> {
-        let (marker, _) = Store::list_all(self, environment)[0].read_existing_marker().await?;
-        self.raise_format_level(marker.format_level);
-        Ok(marker)
-    }
+/// Reads the marker of the first store, and learns its format level.
+pub async fn read_cluster_marker(
+    bucket: &Bucket,
+    environment: &Environment,
+) -> Result<ClusterMarker> {
+    let (marker, _) = Store::list_all(bucket, environment)[0].read_existing_marker().await?;
+    bucket.raise_format_level(marker.format_level);
+    Ok(marker)
+}
 
-    /// Raises the levels in the marker of every store, the first one last, and lowers none. After
-    /// an error it can be repeated.
-    pub async fn raise_marker_levels(
-        &self,
-        environment: &Environment,
-        required_level: FormatLevel,
-        format_level: FormatLevel,
-    ) -> Result<()> {
-        for store in Store::list_all(self, environment).iter().rev() {
-            store.raise_levels(required_level, format_level).await?;
-        }
-        self.raise_format_level(format_level);
-        Ok(())
+/// Raises the levels in the marker of every store, the first one last, and lowers none. After
+/// an error it can be repeated.
+pub async fn raise_marker_levels(
+    bucket: &Bucket,
+    environment: &Environment,
+    required_level: FormatLevel,
+    format_level: FormatLevel,
+) -> Result<()> {
+    for store in Store::list_all(bucket, environment).iter().rev() {
+        store.raise_levels(required_level, format_level).await?;
     }
+    bucket.raise_format_level(format_level);
+    Ok(())
 }
 
 /// One bucket at one endpoint.
-pub(super) struct Store<'a> {
+pub(crate) struct Store<'a> {
     pub position: StorePosition,
     pub bucket: Bucket,
     pub environment: &'a Environment,
@@ -186,6 +170,17 @@ impl<'a> Store<'a> {
             return Err(VerificationError::UnsupportedLevel { required: marker.required_level });
         }
         Ok((marker, object.version))
+    }
+
+    pub fn check_cluster_id(&self, actual: ClusterId, expected: ClusterId) -> Result<()> {
+        if actual != expected {
+            return Err(VerificationError::WrongCluster {
+                position: self.position,
+                expected,
+                actual,
+            });
+        }
+        Ok(())
     }
 
     pub fn create_missing_marker_error(&self) -> VerificationError {

@@ -1,0 +1,74 @@
+//! Requests without retries, from which a [`StoreVerifier`](crate::StoreVerifier) builds its checks.
+//!
+//! Each goes to the first store of the handle, so use one from [`Bucket::split_into_stores`].
+
+use std::sync::Arc;
+
+use crate::{
+    Bucket, ListedObject, Payload, RequestKind, StoreState, StoredObject,
+    backend::{ListCursor, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
+    routing::Endpoint,
+};
+
+impl Bucket {
+    pub fn get_store_state(&self) -> &Arc<StoreState> {
+        &self.get_first_endpoint().state
+    }
+
+    /// Returns whether the last PUT has shown that a delete leaves a delete marker.
+    pub fn has_versioning(&self) -> bool {
+        self.get_first_endpoint().backend.has_versioning()
+    }
+
+    /// Sends one GET, without a verification.
+    pub async fn get_unverified(&self, key: &str) -> Result<Option<StoredObject>, RequestError> {
+        let endpoint = self.get_first_endpoint();
+        self.count_request(endpoint, RequestKind::Get, self.download_object(endpoint, key, None))
+            .await
+    }
+
+    /// Sends one listing, without a verification. Also returns whether it is truncated.
+    pub async fn list_unverified(
+        &self,
+        prefix: &str,
+        start_after: Option<String>,
+    ) -> Result<(Vec<ListedObject>, bool), RequestError> {
+        let (endpoint, cursor) = (self.get_first_endpoint(), start_after.map(ListCursor::AfterKey));
+        let request = ListRequest {
+            prefix,
+            is_delimited: false,
+            page_size: MAX_KEYS_PER_REQUEST,
+            cursor: cursor.as_ref(),
+        };
+        let listing = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
+        let page = self.count_request(endpoint, RequestKind::List, listing).await?;
+        Ok((page.objects, page.next_cursor.is_some()))
+    }
+
+    /// Sends one DELETE for the keys of at most one listing, without a verification.
+    pub async fn delete_unverified(&self, keys: &[&str]) -> Result<(), RequestError> {
+        let endpoint = self.get_first_endpoint();
+        let deletion = self.retry_policy.run_with_timeout(endpoint.backend.delete(keys));
+        self.count_request(endpoint, RequestKind::Delete, deletion).await
+    }
+
+    /// Sends one unconditional PUT, without a verification.
+    pub async fn put_unverified(&self, key: &str, content: Payload) -> Result<(), RequestError> {
+        let endpoint = self.get_first_endpoint();
+        let upload = self.retry_policy.run_with_timeout(endpoint.backend.put(
+            key,
+            &content,
+            &Precondition::None,
+        ));
+        self.count_request(endpoint, RequestKind::Put, upload).await.map(drop)
+    }
+
+    /// Sends one unconditional, verified PUT, which therefore reaches at most one store.
+    pub async fn put_once(&self, key: &str, content: Payload) -> Result<(), RequestError> {
+        self.send_put(self.get_first_endpoint(), key, &content, &Precondition::None).await.map(drop)
+    }
+
+    fn get_first_endpoint(&self) -> &Endpoint {
+        &self.routes.get_backends()[0]
+    }
+}
