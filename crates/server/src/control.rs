@@ -11,7 +11,7 @@ use pagestore_protocol::{
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, TokenValidity, WriterCondition};
-use pagestore_types::{ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, Lsn, StreamState};
+use pagestore_types::{ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, Lsn};
 use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -242,7 +242,7 @@ async fn execute_request(
             let attachment = get_attachment().await?;
             let changes = attachment.read_changes(query).await?;
             if after_epoch.is_none() {
-                attachment.check_no_schema_rewind(after_lsn, changes.lsn).await?;
+                Box::pin(refuse_sqlite_header_change(&attachment, &changes)).await?;
             }
             encode_with_name_version(
                 &attachment,
@@ -292,12 +292,7 @@ async fn execute_request(
             sequencer.run_change(attachment.get_generation().0, header, change).await
         }
         ServerRequest::BeginStream {
-            stream_id,
-            epoch,
-            header,
-            digest,
-            has_stable_records,
-            rewind_target_lsn,
+            stream_id, epoch, header, digest, has_stable_records, ..
         } => {
             principal.authorize_commit_lsn(header.previous_lsn, header.lsn)?;
             let (attachment, _permit) = get_writable_attachment().await?;
@@ -312,10 +307,6 @@ async fn execute_request(
                     generation,
                 )
                 .await?;
-            // Release 0.2.0 sends neither field, so any of its streams may be a rewind.
-            if state == StreamState::Open && (rewind_target_lsn.is_some() || !has_stable_records) {
-                attachment.record_rewind(rewind_target_lsn, header.previous_lsn).await?;
-            }
             encode_result(Ok(state))
         }
         ServerRequest::FinishStream { stream_id, part_count } => {
@@ -373,6 +364,28 @@ async fn execute_request(
         ServerRequest::Failpoint(request) => {
             encode_result(server.failpoint_control.execute_request(database_id, request).await)
         }
+    }
+}
+
+/// Refuses the SQLite extension of release 0.1.0, which omits `after_epoch`. It would keep using a
+/// schema that a rewind has replaced. Every change of a schema writes page 0.
+async fn refuse_sqlite_header_change(
+    attachment: &Attachment,
+    changes: &ChangeSet,
+) -> Result<(), ApiError> {
+    let is_unchanged = changes.min_page_count > 0
+        && changes.pages.as_ref().is_some_and(|pages| !pages.contains(&0));
+    if is_unchanged || changes.page_count == 0 {
+        return Ok(());
+    }
+    match attachment.inspect_page(0, changes.lsn).await {
+        Ok(page) if page.starts_with(b"SQLite format 3\0") => Err(ApiError::invalid_argument(
+            "read_changes of a SQLite database needs after_epoch, which may be null; the SQLite \
+             extension of release 0.1.0 omits it and is not supported, so upgrade it",
+        )),
+        Err(error) if error.is_retryable() => Err(error),
+        // The client cannot read a damaged or expired page either.
+        _ => Ok(()),
     }
 }
 

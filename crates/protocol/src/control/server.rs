@@ -103,7 +103,7 @@ pub enum ServerRequest {
         /// Unless that version is known to be in the database's history, the result has no page
         /// list, and its `lsn` may be at or below `after_lsn`.
         ///
-        /// Only clients of release 0.1.0 omit the field. Later ones send `null` for no epoch.
+        /// For a SQLite database the field must be present, and `null` for no epoch.
         #[serde(default, deserialize_with = "deserialize_some")]
         #[serde(skip_serializing_if = "Option::is_none")]
         after_epoch: Option<Option<WriterEpoch>>,

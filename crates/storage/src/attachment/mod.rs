@@ -12,7 +12,6 @@
 
 mod diagnostics;
 mod panic_backoff;
-pub(crate) mod schema_rewind;
 mod services;
 mod shutdown;
 mod tasks;
@@ -109,7 +108,6 @@ pub struct Attachment {
     pub(crate) limits: crate::metadata::limits::LimitState,
     pub(crate) start_time: tokio::time::Instant,
     pub(crate) token_permits: crate::metadata::revocation::TokenPermits,
-    pub(crate) schema_rewinds: schema_rewind::SchemaRewinds,
 }
 
 impl Attachment {
@@ -146,7 +144,6 @@ impl Attachment {
             limits: Default::default(),
             start_time: tokio::time::Instant::now(),
             token_permits: Default::default(),
-            schema_rewinds: schema_rewind::SchemaRewinds::new(manifest),
             services,
             scopes,
             lsn_waiters: Default::default(),

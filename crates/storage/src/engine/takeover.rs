@@ -32,7 +32,6 @@ use crate::{
     AttachMode, Attachment, Result,
     attachment::{
         AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files, get_coverage,
-        schema_rewind::start_rewind_records,
     },
     history::retention::start_retention_versions,
 };
@@ -301,7 +300,9 @@ impl Takeover {
         let format_level = store.get_format_level();
         digests.store_digests(&mut manifest, format_level);
         start_retention_versions(&mut manifest, previous, format_level);
-        start_rewind_records(&mut manifest, format_level);
+        if format_level >= pagestore_types::envelope::FormatLevel::V3 {
+            manifest.schema_rewind_lsn = pagestore_types::Lsn::MAX;
+        }
         // Only a release stores the holds that were waiting for the store.
         let may_have_lost_holds = matches!(previous.ownership, Ownership::Owned { .. });
         if !may_have_lost_holds {

@@ -102,6 +102,14 @@ impl Attachment {
             .await?
     }
 
+    /// Reads `page` at the durable `lsn` for the server itself, so the database's usage does not count it.
+    pub async fn inspect_page(&self, page: u64, lsn: Lsn) -> Result<Bytes> {
+        self.ensure_readable()?;
+        let map = self.load_map()?;
+        let mut provider = ScanProvider::new(&self.store, Priority::Foreground);
+        provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await
+    }
+
     /// Reads `pages` in order to leave their images in the memory layer, so that no client's read
     /// has to replay a long list of records.
     pub(crate) async fn replay_long_pages(self: Arc<Self>, pages: Vec<u64>) {

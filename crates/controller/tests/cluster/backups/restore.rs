@@ -272,17 +272,6 @@ async fn the_purge_of_a_restored_branch_does_not_name_its_sibling() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn feed_of_release_0_1_0_ends_at_a_second_rewind_after_a_restore() {
-    use crate::earlier_clients::{check_feed_after_schema_rewind, check_feed_after_second_rewind};
-    let level = pagestore_types::envelope::FormatLevel::LATEST;
-    let ((source, _), backups) = (check_feed_after_schema_rewind(level).await, Backups::new());
-    backups.create_backup(&source).await;
-    let cluster = start_other_cluster(MemoryStore::new()).await;
-    assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
-    check_feed_after_second_rewind(&cluster).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn restores_that_share_different_layers_do_not_overwrite_those_of_a_published_database() {
     let (cluster, backups) = (Cluster::start(1).await, Backups::new());
     let mut counter = cluster.create_counter("orders", 0).await;
@@ -314,44 +303,6 @@ async fn restores_that_share_different_layers_do_not_overwrite_those_of_a_publis
     assert!(published_layers.len() == 2 && published_layers.iter().all(|it| layers.contains(it)));
     assert_eq!(read_value(&open_database(&cluster, "test").await, 2).await, 2);
     assert_eq!(list_all_names(&cluster).await, ["orders", "test"]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_restore_at_format_level_2_writes_no_later_format() {
-    use pagestore_types::envelope::FormatLevel;
-    let (source, database) =
-        crate::earlier_clients::check_feed_after_schema_rewind(FormatLevel::LATEST).await;
-    database.compact().await.unwrap();
-    let backups = Backups::new();
-    backups.create_backup(&source).await;
-    let mut cluster = Cluster::with_parts(SimulatedNetwork::new(2), MemoryStore::new());
-    cluster.store_location = "other store";
-    let environment = pagestore_platform::Environment::simulated(&cluster.network, "creator");
-    pagestore_store_identity::create_cluster_at_level(
-        &cluster.bucket,
-        &environment,
-        FormatLevel::V2,
-    )
-    .await
-    .unwrap();
-    let cluster = cluster.start_nodes(1).await;
-    assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
-    let get_latest_version = |cluster: &Cluster, magic: &[u8]| {
-        let keys = cluster.store.list_keys("databases/");
-        let get_version = |key: &String| {
-            let content = cluster.store.get_object(key)?;
-            Some(content.windows(5).rfind(|window| window.starts_with(magic))?[4])
-        };
-        keys.iter().filter_map(get_version).max().unwrap()
-    };
-    for magic in [b"PSMF", b"PSLS"] {
-        assert!(get_latest_version(&source, magic) > 2 && get_latest_version(&cluster, magic) <= 2);
-    }
-    let restored = open_database(&cluster, "a").await;
-    assert_eq!(
-        restored.read_page(0, pagestore_types::Lsn(5)).await,
-        database.read_page(0, pagestore_types::Lsn(5)).await
-    );
 }
 
 #[tokio::test(start_paused = true)]
