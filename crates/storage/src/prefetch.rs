@@ -78,7 +78,7 @@ impl Attachment {
         if self.has_large_final_flush() {
             self.flush().await?;
         }
-        let map = self.load_map()?;
+        let map = self.view.load_map()?;
         let min_access_s = self.store.disk_cache.get_clock_s().saturating_sub(HOT_PERIOD_S);
         let is_cached = |layer: &&Arc<Layer>| {
             layer.is_local() || self.store.block_cache.has_file(layer.get_cache_id())

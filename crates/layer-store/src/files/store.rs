@@ -22,7 +22,7 @@ use pagestore_layers::{DELTA_BYTES_PER_IMAGE_BYTE, PageVersion};
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
 use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{Disk, DiskCaller, OperationGuard};
-use pagestore_scheduler::Consumer;
+use pagestore_scheduler::{Consumer, Scheduler};
 use pagestore_types::{ApiError, DatabaseId, Generation, PageSize, envelope::FormatLevel};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -90,6 +90,27 @@ pub struct FileServices {
     pub block_cache: BlockCache,
     pub disk_cache: DiskCache,
     pub remote: RemoteStorage,
+}
+
+impl FileServices {
+    pub fn new(
+        config: StorageConfig,
+        scheduler: &Scheduler,
+        process: Process,
+        disk: Arc<dyn Disk>,
+        foreground_bucket: Bucket,
+        background_bucket: Bucket,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            process,
+            counters: Counters::default(),
+            memory: MemoryPool::new(&config, scheduler),
+            block_cache: BlockCache::new(&config),
+            disk_cache: DiskCache::new(&config, disk),
+            remote: RemoteStorage::new(&config, scheduler, foreground_bucket, background_bucket),
+            config,
+        })
+    }
 }
 
 /// Stops the tasks and operations of a store that no attachment owns, if its user is cancelled.

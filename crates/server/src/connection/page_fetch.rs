@@ -31,7 +31,7 @@ pub(super) async fn fetch_pages(
 ) -> Result<PageList, ApiError> {
     if let [page] = request.pages[..] {
         // `run_metered` would double the size of the future.
-        let mut read = pin!(attachment.read_page(page, request.lsn));
+        let mut read = pin!(attachment.view.read_page(page, request.lsn));
         return Ok(smallvec![poll_fn(|context| quota.poll_metered(read.as_mut(), context)).await?]);
     }
     Box::pin(fetch_several_pages(attachment, request, quota, is_overloaded)).await
@@ -44,7 +44,7 @@ async fn fetch_several_pages(
     is_overloaded: bool,
 ) -> Result<PageList, ApiError> {
     let read_page = |index: usize| {
-        let read = quota.run_metered(attachment.read_page(request.pages[index], request.lsn));
+        let read = quota.run_metered(attachment.view.read_page(request.pages[index], request.lsn));
         read.map(move |result| (index, result))
     };
     let mut window_length = request.pages.len();

@@ -1,10 +1,6 @@
 //! Reports the state of an attachment to operators and to the controller.
 
-use std::{
-    cmp::Reverse,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use pagestore_layer_store::{FileMap, Priority};
 use pagestore_types::{DatabaseDiagnostics, DatabaseLoad, LayerDiagnostics};
@@ -42,51 +38,25 @@ fn describe_layers(map: &FileMap, has_open_layer: bool) -> Vec<LayerDiagnostics>
     files.chain(memory_layers).collect()
 }
 
-const READS_PER_RATE_UPDATE: u64 = 16;
-
 impl Attachment {
     pub fn get_load(&self) -> DatabaseLoad {
         DatabaseLoad {
-            read_count: self.read_count.get(),
-            ingested_bytes: self.ingested_bytes.get(),
-            stored_bytes: self.map.load().as_ref().map_or(0, |map| map.get_stored_bytes()),
+            read_count: self.view.get_traffic().read_count.get(),
+            ingested_bytes: self.view.get_traffic().ingested_bytes.get(),
+            stored_bytes: self.view.peek_map().as_ref().map_or(0, |map| map.get_stored_bytes()),
         }
     }
 
-    /// Updates the read rate by which the cache values new blocks. `interval` is the time since the last call.
+    /// `interval` is the time since the last call.
     pub(crate) fn sample_rates(self: &Arc<Self>, interval: Duration) {
-        let total_count = self.read_count.get();
-        let read_count = total_count - self.sampled_read_count.swap(total_count, Ordering::Relaxed);
-        let page_count = self.durable.borrow().commit.page_count.max(1);
-        let rate = read_count as f32 / interval.as_secs_f32() / page_count as f32;
-        self.store.set_page_reads_per_s(rate.max(self.store.get_page_reads_per_s() / 2.0));
-
-        let (total_bytes, page_bytes) =
-            (self.ingested_bytes.get(), self.get_page_size().as_usize());
-        let (earlier_bytes, earlier_page_count) =
-            std::mem::replace(&mut *self.sampled_ingest.lock(), (total_bytes, page_count));
-        // Appended pages overwrite nothing.
-        let overwritten_count = (total_bytes - earlier_bytes) as f32 / page_bytes as f32
-            - page_count.saturating_sub(earlier_page_count) as f32;
-        if self
-            .store
-            .record_overwrite_rate(overwritten_count / interval.as_secs_f32() / page_count as f32)
-        {
-            let task = self.clone().load_maintained_versions();
+        if self.view.sample_rates(interval) {
+            let (view, services) = (self.view.clone(), self.services.clone());
+            let consumer = self.store.get_consumer(Priority::Compaction);
+            let task = async move {
+                let _permit = services.compactions.acquire(consumer, 1).await;
+                view.load_maintained_versions().await;
+            };
             self.spawn_task(&self.scopes.maintenance, Priority::Compaction, "cache fill", task);
-        }
-    }
-
-    /// Raises the read rate before the next sample, which is at most a second away.
-    /// The cache would otherwise evict the first pages
-    /// that it fetches for a database which has just become busy.
-    pub(crate) fn raise_read_rate(&self) {
-        let read_count =
-            self.read_count.get().saturating_sub(self.sampled_read_count.load(Ordering::Relaxed));
-        if read_count.is_multiple_of(READS_PER_RATE_UPDATE) {
-            let page_count = self.durable.borrow().commit.page_count.max(1);
-            let rate = read_count as f32 / page_count as f32;
-            self.store.set_page_reads_per_s(rate.max(self.store.get_page_reads_per_s()));
         }
     }
 
@@ -103,10 +73,11 @@ impl Attachment {
             (false, false) => "stopping",
             (false, true) => "stopped",
         };
-        let has_open_layer = self.applied.try_lock().is_none_or(|state| state.open_layer.is_some());
+        let has_open_layer =
+            self.applied.try_lock().is_none_or(|state| state.applier.has_open_layer());
         let gate_holders = self.store.scope.get_gate().list_holders();
-        let durable = self.durable.borrow().clone();
-        let map = self.map.load_full();
+        let durable = self.view.get_durable_state();
+        let map = self.view.load_map().ok();
         let local_layers =
             map.iter().flat_map(|map| map.iter_files()).filter(|layer| layer.is_local());
         DatabaseDiagnostics {

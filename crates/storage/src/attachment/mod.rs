@@ -1,15 +1,13 @@
 //! One generation of one database on this server.
 //!
 //! Invariants:
-//! - The layer map changes only in [`Attachment::update_map`], by one atomic swap, and a read uses
-//!   one version throughout (I4). After shutdown there is no map, rather than an empty one.
-//! - The durable LSN is published after the map has its commit, and a read loads the LSN first.
 //! - An idle attachment has no task, timer or descriptor. Tasks are spawned when there is work,
 //!   always through the gate.
 //!
 //! Lock order: `applied`, then `admission` or `map_lock`. No synchronous lock is held across an
 //! await.
 
+mod delegation;
 mod diagnostics;
 mod panic_backoff;
 mod services;
@@ -21,21 +19,19 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
-use arc_swap::{ArcSwap, ArcSwapOption};
-use pagestore_layer_store::{Counter, FileMap, LayerStore};
+use arc_swap::ArcSwap;
+use pagestore_layer_store::LayerStore;
 use pagestore_lifecycle::TaskScope;
 use pagestore_types::{
-    ApiError, CommitInfo, DatabaseId, Lsn, PageSize, RetentionCondition, UsageCounters,
-    WriterEpochStart, envelope::FormatLevel,
+    ApiError, DatabaseId, PageSize, RetentionCondition, UsageCounters, envelope::FormatLevel,
 };
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 use self::shutdown::Shutdown;
 use crate::{
-    Result,
     ingest::queue::{AdmissionState, AppliedState},
     maintenance::scheduler::MaintenanceState,
+    view::{DatabaseView, applier::LogApplier},
 };
 
 pub(crate) use crate::history::retention::expire_whole_files;
@@ -45,20 +41,11 @@ pub use crate::ingest::commit_ticket::CommitTicket;
 pub use crate::ingest::writer::{PendingEpoch, WriterCondition};
 pub(crate) use crate::metadata::manifest_update::{CommittedManifest, get_coverage};
 pub use crate::metadata::revocation::{SigningKeyCheck, TokenPermit, TokenValidity};
-pub(crate) use crate::view::epoch_history::record_writer_epoch;
 pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
 
-/// What has become durable. The two fields change in log order.
-#[derive(Clone)]
-pub(crate) struct DurableState {
-    pub(crate) commit: CommitInfo,
-    pub(crate) writer_epochs: Arc<Vec<WriterEpochStart>>,
-}
-
 /// The children of the store's root scope, in the order in which shutdown cancels them.
 pub(crate) struct Scopes {
-    pub(crate) requests: TaskScope,
     pub(crate) maintenance: TaskScope,
     pub(crate) ingest: TaskScope,
     pub(crate) flush: TaskScope,
@@ -68,13 +55,7 @@ pub struct Attachment {
     pub(crate) store: Arc<LayerStore>,
     pub(crate) services: Arc<AttachmentServices>,
     pub(crate) scopes: Scopes,
-    pub(crate) map: ArcSwapOption<FileMap>,
-    /// Serializes the writers of `map`.
-    pub(crate) map_lock: Mutex<()>,
-    /// A copy of the LSN in `durable` that reads load without a lock.
-    pub(crate) durable_lsn: AtomicU64,
-    pub(crate) durable: watch::Sender<DurableState>,
-    pub(crate) lsn_waiters: crate::view::lsn_waiters::LsnWaiters,
+    pub view: Arc<DatabaseView>,
     pub(crate) admission: Mutex<AdmissionState>,
     pub(crate) applied: Mutex<AppliedState>,
     pub(crate) manifest: ArcSwap<CommittedManifest>,
@@ -93,14 +74,6 @@ pub struct Attachment {
     /// Set when shutdown begins.
     pub(crate) shutdown: OnceLock<Shutdown>,
     pub(crate) last_error: Mutex<Option<String>>,
-    pub(crate) read_count: Counter,
-    /// The value of `read_count` at the last sample of the read rate.
-    pub(crate) sampled_read_count: AtomicU64,
-    /// `ingested_bytes` and the page count at that sample.
-    pub(crate) sampled_ingest: Mutex<(u64, u64)>,
-    /// Unlike `read_count`, it excludes the lookups of reads that were repeated or refused.
-    pub(crate) served_page_count: Counter,
-    pub(crate) ingested_bytes: Counter,
     /// The usage of earlier attachments.
     pub(crate) initial_usage: UsageCounters,
     /// For how long the usage that no manifest has is known to have been large.
@@ -111,21 +84,18 @@ pub struct Attachment {
 }
 
 impl Attachment {
-    /// Starts to serve a database whose `manifest` names this process, and whose files are `map`.
+    /// Starts to serve a database whose `manifest` names this process, from the view of `applier`.
     pub(crate) fn new(
         store: Arc<LayerStore>,
         services: Arc<AttachmentServices>,
         committed: CommittedManifest,
-        map: FileMap,
+        applier: LogApplier,
         digests: CommitDigests,
     ) -> Arc<Self> {
         let manifest = &committed.stored.manifest;
-        let durable = DurableState {
-            commit: manifest.flushed,
-            writer_epochs: Arc::new(manifest.writer_epochs.clone()),
-        };
+        let view = applier.get_view().clone();
+        let durable = view.get_durable_state();
         let scopes = Scopes {
-            requests: store.scope.create_child(),
             maintenance: store.scope.create_child(),
             ingest: store.scope.create_child(),
             flush: store.scope.create_child(),
@@ -146,15 +116,9 @@ impl Attachment {
             token_permits: Default::default(),
             services,
             scopes,
-            lsn_waiters: Default::default(),
-            sampled_read_count: AtomicU64::new(0),
-            sampled_ingest: Mutex::new((0, durable.commit.page_count)),
-            map: ArcSwapOption::from_pointee(map),
-            map_lock: Mutex::new(()),
-            durable_lsn: AtomicU64::new(durable.commit.lsn.0),
+            view,
             admission: Mutex::new(AdmissionState::new(&store, &durable, digests)),
-            applied: Mutex::new(AppliedState::new(&durable)),
-            durable: watch::Sender::new(durable),
+            applied: Mutex::new(AppliedState::new(applier)),
             maintenance: MaintenanceState::new(manifest),
             reference_searches: Default::default(),
             manifest: ArcSwap::from_pointee(committed),
@@ -167,9 +131,6 @@ impl Attachment {
             is_flush_scheduled: AtomicBool::new(false),
             shutdown: OnceLock::new(),
             last_error: Mutex::new(None),
-            read_count: Counter::default(),
-            served_page_count: Counter::default(),
-            ingested_bytes: Counter::default(),
             store,
         });
         attachment.refresh_limits();
@@ -194,33 +155,6 @@ impl Attachment {
     #[inline]
     pub fn is_active(&self) -> bool {
         self.shutdown.get().is_none()
-    }
-
-    #[inline]
-    pub fn get_durable_lsn(&self) -> Lsn {
-        Lsn(self.durable_lsn.load(Ordering::Acquire))
-    }
-
-    #[inline]
-    pub(crate) fn ensure_active(&self) -> Result<()> {
-        if self.is_active() { Ok(()) } else { Err(self.store.create_refusal()) }
-    }
-
-    pub(crate) fn load_map(&self) -> Result<Arc<FileMap>> {
-        self.map.load_full().ok_or_else(|| self.store.create_refusal())
-    }
-
-    /// Publishes a new version of the layer map, unless shutdown has removed the map.
-    pub(crate) fn update_map(&self, change: impl FnOnce(&mut FileMap)) {
-        let _writer = self.map_lock.lock();
-        if let Some(map) = self.map.load_full() {
-            let mut map = FileMap::clone(&map);
-            change(&mut map);
-            if cfg!(debug_assertions) {
-                map.check_invariants();
-            }
-            self.map.store(Some(Arc::new(map)));
-        }
     }
 
     pub(crate) fn record_background_error(&self, activity: &str, error: &ApiError) {

@@ -36,8 +36,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{Attachment, DurableState};
-use crate::{Result, ingest::flush::iter_frozen_contents};
+use super::Attachment;
+use crate::{
+    Result,
+    ingest::flush::iter_frozen_contents,
+    view::{DatabaseView, durable_state::DurableState},
+};
 
 const INGEST_TIMEOUT: Duration = Duration::from_secs(3);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -74,6 +78,7 @@ struct Progress {
 }
 
 pub(crate) struct Shutdown {
+    view: Arc<DatabaseView>,
     mode: ShutdownMode,
     progress: watch::Sender<Progress>,
 }
@@ -97,6 +102,7 @@ impl Shutdown {
     }
 
     fn end_read_period(&self) {
+        self.view.refuse_requests(false);
         self.progress.send_if_modified(|progress| std::mem::take(&mut progress.serves_reads));
     }
 }
@@ -108,7 +114,9 @@ impl Attachment {
         let shutdown = self.shutdown.get_or_init(|| {
             is_first = true;
             let serves_reads = matches!(mode, ShutdownMode::Release { has_read_period: true, .. });
+            self.view.refuse_requests(serves_reads);
             Shutdown {
+                view: self.view.clone(),
                 mode,
                 progress: watch::Sender::new(Progress { serves_reads, ..Progress::default() }),
             }
@@ -123,12 +131,6 @@ impl Attachment {
 
     fn get_shutdown(&self) -> &Shutdown {
         self.shutdown.get().expect("shutdown has begun")
-    }
-
-    /// Returns whether reads at or below the durable LSN are served.
-    #[inline]
-    pub fn is_readable(&self) -> bool {
-        self.shutdown.get().is_none_or(|shutdown| shutdown.progress.borrow().serves_reads)
     }
 
     /// Does nothing unless shutdown has begun.
@@ -174,9 +176,9 @@ impl Attachment {
 
     /// Steps 1 to 4. Returns whether the local files are likely to be needed again.
     async fn end_ownership(self: &Arc<Self>) -> bool {
-        let Shutdown { mode, progress } = self.get_shutdown();
+        let Shutdown { mode, progress, .. } = self.get_shutdown();
         let (store, database_id) = (&self.store, self.get_id());
-        self.scopes.requests.cancel();
+        self.view.get_request_scope().cancel();
         self.scopes.maintenance.cancel();
         let frozen = self.close_ingest(matches!(mode, ShutdownMode::Release { .. })).await;
         self.scopes.flush.cancel();
@@ -214,18 +216,10 @@ impl Attachment {
             tracing::error!(%database_id, ?stuck_tasks, "shutdown left stuck tasks behind");
             store.counters.stuck_shutdowns.add(1);
         }
-        self.drop_map();
+        self.view.drop_map();
         self.admission.lock().memory.release_bytes(u64::MAX);
         store.dispose_of_directory(keeps_local_files).await;
         store.counters.shutdowns.add(1);
-    }
-
-    fn drop_map(&self) {
-        let _writer = self.map_lock.lock();
-        if let Some(map) = self.map.swap(None) {
-            map.iter_files().for_each(|layer| layer.retire_cached_blocks());
-            self.store.discard_versions();
-        }
     }
 
     /// Step 3. Returns the state at the final freeze, or `None` if a commit is stuck half applied.
@@ -242,7 +236,7 @@ impl Attachment {
             loop {
                 if let Some(mut applied) = self.applied.try_lock() {
                     applied.is_closed = true;
-                    self.freeze(&mut applied);
+                    applied.freeze_layer();
                     return applied.frozen.clone();
                 }
                 sleep(Duration::from_millis(1)).await;
@@ -273,7 +267,7 @@ impl Attachment {
                 };
                 let scope = store.scope.clone();
                 let options = OutputOptions { scope, priority, is_urgent: true, is_cached: false };
-                let (map, successor) = (self.load_map()?, successor.clone());
+                let (map, successor) = (self.view.load_map()?, successor.clone());
                 let release = async move {
                     attachment.release(options, memory, &map, frozen, successor).await
                 };

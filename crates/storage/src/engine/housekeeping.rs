@@ -115,7 +115,7 @@ async fn check_attachments(engine: &StorageEngine) {
         attachment.refresh_limits();
         attachment.check_unsaved_usage(SCAN_INTERVAL);
         attachment.sample_rates(SCAN_INTERVAL);
-        if let Ok(map) = attachment.load_map() {
+        if let Ok(map) = attachment.view.load_map() {
             layer_count += map.iter_files().len() as u64;
             read_depth = map.get_read_depth().max(read_depth);
         }

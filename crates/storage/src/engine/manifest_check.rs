@@ -16,7 +16,7 @@ use pagestore_manifest::{
 };
 use pagestore_types::ApiError;
 
-use super::takeover::AttemptError;
+use super::attempt_error::AttemptError;
 
 /// Enough for the summary and the last commit block of a layer of the target size.
 const TAIL_BYTES: u64 = 1 << 20;

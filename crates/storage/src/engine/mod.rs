@@ -8,6 +8,7 @@
 //! - A slot is removed only while nothing else refers to it.
 //! - Once `scope` is cancelled, no attachment stays active.
 
+mod attempt_error;
 mod detach;
 mod housekeeping;
 mod manifest_check;
@@ -26,9 +27,7 @@ use std::{
 use arc_swap::ArcSwapOption;
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::{CommitLog, LogRecovery};
-use pagestore_layer_store::{
-    BlockCache, DiskCache, FileServices, MemoryPool, Priority, Process, RemoteStorage,
-};
+use pagestore_layer_store::{FileServices, Priority, Process};
 use pagestore_lifecycle::{Gate, TaskScope};
 use pagestore_platform::{Disk, Environment, Executor};
 use pagestore_scheduler::{Consumer, Resource, Scheduler, WorkClass};
@@ -165,15 +164,8 @@ impl StorageEngine {
             is_signing_key_accepted,
         } = services;
         let (scheduler, attach_limit) = (Scheduler::default(), compute_attach_limit(&bucket));
-        let files = Arc::new(FileServices {
-            process: Process::new(environment, log.get_id(), foreground.clone(), background),
-            counters: Default::default(),
-            memory: MemoryPool::new(&config, &scheduler),
-            block_cache: BlockCache::new(&config),
-            disk_cache: DiskCache::new(&config, disk),
-            remote: RemoteStorage::new(&config, &scheduler, bucket, background_bucket),
-            config,
-        });
+        let process = Process::new(environment, log.get_id(), foreground.clone(), background);
+        let files = FileServices::new(config, &scheduler, process, disk, bucket, background_bucket);
         files.disk_cache.scan_directories().await.map_err(|error| {
             ApiError::unavailable(format!("cannot read the local cache directory: {error}"))
         })?;

@@ -77,7 +77,7 @@ impl StorageEngine {
     ) -> Result<()> {
         if let Some(attachment) = self.get_attachment(database_id).filter(|it| it.is_active()) {
             // The database's commits wait for this step of the move.
-            let layers: Vec<_> = attachment.load_map()?.iter_files().cloned().collect();
+            let layers: Vec<_> = attachment.view.load_map()?.iter_files().cloned().collect();
             hot_set.load_layers(&layers, Priority::Handover, load_timeout).await;
             return Ok(());
         }

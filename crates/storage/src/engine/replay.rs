@@ -9,16 +9,18 @@ use std::{collections::VecDeque, pin::pin, sync::Arc};
 use futures::TryStreamExt;
 use pagestore_commit_log::{CommitPart, EntryReader, RecoveredEntry};
 use pagestore_layer_store::{
-    FileMap, LargeCommit, Layer, LayerStore, OutputOptions, Priority, RunWriter, Uploader,
+    LargeCommit, Layer, LayerStore, OutputOptions, Priority, RunWriter, Uploader,
 };
 use pagestore_layers::MemoryLayer;
-use pagestore_types::{
-    Commit, CommitHasher, CommitInfo, Lsn, RecordBatch, Timestamp, WriterEpochStart,
-};
+use pagestore_types::{Commit, CommitHasher, CommitInfo, RecordBatch, Timestamp};
 
+use super::attempt_error::AttemptError;
 use crate::{
-    attachment::{CommitDigests, record_writer_epoch},
-    engine::takeover::AttemptError,
+    attachment::CommitDigests,
+    view::{
+        DatabaseView,
+        applier::{DurableEntry, LogApplier},
+    },
 };
 
 /// Each run adds a layer that reads must search until the next compaction, so a log is divided
@@ -29,10 +31,9 @@ type Result<T> = std::result::Result<T, AttemptError>;
 
 /// The state of a database during and after a replay.
 pub(crate) struct Replay {
-    pub map: FileMap,
-    pub writer_epochs: Vec<WriterEpochStart>,
+    pub applier: LogApplier,
     pub digests: CommitDigests,
-    /// The files of `map` that no manifest lists yet.
+    /// The files of the view that no manifest lists yet.
     pub new_layers: Vec<Arc<Layer>>,
 }
 
@@ -68,9 +69,8 @@ impl Replay {
                 is_cached: true,
             },
             run_bytes,
-            end_lsn: self.map.flushed.lsn,
+            view: self.applier.get_view().clone(),
             replay: self,
-            open_layer: None,
             slice: (Vec::new(), 0),
             large_commit: None,
             hasher: None,
@@ -80,13 +80,17 @@ impl Replay {
         for uploader in writer.uploaders {
             outcome = outcome.and(uploader.finish().await.map(drop).map_err(Into::into));
         }
-        outcome.map(|()| writer.replay)
+        outcome?;
+        writer.replay.applier.publish_entries();
+        Ok(writer.replay)
     }
 
     fn add_run(&mut self, layers: &[Arc<Layer>], last_commit: CommitInfo) {
         self.new_layers.extend_from_slice(layers);
-        self.map.insert_files(layers.iter().cloned());
-        self.map.set_flushed(last_commit);
+        self.applier.get_view().update_map(|map| {
+            map.insert_files(layers.iter().cloned());
+            map.set_flushed(last_commit);
+        });
         self.digests.trim_digests(last_commit.lsn);
     }
 }
@@ -96,9 +100,7 @@ struct ReplayWriter<'a> {
     options: OutputOptions,
     run_bytes: u64,
     replay: Replay,
-    /// The LSN of the last complete commit.
-    end_lsn: Lsn,
-    open_layer: Option<Arc<MemoryLayer>>,
+    view: Arc<DatabaseView>,
     /// The records of the incomplete commit that `large_commit` lacks, and their size in a layer.
     slice: (Vec<RecordBatch>, u64),
     large_commit: Option<LargeCommit<'a>>,
@@ -109,13 +111,13 @@ struct ReplayWriter<'a> {
 
 impl ReplayWriter<'_> {
     async fn write_entries(&mut self, reader: EntryReader, batch_bytes: u64) -> Result<()> {
-        let flushed_lsn = self.end_lsn;
+        let flushed_lsn = self.view.get_durable_lsn();
         let mut batches = pin!(reader.read_parts(batch_bytes));
         while let Some(entries) = batches.try_next().await? {
             for entry in entries {
                 match entry {
                     RecoveredEntry::WriterEpoch(start) => {
-                        record_writer_epoch(&mut self.replay.writer_epochs, start)
+                        self.replay.applier.apply_entry(DurableEntry::WriterEpoch(start))?;
                     }
                     RecoveredEntry::CommitPart(part) if part.commit.lsn <= flushed_lsn => {}
                     RecoveredEntry::CommitPart(part) => self.write_part(part).await?,
@@ -130,12 +132,7 @@ impl ReplayWriter<'_> {
         &mut self,
         CommitPart { mut commit, time, is_last, .. }: CommitPart,
     ) -> Result<()> {
-        if commit.previous_lsn != self.end_lsn {
-            let (start_lsn, end_lsn) = (self.end_lsn, commit.previous_lsn);
-            return Err(AttemptError::Suspect(format!(
-                "the log has no commit from lsn {start_lsn} to {end_lsn}"
-            )));
-        }
+        self.replay.applier.check_continuity(commit.previous_lsn)?;
         let mut hasher =
             self.hasher.take().unwrap_or_else(|| CommitHasher::new(commit.get_header()));
         for batch in std::mem::take(&mut commit.batches) {
@@ -151,7 +148,6 @@ impl ReplayWriter<'_> {
             self.slice.0.extend(part.batches);
         }
         if is_last {
-            self.end_lsn = commit.lsn;
             self.replay.digests.record_digest(commit.previous_lsn, hasher.compute_digest());
             self.complete_commit(commit, time).await?;
         } else {
@@ -176,17 +172,16 @@ impl ReplayWriter<'_> {
         if let Some(large_commit) = self.large_commit.take() {
             let commit = CommitInfo { lsn: header.lsn, time, page_count: header.page_count };
             let uploader = Uploader::new(self.store, self.options.clone());
-            let layers = large_commit.merge_slices(&self.replay.map, commit, uploader).await?;
+            let layers =
+                large_commit.merge_slices(&*self.view.load_map()?, commit, uploader).await?;
             self.replay.add_run(&layers, commit);
+            self.replay.applier.apply_entry(DurableEntry::FlushedCommit(commit))?;
             return Ok(());
         }
-        let (store, map) = (&self.store, &self.replay.map);
-        let create_layer =
-            || Arc::new(MemoryLayer::new(store.process.allocate_id(), map.page_size, map.flushed));
-        let layer = self.open_layer.get_or_insert_with(create_layer);
         let commit = Commit { batches: std::mem::take(&mut self.slice).0, ..header };
-        let now = store.process.environment.get_cluster_time().latest;
-        if layer.append(&commit, time, now).memory_bytes >= self.run_bytes {
+        let outcome =
+            self.replay.applier.apply_entry(DurableEntry::Commit { commit: &commit, time })?;
+        if outcome.is_some_and(|outcome| outcome.memory_bytes >= self.run_bytes) {
             self.start_run().await?;
         }
         Ok(())
@@ -194,15 +189,14 @@ impl ReplayWriter<'_> {
 
     /// Adds the files of the open layer to the map, and starts their uploads.
     async fn start_run(&mut self) -> Result<()> {
-        let Some(layer) = self.open_layer.take() else { return Ok(()) };
+        let Some(layer) = self.replay.applier.freeze_layer() else { return Ok(()) };
         if self.uploaders.len() == self.store.config.get_max_buffered_file_count() {
             self.uploaders.pop_front().expect("the queue is full").finish().await?;
         }
-        let (map, content) = (&mut self.replay.map, layer.get_frozen_content());
+        let (map, content) = (self.view.load_map()?, layer.get_frozen_content());
         let last_commit = content.get_last_commit();
-        map.memory_layers.push(layer);
         let uploader =
-            RunWriter::start_memory_layers(self.store, self.options.clone(), map, &[content])
+            RunWriter::start_memory_layers(self.store, self.options.clone(), &map, &[content])
                 .await?;
         self.replay.add_run(uploader.get_layers(), last_commit);
         self.uploaders.push_back(uploader);

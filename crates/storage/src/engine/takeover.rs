@@ -21,19 +21,24 @@ use pagestore_commit_log::{Coverage, EntryReader, LogError, LogRecovery, LogStat
 use pagestore_layer_store::{FileMap, FileServices, Layer, LayerStore, Priority};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
-    CasOutcome, LayerCatalog, LayerDescriptor, Manifest, ManifestError, Ownership, StoredManifest,
+    CasOutcome, LayerCatalog, LayerDescriptor, Manifest, Ownership, StoredManifest,
     get_layer_prefix, read_existing_manifest, replace_manifest,
 };
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, LogId, ServerAddress};
 use parking_lot::Mutex;
 
-use super::{manifest_check::check_manifest_is_current, replay::Replay};
+use super::{
+    attempt_error::{AttemptError, create_log_error},
+    manifest_check::check_manifest_is_current,
+    replay::Replay,
+};
 use crate::{
     AttachMode, Attachment, Result,
     attachment::{
         AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files, get_coverage,
     },
     history::retention::start_retention_versions,
+    view::applier::LogApplier,
 };
 
 /// Attaches that lose this many races in a row fail with a retryable error.
@@ -54,10 +59,6 @@ pub(crate) fn create_not_owner_error(
     ApiError::unavailable(format!("database {database_id} is not on this server")).with_owner(owner)
 }
 
-fn create_log_error(error: LogError) -> ApiError {
-    ApiError::unavailable(format!("cannot read the previous owner's commit log: {error}"))
-}
-
 /// The layer objects of a database.
 type Listing<'a> = Shared<BoxFuture<'a, Result<Vec<ListedObject>>>>;
 
@@ -67,41 +68,6 @@ async fn run_beside_listing<T>(step: impl Future<Output = T>, listing: Listing<'
         biased;
         result = step => result,
         never = listing.then(|_| std::future::pending()) => never,
-    }
-}
-
-/// Why one attempt did not attach.
-pub(crate) enum AttemptError {
-    /// Another process wrote the manifest.
-    Conflict,
-    /// Something that the manifest refers to is missing or damaged. A later owner may have
-    /// removed it, so it is corruption only if the manifest is unchanged.
-    Suspect(String),
-    Failed(ApiError),
-}
-
-impl From<ApiError> for AttemptError {
-    fn from(error: ApiError) -> Self {
-        Self::Failed(error)
-    }
-}
-
-impl From<LogError> for AttemptError {
-    fn from(error: LogError) -> Self {
-        match error {
-            LogError::Changed { .. } => Self::Conflict,
-            LogError::Corrupt { .. } => Self::Suspect(error.to_string()),
-            _ => create_log_error(error).into(),
-        }
-    }
-}
-
-impl From<ManifestError> for AttemptError {
-    fn from(error: ManifestError) -> Self {
-        match error {
-            ManifestError::MissingLayerList { .. } => Self::Suspect(error.to_string()),
-            _ => Self::Failed(error.into()),
-        }
     }
 }
 
@@ -284,11 +250,11 @@ impl Takeover {
         manifest.ownership =
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
-        let Replay { mut map, writer_epochs, mut digests, new_layers } =
+        let Replay { applier, mut digests, new_layers } =
             self.replay_log(store, previous, map, reader, priority).await?;
-        let objects = listing.await?;
+        let (view, objects) = (applier.get_view(), listing.await?);
         store.record_manifest_copies(&objects);
-        check_manifest_is_current(bucket, previous, &map, objects).await?;
+        check_manifest_is_current(bucket, previous, &*view.load_map()?, objects).await?;
         // The last owner may have stopped between the CAS of a streamed commit and its copy.
         if layers
             .iter()
@@ -296,7 +262,9 @@ impl Takeover {
         {
             store.store_manifest_copy(priority, previous).await?;
         }
-        (manifest.flushed, manifest.writer_epochs) = (map.flushed, writer_epochs);
+        let durable = view.get_durable_state();
+        (manifest.flushed, manifest.writer_epochs) =
+            (durable.commit, durable.writer_epochs.to_vec());
         let format_level = store.get_format_level();
         digests.store_digests(&mut manifest, format_level);
         start_retention_versions(&mut manifest, previous, format_level);
@@ -307,7 +275,7 @@ impl Takeover {
         let may_have_lost_holds = matches!(previous.ownership, Ownership::Owned { .. });
         if !may_have_lost_holds {
             let now = store.process.environment.get_cluster_time().earliest;
-            expire_whole_files(&mut manifest, &mut map, now);
+            view.update_map(|map| expire_whole_files(&mut manifest, map, now));
         }
         for layer in new_layers {
             layer.set_listed(true);
@@ -348,7 +316,7 @@ impl Takeover {
             store.clone(),
             self.attachments.clone(),
             CommittedManifest { stored, catalog },
-            map,
+            applier,
             digests,
         );
         if may_have_lost_holds {
@@ -434,7 +402,7 @@ impl Takeover {
         })
     }
 
-    /// Uploads the commits that the layers of `manifest` lack, and adds them to `map`.
+    /// Uploads the commits that the layers of `manifest` lack. Returns a view of `map` and those commits.
     async fn replay_log(
         &self,
         store: &Arc<LayerStore>,
@@ -444,8 +412,7 @@ impl Takeover {
         priority: Priority,
     ) -> Result<Replay, AttemptError> {
         let replay = Replay {
-            map,
-            writer_epochs: manifest.writer_epochs.clone(),
+            applier: LogApplier::new(store.clone(), map, manifest.writer_epochs.clone()),
             digests: CommitDigests::new(manifest),
             new_layers: Vec::new(),
         };

@@ -62,12 +62,12 @@ impl Attachment {
         };
         let flush = async {
             let lsn = commit.map_or(self.get_durable_lsn(), |commit| commit.lsn);
-            if lsn > self.load_map()?.flushed.lsn { self.flush().await } else { Ok(()) }
+            if lsn > self.view.load_map()?.flushed.lsn { self.flush().await } else { Ok(()) }
         };
         // The CAS that adds the id also proves that no other server had attached the database.
         tokio::try_join!(biased; self.add_branch_id(branch_id), flush)?;
 
-        let epoch = self.generate_first_epoch(self.durable.borrow().get_writer_epoch());
+        let epoch = self.generate_first_epoch(self.view.get_durable_state().get_writer_epoch());
         let branch = NewDatabase { id: branch_id, server, epoch };
         let task = self.clone().store_branch_manifest(branch, commit);
         self.run_task(&self.scopes.maintenance, Priority::Handover, FLUSH_TASK, task).await
@@ -95,7 +95,7 @@ impl Attachment {
         if self.store.get_format_level() < FormatLevel::V2 {
             return Err(ApiError::unavailable("the server does not write format level 2 yet"));
         }
-        self.ensure_active()
+        self.view.ensure_active()
     }
 
     async fn select_branch_commit(&self, query: VersionQuery) -> Result<CommitInfo> {
@@ -103,11 +103,11 @@ impl Attachment {
             && lsn > self.get_durable_lsn()
             && lsn > self.confirm_durable_state().await?.commit.lsn
         {
-            return Err(self.create_not_durable_error(lsn));
+            return Err(self.view.create_not_durable_error(lsn));
         }
         let is_before_first_commit =
             |commit: CommitInfo| commit.lsn == Lsn::ZERO && matches!(query, VersionQuery::Time(_));
-        let mut commit = self.search_version(query).await?;
+        let mut commit = self.view.search_version(query).await?;
         if is_before_first_commit(commit) {
             commit = self.find_version(query).await?;
         }
@@ -166,7 +166,7 @@ impl Attachment {
         commit: Option<CommitInfo>,
     ) -> Result<()> {
         let manifest = {
-            let map = self.load_map()?;
+            let map = self.view.load_map()?;
             let commit = commit.unwrap_or(map.flushed);
             if commit.lsn < map.oldest_lsn {
                 return Err(create_expired_error(commit.lsn, map.oldest_lsn));

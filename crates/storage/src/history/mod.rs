@@ -1,6 +1,7 @@
 //! The past versions of a database: queries, retention, holds and branches.
 
 pub(crate) mod branch;
+pub(crate) mod page_listing;
 pub(crate) mod pending_holds;
 pub(crate) mod retention;
 pub(crate) mod versions;

@@ -60,7 +60,7 @@ fn merge_holds(hold: VersionHold, other: VersionHold) -> VersionHold {
 
 impl PendingHolds {
     /// A stored request supersedes those that arrived before it. A refused one withdraws only itself.
-    pub fn finish_request(&self, request: HoldRequest, is_stored: bool) {
+    pub(crate) fn finish_request(&self, request: HoldRequest, is_stored: bool) {
         self.state.lock().holds.retain_mut(|entry| {
             entry.request_count -=
                 u64::from(request.entry_number == Some(entry.first_request_number));

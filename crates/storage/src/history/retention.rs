@@ -280,7 +280,7 @@ impl Attachment {
 
     /// Raises `oldest_lsn` to the last commit at or before `lsn`, whatever the retention.
     pub async fn expire_versions(self: &Arc<Self>, lsn: Lsn) -> Result<()> {
-        if lsn <= self.load_map()?.oldest_lsn {
+        if lsn <= self.view.load_map()?.oldest_lsn {
             return Ok(());
         }
         let lsn = self.find_version(VersionQuery::Lsn(lsn)).await?.lsn;
@@ -313,8 +313,9 @@ impl Attachment {
         change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         // Both tasks outlive a cancelled request, so they share its permit.
-        let permit =
-            Arc::new(self.wait_while_active(queue.clone().acquire_owned(), Duration::MAX).await?);
+        let permit = Arc::new(
+            self.view.wait_while_active(queue.clone().acquire_owned(), Duration::MAX).await?,
+        );
         let update_permit = permit.clone();
         self.update_settings(move |manifest| {
             drop(update_permit);
@@ -352,8 +353,8 @@ impl Attachment {
     pub(crate) fn has_expired_file(&self) -> bool {
         let now = self.store.process.environment.get_cluster_time().earliest;
         let manifest = &self.manifest.load().stored.manifest;
-        self.map
-            .load()
+        self.view
+            .peek_map()
             .as_ref()
             .and_then(|map| find_expired_file_end(manifest, map, now))
             .is_some_and(|end_lsn| end_lsn <= self.get_pending_held_lsn(manifest, now))
@@ -382,7 +383,7 @@ impl Attachment {
         if self.has_hold_of_removed_key() {
             self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |_| Ok(())).await?;
         }
-        let (committed, map) = (self.manifest.load_full(), self.load_map()?);
+        let (committed, map) = (self.manifest.load_full(), self.view.load_map()?);
         let TimeBounds { earliest: now, latest } = store.process.environment.get_cluster_time();
         let limits = get_retention_limits(&committed.stored.manifest, now);
         let Some((cutoff_time, held_lsn)) = limits else { return Ok(()) };
@@ -415,7 +416,7 @@ impl Attachment {
 
     /// Drops the files that no retained read needs.
     pub(crate) async fn drop_garbage(self: &Arc<Self>, erasure_lsn: Lsn) -> Result<()> {
-        let map = self.load_map()?;
+        let map = self.view.load_map()?;
         if map.oldest_lsn == Lsn::ZERO {
             return Ok(());
         }
@@ -426,7 +427,7 @@ impl Attachment {
         self.store.reach_failpoint("garbage_collection.before_manifest").await?;
         self.update_manifest(Priority::Compaction, Vec::new(), garbage, |_| Ok(())).await?;
         if completes_collection {
-            self.update_map(|map| map.collected_lsn = oldest_lsn);
+            self.view.update_map(|map| map.collected_lsn = oldest_lsn);
         }
         Ok(())
     }
@@ -476,7 +477,7 @@ impl Attachment {
         let (store, start_time) = (&self.store, Instant::now());
         let objects = {
             // While the map is held, none of its layers is deleted, so the listing must have them all.
-            let map = self.load_map()?;
+            let map = self.view.load_map()?;
             let (bucket, _guard) = store.enter_bucket(Priority::Compaction, "list objects")?;
             let prefix = get_layer_prefix(store.database_id);
             let objects = bucket.list(&prefix).await?;
@@ -498,7 +499,7 @@ impl Attachment {
             let lists: BTreeSet<_> = lists.iter().collect();
             let mut tracker = store.objects.lock();
             // Until shutdown begins, every listed layer has a handle, and no CAS is abandoned.
-            self.ensure_active()?;
+            self.view.ensure_active()?;
             for object in objects {
                 if let Some(name) = ObjectName::parse(&object.key)
                     && name.generation <= store.generation

@@ -197,7 +197,7 @@ impl Attachment {
         };
         let check = {
             let mut admission = self.admission.lock();
-            self.ensure_active()?;
+            self.view.ensure_active()?;
             admission.ensure_not_paused()?;
             if admission.is_next_commit(epoch, header.previous_lsn) {
                 if let Some(stream) = admission.stream.as_ref().filter(is_repeated) {
@@ -245,7 +245,7 @@ impl Attachment {
         }
         let Some(stream) = self.find_stream(id)? else { return Ok(StreamState::Unknown) };
         let wait = stream.queue_part(StreamMemory(&self.store), index, Some(batch));
-        match self.wait_while_active(wait, REQUEST_TIMEOUT).await? {
+        match self.view.wait_while_active(wait, REQUEST_TIMEOUT).await? {
             Some(outcome) => outcome.and_then(|()| stream.get_state()),
             None => Err(create_part_refusal(index)),
         }
@@ -259,7 +259,7 @@ impl Attachment {
             let _ = stream.progress.subscribe().wait_for(|it| it.outcome.is_some()).await;
             Result::<()>::Ok(())
         };
-        self.wait_while_active(wait, REQUEST_TIMEOUT).await?.transpose()?;
+        self.view.wait_while_active(wait, REQUEST_TIMEOUT).await?.transpose()?;
         stream.get_state()
     }
 
@@ -270,7 +270,7 @@ impl Attachment {
     }
 
     fn find_stream(&self, id: StreamId) -> Result<Option<Arc<CommitStream>>> {
-        self.ensure_active()?;
+        self.view.ensure_active()?;
         let admission = self.admission.lock();
         let mut streams = admission.resent_stream.iter().chain(&admission.stream);
         Ok(streams.find(|stream| stream.id == id).cloned())
@@ -398,11 +398,11 @@ impl Attachment {
         self.admission.lock().is_paused = false;
         self.store.memory.flushed.notify_waiters();
         outcome?;
-        self.ingested_bytes.add(byte_count);
+        self.view.get_traffic().ingested_bytes.add(byte_count);
         self.store.counters.ingested_bytes.add(byte_count);
         self.update_read_depth();
         self.schedule_maintenance();
-        self.ensure_active().map(|()| commit.lsn)
+        self.view.ensure_active().map(|()| commit.lsn)
     }
 
     /// Returns the commit, its uploaded layers and the size of its records.
@@ -455,7 +455,7 @@ impl Attachment {
         stream.progress.send_modify(|progress| progress.is_merge_queued = true);
         let _permits = memory.acquire_for_merge(byte_count).await;
         stream.progress.send_modify(|progress| progress.is_merge_queued = false);
-        let map = self.load_map()?;
+        let map = self.view.load_map()?;
         if map.flushed.lsn != previous_lsn {
             return Err(create_superseded_error());
         }
@@ -464,25 +464,5 @@ impl Attachment {
         let layers = large_commit.merge_slices(&map, commit, uploader).await?;
         store.memory.stream_merge_count.fetch_add(1, Ordering::Relaxed);
         Ok((commit, layers, byte_count))
-    }
-
-    /// Makes `commit`, which the stored manifest and the map have, the end of the log.
-    pub(crate) fn publish_streamed_commit(&self, commit: CommitInfo) {
-        let mut applied = self.applied.lock();
-        if applied.is_closed {
-            return;
-        }
-        {
-            let mut admission = self.admission.lock();
-            (admission.last_lsn, admission.last_time) = (commit.lsn, commit.time);
-            admission.last_page_count = commit.page_count;
-            admission.next_writer = None;
-            self.durable.send_modify(|state| {
-                self.durable_lsn.store(commit.lsn.0, Ordering::Release);
-                state.commit = commit;
-            });
-        }
-        self.freeze(&mut applied);
-        self.lsn_waiters.wake_through(commit.lsn);
     }
 }

@@ -14,23 +14,15 @@ use std::{
 use futures::future::OptionFuture;
 use pagestore_layer_store::{FLUSH_TASK, FileMap, OutputOptions, Priority, RunWriter};
 use pagestore_layers::MemoryContent;
-use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::Lsn;
 use tokio::sync::oneshot;
 
 use crate::{
     Result,
-    attachment::{Attachment, DurableState},
-    view::epoch_history::select_flushed_epochs,
+    attachment::Attachment,
+    view::{durable_state::DurableState, epoch_history::select_flushed_epochs},
 };
-
-impl DurableState {
-    pub(crate) fn is_covered_by(&self, manifest: &Manifest) -> bool {
-        self.commit.lsn <= manifest.flushed.lsn
-            && self.get_writer_epoch() <= manifest.get_writer_epoch()
-    }
-}
 
 /// Returns the frozen layers of `map` above `start_lsn` through `end_lsn`.
 pub(crate) fn iter_frozen_contents(
@@ -48,13 +40,13 @@ pub(crate) fn iter_frozen_contents(
 impl Attachment {
     /// Stores everything that is durable now in layer files.
     pub async fn flush(self: &Arc<Self>) -> Result<()> {
-        self.ensure_active()?;
+        self.view.ensure_active()?;
         let attachment = self.clone();
         let (mut caller, _receiver) = oneshot::channel::<()>();
         let flush = async move {
             let target = {
                 let mut applied = attachment.applied.lock();
-                attachment.freeze(&mut applied);
+                applied.freeze_layer();
                 applied.frozen.clone()
             };
             // The background task takes over if this flush fails, or its caller stops waiting.
@@ -92,7 +84,7 @@ impl Attachment {
             && self.is_active()
             && let Some(mut applied) = self.applied.try_lock()
         {
-            self.freeze(&mut applied);
+            applied.freeze_layer();
             self.schedule_flush();
         }
     }
@@ -129,7 +121,7 @@ impl Attachment {
     async fn flush_oldest_layers(self: &Arc<Self>) -> Result<()> {
         let store = &self.store;
         let frozen = self.applied.lock().frozen.clone();
-        let map = self.load_map()?;
+        let map = self.view.load_map()?;
         let max_bytes = store.config.get_max_buffered_file_bytes();
         let (mut contents, mut byte_count) = (Vec::new(), 0);
         for content in iter_frozen_contents(&map, map.flushed.lsn, frozen.commit.lsn) {

@@ -12,26 +12,24 @@
 //! - The `applied` lock is held from applying an entry until it is published, so a freeze, which
 //!   also takes it, never sees a commit that is applied but may still be refused.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, atomic::Ordering},
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use pagestore_commit_log::{DurabilityTicket, LogEntry, LogPayload};
 use pagestore_layer_store::{LayerStore, Priority};
-use pagestore_layers::{AppendOutcome, MemoryLayer};
 use pagestore_scheduler::TokenBucket;
 use pagestore_types::{CommitInfo, Lsn, Timestamp, WriterEpochStart};
 use tokio::{sync::oneshot, task::yield_now, time::Instant};
 
 use crate::{
     Result,
-    attachment::{
-        Attachment, CommitDigests, CommitTicket, DurableState, ShutdownMode, record_writer_epoch,
-    },
+    attachment::{Attachment, CommitDigests, CommitTicket, ShutdownMode},
     ingest::{
         backpressure::{MAX_QUEUED_ENTRY_COUNT, UnflushedMemory},
         open_layers::OpenPeriod,
+    },
+    view::{
+        applier::{DurableEntry, IndexedCommit, LogApplier},
+        durable_state::DurableState,
     },
 };
 
@@ -150,16 +148,22 @@ impl AdmissionState {
 
 pub(crate) struct AppliedState {
     pub is_closed: bool,
-    pub open_layer: Option<Arc<MemoryLayer>>,
+    pub applier: LogApplier,
     /// The durable state at the last freeze, which is what a flush stores.
     pub frozen: DurableState,
     open_period: Option<OpenPeriod>,
 }
 
 impl AppliedState {
-    pub fn new(durable: &DurableState) -> Self {
-        let frozen = durable.clone();
-        Self { is_closed: false, open_layer: None, frozen, open_period: None }
+    pub fn new(applier: LogApplier) -> Self {
+        let frozen = applier.get_view().get_durable_state();
+        Self { is_closed: false, applier, frozen, open_period: None }
+    }
+
+    pub fn freeze_layer(&mut self) {
+        self.applier.freeze_layer();
+        self.open_period = None;
+        self.frozen = self.applier.get_view().get_durable_state();
     }
 }
 
@@ -223,7 +227,7 @@ impl Attachment {
         let mut slice_bytes = 0;
         loop {
             let Some(logged) = take_front_entry() else { return };
-            let (mut payload, mut charged_bytes, mut own_layer) = (None, 0, None);
+            let (mut payload, mut charged_bytes, mut indexed_commit) = (None, 0, None);
             if let Some(logged) = logged {
                 let is_durable = self.ensure_generation_copy(Priority::Foreground).await.is_ok()
                     && logged.durability.await.is_ok();
@@ -236,22 +240,13 @@ impl Attachment {
             if let Some(LogPayload::Commit { commit, time }) = &payload
                 && charged_bytes > MAX_UNSLICED_COMMIT_BYTES
             {
-                let layer = self.create_layer();
-                let outcome = layer
-                    .append_in_slices(
-                        commit,
-                        *time,
-                        self.store.process.environment.get_cluster_time().latest,
-                        yield_now,
-                    )
-                    .await;
-                own_layer = Some((layer, outcome));
+                indexed_commit = Some(self.view.index_commit(commit, *time).await);
             }
             if !self.apply_and_acknowledge(
                 &mut self.applied.lock(),
                 payload,
                 charged_bytes,
-                own_layer,
+                indexed_commit,
             ) {
                 return;
             }
@@ -270,46 +265,32 @@ impl Attachment {
         applied: &mut AppliedState,
         payload: Option<LogPayload>,
         charged_bytes: u64,
-        own_layer: Option<(Arc<MemoryLayer>, AppendOutcome)>,
+        indexed_commit: Option<IndexedCommit>,
     ) -> bool {
         let store = &self.store;
         if applied.is_closed {
             return false;
         }
-        let (mut durable, mut long_pages) = (self.durable.borrow().clone(), Vec::new());
-        let (mut used_bytes, mut open_bytes) = (0, None);
-        match &payload {
-            Some(LogPayload::Commit { commit, time }) => {
-                let outcome = match own_layer {
-                    Some((layer, outcome)) => {
-                        self.freeze(applied);
-                        applied.open_layer = Some(self.publish_layer(layer));
-                        outcome
-                    }
-                    None => {
-                        let layer = applied
-                            .open_layer
-                            .get_or_insert_with(|| self.publish_layer(self.create_layer()));
-                        layer.append(
-                            commit,
-                            *time,
-                            store.process.environment.get_cluster_time().latest,
-                        )
-                    }
-                };
+        let (mut used_bytes, mut open_bytes, mut long_pages) = (0, None, Vec::new());
+        if let Some(payload) = &payload {
+            let entry = match (payload, indexed_commit) {
+                (_, Some(commit)) => {
+                    applied.freeze_layer();
+                    DurableEntry::IndexedCommit(commit)
+                }
+                (LogPayload::Commit { commit, time }, None) => {
+                    DurableEntry::Commit { commit, time: *time }
+                }
+                (LogPayload::WriterEpoch(start), None) => DurableEntry::WriterEpoch(*start),
+            };
+            let outcome =
+                applied.applier.apply_entry(entry).expect("admission has checked previous_lsn");
+            if let (Some(outcome), LogPayload::Commit { commit, .. }) = (outcome, payload) {
                 used_bytes = outcome.added_memory_bytes;
                 (open_bytes, long_pages) = (Some(outcome.memory_bytes), outcome.long_pages);
-                durable.commit =
-                    CommitInfo { lsn: commit.lsn, time: *time, page_count: commit.page_count };
-                self.ingested_bytes.add(commit.get_byte_count() as u64);
+                self.view.get_traffic().ingested_bytes.add(commit.get_byte_count() as u64);
                 store.counters.ingested_bytes.add(commit.get_byte_count() as u64);
             }
-            Some(LogPayload::WriterEpoch(start)) => {
-                record_writer_epoch(Arc::make_mut(&mut durable.writer_epochs), *start);
-            }
-            None => {}
-        }
-        if payload.is_some() {
             let period = applied.open_period.get_or_insert_with(|| {
                 let max_age =
                     store.process.environment.apply_jitter(store.config.max_unflushed_age);
@@ -322,55 +303,49 @@ impl Attachment {
             open_bytes.inspect(|&byte_count| period.set_byte_count(byte_count));
         }
 
-        let durable_lsn = durable.commit.lsn;
-        let entry = {
+        let (entry, publication) = {
             let mut admission = self.admission.lock();
             let Some(entry) = admission.queue.pop_front() else { return false };
             admission.front_number += 1;
             admission.memory.settle_commit(charged_bytes, used_bytes);
-            self.durable.send_modify(|state| {
-                self.durable_lsn.store(durable_lsn.0, Ordering::Release);
-                *state = durable;
-            });
+            let publication = applied.applier.publish_entries();
             if admission.queue.is_empty() {
                 admission.queue.shrink_to(16);
             }
-            entry
+            (entry, publication)
         };
-        let _ = entry.reply.send(Ok(durable_lsn));
-        self.lsn_waiters.wake_through(durable_lsn);
+        let _ = entry.reply.send(Ok(publication.lsn));
+        drop(publication);
 
         if charged_bytes > MAX_UNSLICED_COMMIT_BYTES
             || open_bytes >= Some(store.config.get_max_open_bytes_per_database())
         {
-            self.freeze(applied);
+            applied.freeze_layer();
             self.schedule_flush();
         } else if !long_pages.is_empty() {
             // In the foreground, because a preempted replay would hold the layer's lock against ingest.
-            let task = self.clone().replay_long_pages(long_pages);
-            self.spawn_task(&self.scopes.requests, Priority::Foreground, "replay", task);
+            let task = self.view.clone().replay_long_pages(long_pages);
+            self.spawn_task(self.view.get_request_scope(), Priority::Foreground, "replay", task);
         }
         true
     }
 
-    fn create_layer(&self) -> Arc<MemoryLayer> {
-        let previous_commit = self.durable.borrow().commit;
-        Arc::new(MemoryLayer::new(
-            self.store.process.allocate_id(),
-            self.get_page_size(),
-            previous_commit,
-        ))
-    }
-
-    fn publish_layer(&self, layer: Arc<MemoryLayer>) -> Arc<MemoryLayer> {
-        self.update_map(|map| map.memory_layers.push(layer.clone()));
-        layer
-    }
-
-    /// Ends the open layer. It stays in the map, and the next commit opens a new one above it.
-    pub(crate) fn freeze(&self, applied: &mut AppliedState) {
-        applied.open_layer = None;
-        applied.open_period = None;
-        applied.frozen = self.durable.borrow().clone();
+    /// Makes `commit`, which the stored manifest and the map have, the end of the log.
+    pub(crate) fn publish_streamed_commit(&self, commit: CommitInfo) {
+        let mut applied = self.applied.lock();
+        if applied.is_closed {
+            return;
+        }
+        let outcome = applied.applier.apply_entry(DurableEntry::FlushedCommit(commit));
+        outcome.expect("a flushed commit has no previous_lsn to check");
+        let publication = {
+            let mut admission = self.admission.lock();
+            (admission.last_lsn, admission.last_time) = (commit.lsn, commit.time);
+            admission.last_page_count = commit.page_count;
+            admission.next_writer = None;
+            applied.applier.publish_entries()
+        };
+        drop(publication);
+        applied.freeze_layer();
     }
 }

@@ -111,7 +111,12 @@ impl Attachment {
                 result = compare => drop(reply.send(result)),
             }
         };
-        self.store.spawn(&self.scopes.requests, Priority::Foreground, "resend check", task)?;
+        self.store.spawn(
+            self.view.get_request_scope(),
+            Priority::Foreground,
+            "resend check",
+            task,
+        )?;
         Ok(ticket)
     }
 
@@ -133,7 +138,7 @@ impl Attachment {
         let durable = self.confirm_durable_state().await?;
         let epoch_start_lsn = durable.check_epoch(epoch)?;
         if (epoch_start_lsn..lsn).contains(&previous_lsn) && lsn <= end_lsn {
-            let find_commit = |lsn| self.search_version(VersionQuery::Lsn(lsn));
+            let find_commit = |lsn| self.view.search_version(VersionQuery::Lsn(lsn));
             let compare_header = async {
                 let stored = find_commit(lsn).await?;
                 Result::<bool>::Ok(
@@ -222,7 +227,7 @@ impl<'a> RecordComparison<'a> {
         let (page, CommitHeader { previous_lsn, lsn, .. }) = (records[0].page, self.header);
         let stored = self.read_page(page, lsn).await?;
         // Records that only overwrite leave their own result as it is, so they can still prove a conflict.
-        let has_expired = previous_lsn < self.attachment.load_map()?.oldest_lsn;
+        let has_expired = previous_lsn < self.attachment.view.load_map()?.oldest_lsn;
         let reads_page = |record: &Record| {
             matches!(record.operation, Operation::Add { .. } | Operation::Copy { .. })
         };
@@ -240,7 +245,7 @@ impl<'a> RecordComparison<'a> {
     }
 
     async fn read_page(&self, page: u64, lsn: Lsn) -> Result<Bytes> {
-        match self.attachment.read_page(page, lsn).await {
+        match self.attachment.view.read_page(page, lsn).await {
             Err(error) if error.code == ErrorCode::PageOutOfRange => {
                 Ok(vec![0; self.attachment.get_page_size().as_usize()].into())
             }
@@ -259,11 +264,11 @@ impl<'a> RecordComparison<'a> {
     /// Returns whether the stored commit has changed a page for which no record was added.
     async fn has_other_changed_page(&self) -> Result<bool> {
         let (attachment, CommitHeader { previous_lsn, lsn, .. }) = (self.attachment, self.header);
-        if attachment.load_map()?.flushed.lsn < lsn {
+        if attachment.view.load_map()?.flushed.lsn < lsn {
             attachment.flush().await?;
         }
         let deltas = {
-            let map = attachment.load_map()?;
+            let map = attachment.view.load_map()?;
             if previous_lsn < map.oldest_lsn {
                 return Err(self.create_expiry_error());
             }

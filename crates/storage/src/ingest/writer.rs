@@ -16,9 +16,9 @@ use tokio::sync::oneshot;
 
 use crate::{
     Result,
-    attachment::{Attachment, CommitTicket, DurableState},
+    attachment::{Attachment, CommitTicket},
     ingest::{backpressure::ThrottlingCause, queue::AdmissionState},
-    view::epoch_history::{find_epoch_lsns, get_last_epoch, record_writer_epoch},
+    view::epoch_history::{get_last_epoch, record_writer_epoch},
 };
 
 const THROTTLED_RETRY_AFTER_MS: u32 = 20;
@@ -59,30 +59,6 @@ pub struct PendingEpoch {
 pub(crate) struct NextWriter {
     token: Option<WriterToken>,
     reply: oneshot::Sender<PendingEpoch>,
-}
-
-impl DurableState {
-    pub(crate) fn get_writer_epoch(&self) -> WriterEpoch {
-        get_last_epoch(&self.writer_epochs)
-    }
-
-    /// Returns the LSN at which `epoch` started, if it is the current one.
-    pub(crate) fn check_epoch(&self, epoch: WriterEpoch) -> Result<Lsn> {
-        let (current_epoch, lsns) =
-            (self.get_writer_epoch(), find_epoch_lsns(&self.writer_epochs, self.commit.lsn, epoch));
-        match lsns {
-            _ if epoch == WriterEpoch::ZERO => {
-                Err(ApiError::invalid_argument("epoch 0 is invalid; open a writer to get an epoch"))
-            }
-            Some(lsns) if epoch == current_epoch => Ok(*lsns.start()),
-            _ => Err(ApiError {
-                final_lsn: lsns.map(|lsns| *lsns.end()),
-                ..ApiError::writer_fenced(format!(
-                    "epoch {epoch} is not the current writer epoch, which is {current_epoch}"
-                ))
-            }),
-        }
-    }
 }
 
 impl AdmissionState {
@@ -209,7 +185,7 @@ impl Attachment {
         }
         tokio::select! {
             biased;
-            () = self.scopes.requests.cancelled() => Err(self.store.create_refusal()),
+            () = self.view.get_request_scope().cancelled() => Err(self.store.create_refusal()),
             pending_epoch = pending_epoch => Ok(pending_epoch.ok()),
         }
     }

@@ -59,7 +59,7 @@ impl Attachment {
         self: &Arc<Self>,
         plan: impl Fn(&FileMap) -> Jobs<'_>,
     ) -> Result<bool> {
-        if plan(&*self.load_map()?).next().is_none() {
+        if plan(&*self.view.load_map()?).next().is_none() {
             return Ok(false);
         }
         let step_start_s = &self.maintenance.step_start_s;
@@ -72,7 +72,7 @@ impl Attachment {
             Some(_) => timeout(FLUSH_TIMEOUT, self.flush_lock.lock()).await.ok(),
             None => None,
         };
-        let mut map = self.load_map()?;
+        let mut map = self.view.load_map()?;
         // A job reads only files, and would keep these allocated after their flush.
         Arc::make_mut(&mut map).memory_layers.clear();
         let (mut batches, spare_jobs) = self.create_batches(&map, plan(&map), permit);

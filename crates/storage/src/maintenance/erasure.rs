@@ -12,7 +12,7 @@ use crate::{Result, attachment::Attachment};
 impl Attachment {
     /// Runs one step of splits at `erasure_lsn`, and returns whether there was one.
     pub(crate) async fn split_expiring_deltas(self: &Arc<Self>, erasure_lsn: Lsn) -> Result<bool> {
-        let (map, split_lsn) = (self.load_map()?, &self.maintenance.split_lsn);
+        let (map, split_lsn) = (self.view.load_map()?, &self.maintenance.split_lsn);
         let lsn = erasure_lsn.min(map.oldest_lsn);
         // The search visits every partition.
         if lsn.0 <= split_lsn.load(Relaxed) || !map.has_expired_history() {
@@ -30,7 +30,7 @@ impl Attachment {
 
     /// Returns the map as if garbage collection had examined no file.
     fn load_uncollected_map(&self) -> Result<Arc<FileMap>> {
-        let mut map = self.load_map()?;
+        let mut map = self.view.load_map()?;
         Arc::make_mut(&mut map).collected_lsn = Lsn::ZERO;
         Ok(map)
     }
@@ -53,7 +53,7 @@ impl Attachment {
             }
         }
         if has_succeeded {
-            self.update_map(|map| map.collected_lsn = Lsn::ZERO);
+            self.view.update_map(|map| map.collected_lsn = Lsn::ZERO);
         }
         Ok(has_succeeded)
     }

@@ -117,8 +117,8 @@ impl Attachment {
         let attachment = self.clone();
         let compaction = async move {
             attachment.wait_for_resent_holds().await;
-            let flushed_lsn = attachment.load_map()?.flushed.lsn;
-            attachment.load_map()?.iter_files().for_each(|layer| layer.set_damaged(false));
+            let flushed_lsn = attachment.view.load_map()?.flushed.lsn;
+            attachment.view.load_map()?.iter_files().for_each(|layer| layer.set_damaged(false));
             attachment.maintenance.is_erasure_requested.store(true, Ordering::Relaxed);
             attachment.clean_up_objects(true).await?;
             let damage_outcome = attachment.compact_around_damage(flushed_lsn).await?;
@@ -133,7 +133,8 @@ impl Attachment {
     async fn compact_around_damage(self: &Arc<Self>, forced_lsn: Lsn) -> Result<Result<()>> {
         let (mut damage_outcome, mut damaged_count) = (Ok(()), 0);
         while let Err(error) = self.run_compaction_steps(Some(forced_lsn)).await {
-            let count = self.load_map()?.iter_files().filter(|layer| layer.is_damaged()).count();
+            let count =
+                self.view.load_map()?.iter_files().filter(|layer| layer.is_damaged()).count();
             if error.code != ErrorCode::DataCorrupt || count <= damaged_count {
                 return Err(error);
             }
@@ -146,8 +147,8 @@ impl Attachment {
 
     /// Drops every cached copy of the layer files, so that later reads use object storage.
     pub async fn evict(self: &Arc<Self>) -> Result<()> {
-        self.ensure_active()?;
-        let layers: Vec<_> = self.load_map()?.iter_files().cloned().collect();
+        self.view.ensure_active()?;
+        let layers: Vec<_> = self.view.load_map()?.iter_files().cloned().collect();
         let store = self.store.clone();
         let eviction = async move {
             let evict = |layer: Arc<Layer>| async move {
@@ -171,7 +172,7 @@ impl Attachment {
 
     pub(crate) fn update_read_depth(&self) {
         let config = &self.store.config;
-        let Some(map) = self.map.load_full() else { return };
+        let Ok(map) = self.view.load_map() else { return };
         let read_depth = map.get_read_depth();
         let is_reducible = config.max_concurrent_compactions > 0
             && !self.maintenance.is_blocked_by_damage.load(Ordering::Relaxed)
@@ -267,14 +268,14 @@ impl Attachment {
             }
             if forced_lsn.is_some() || (is_erasure_due && self.has_branch_point_expired()) {
                 // From now on, erasing the parent's history takes precedence over sharing its files.
-                self.update_map(|map| map.branch_lsn = Lsn::ZERO);
+                self.view.update_map(|map| map.branch_lsn = Lsn::ZERO);
             }
             if is_erasure_due && expiry_outcome.is_ok() {
-                state.erasure_lsn.store(self.load_map()?.oldest_lsn.0, Ordering::Relaxed);
+                state.erasure_lsn.store(self.view.load_map()?.oldest_lsn.0, Ordering::Relaxed);
                 state.is_erasure_requested.store(false, Ordering::Relaxed);
                 state.is_damage_check_due.store(is_compaction_enabled, Ordering::Relaxed);
                 // Earlier collections have tolerated small amounts of garbage.
-                self.update_map(|map| map.collected_lsn = Lsn::ZERO);
+                self.view.update_map(|map| map.collected_lsn = Lsn::ZERO);
             }
             let erasure_lsn = Lsn(state.erasure_lsn.load(Ordering::Relaxed));
             let erasure_lsn = erasure_lsn.max(forced_lsn.unwrap_or_default());

@@ -13,7 +13,7 @@ use crate::{Result, attachment::Attachment};
 
 impl Attachment {
     pub(crate) fn has_version_1_layer(&self) -> bool {
-        self.map.load().as_ref().is_some_and(|map| map.iter_version_1_files().next().is_some())
+        self.view.peek_map().as_ref().is_some_and(|map| map.iter_version_1_files().next().is_some())
     }
 
     /// Runs one step of rewrites, and returns whether there was one. Unless `is_forced`, the files of

@@ -102,7 +102,7 @@ impl Attachment {
         queue: &Arc<Semaphore>,
         change: impl FnOnce(&mut Manifest) + Send + 'static,
     ) -> Result<()> {
-        self.ensure_active()?;
+        self.view.ensure_active()?;
         if self.store.get_format_level() < FormatLevel::V2 {
             return Err(ApiError::invalid_argument(
                 "the setting needs format level 2; run `pagestore cluster finalize` first",

@@ -89,21 +89,7 @@ impl Attachment {
         if has_streamed_commit {
             self.store_copy_with_retries(priority, manifest).await?;
         }
-        self.update_map(|map| {
-            for layer in &removed {
-                map.remove_file(&layer.descriptor);
-                layer.set_listed(false);
-                layer.retire_cached_blocks();
-            }
-            map.insert_files(added);
-            for layer in
-                map.memory_layers.iter().filter(|layer| layer.start_lsn < manifest.flushed.lsn)
-            {
-                store.block_cache.set_layer_retired(layer.id, true);
-            }
-            map.set_flushed(manifest.flushed);
-            map.oldest_lsn = manifest.oldest_lsn;
-        });
+        self.view.apply_manifest(manifest, added, &removed);
         if has_streamed_commit {
             self.publish_streamed_commit(manifest.flushed);
         }
@@ -144,7 +130,7 @@ impl Attachment {
     async fn store_copy_with_retries(&self, priority: Priority, manifest: &Manifest) -> Result<()> {
         let mut backoff = self.create_update_backoff();
         while let Err(error) = self.store.store_manifest_copy(priority, manifest).await {
-            self.ensure_active()?;
+            self.view.ensure_active()?;
             self.record_background_error("manifest update", &error);
             backoff.sleep().await;
         }

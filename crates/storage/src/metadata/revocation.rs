@@ -133,7 +133,7 @@ impl Attachment {
         };
         barrier.await?;
         // The entries that a shutdown has refused may still become durable in the next attachment.
-        self.ensure_active()
+        self.view.ensure_active()
     }
 
     /// Returns once the source of a move, which knows no later revocation, serves no more reads. Its

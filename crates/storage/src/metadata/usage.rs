@@ -22,22 +22,18 @@ const MAX_UNSAVED_USAGE: UsageCounters =
 const SAVE_DELAY: Duration = Duration::from_secs(300);
 
 impl Attachment {
-    /// Counts pages that are sent to a client.
-    #[inline]
-    pub fn count_served_pages(&self, page_count: usize) {
-        self.served_page_count.add(page_count as u64);
-    }
-
     fn get_usage_counters(&self) -> UsageCounters {
         UsageCounters {
-            read_count: self.initial_usage.read_count + self.served_page_count.get(),
-            ingested_bytes: self.initial_usage.ingested_bytes + self.ingested_bytes.get(),
+            read_count: self.initial_usage.read_count
+                + self.view.get_traffic().served_page_count.get(),
+            ingested_bytes: self.initial_usage.ingested_bytes
+                + self.view.get_traffic().ingested_bytes.get(),
         }
     }
 
     /// Returns `None` after the shutdown.
     pub fn get_usage(&self) -> Option<DatabaseUsage> {
-        let map = self.map.load_full()?;
+        let map = self.view.load_map().ok()?;
         let manifest = &self.manifest.load().stored.manifest;
         let own_layers = map.iter_files().filter(|layer| manifest.is_own_layer(&layer.descriptor));
         let file_bytes: u64 = own_layers.map(|layer| layer.descriptor.byte_count).sum();

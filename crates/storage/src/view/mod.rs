@@ -1,6 +1,195 @@
-//! The readable state of one database.
+//! The readable state of one database: its layer map, its durable LSN and the reads that wait for it.
+//!
+//! A view needs only a [`LayerStore`]. It has no commit log, writes no object and knows nothing of
+//! ownership. Log entries enter it through its one [`LogApplier`](applier::LogApplier), and the
+//! changes of a manifest through [`DatabaseView::apply_manifest`].
+//!
+//! Invariants:
+//! - The layer map changes only in [`DatabaseView::update_map`], by one atomic swap, and a read uses
+//!   one version throughout (I4). After shutdown there is no map, rather than an empty one.
+//! - The durable LSN is published after the map has its commit, and a read loads the LSN first.
+//! - The phase only advances.
 
+pub(crate) mod applier;
+pub(crate) mod durable_state;
 pub(crate) mod epoch_history;
-pub(crate) mod lsn_waiters;
-pub(crate) mod page_listing;
+mod lsn_waiters;
 pub(crate) mod read;
+#[cfg(test)]
+mod tests;
+pub(crate) mod traffic;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU8, AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use arc_swap::{ArcSwapOption, Guard};
+use pagestore_layer_store::{FileMap, Layer, LayerStore};
+use pagestore_lifecycle::TaskScope;
+use pagestore_manifest::Manifest;
+use pagestore_types::{CommitInfo, Lsn};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use self::{durable_state::DurableState, lsn_waiters::LsnWaiters, traffic::Traffic};
+use crate::Result;
+
+#[repr(u8)]
+enum Phase {
+    Active,
+    /// Only reads of pages at or below the durable LSN are served.
+    ReadOnly,
+    Closed,
+}
+
+/// Serves the reads of one database.
+pub struct DatabaseView {
+    store: Arc<LayerStore>,
+    /// The tasks and waits of requests. Shutdown cancels it first.
+    request_scope: TaskScope,
+    phase: AtomicU8,
+    map: ArcSwapOption<FileMap>,
+    /// Serializes the writers of `map`.
+    map_lock: Mutex<()>,
+    /// A copy of the LSN in `durable` that reads load without a lock.
+    durable_lsn: AtomicU64,
+    durable: watch::Sender<DurableState>,
+    lsn_waiters: LsnWaiters,
+    traffic: Traffic,
+}
+
+impl DatabaseView {
+    fn new(store: Arc<LayerStore>, map: FileMap, durable: DurableState) -> Self {
+        Self {
+            request_scope: store.scope.create_child(),
+            store,
+            phase: AtomicU8::new(Phase::Active as u8),
+            map: ArcSwapOption::from_pointee(map),
+            map_lock: Mutex::new(()),
+            durable_lsn: AtomicU64::new(durable.commit.lsn.0),
+            traffic: Traffic::new(durable.commit.page_count),
+            durable: watch::Sender::new(durable),
+            lsn_waiters: LsnWaiters::default(),
+        }
+    }
+
+    pub(crate) fn get_request_scope(&self) -> &TaskScope {
+        &self.request_scope
+    }
+
+    #[inline]
+    pub(crate) fn get_traffic(&self) -> &Traffic {
+        &self.traffic
+    }
+
+    /// Counts pages that are sent to a client.
+    #[inline]
+    pub fn count_served_pages(&self, page_count: usize) {
+        self.traffic.served_page_count.add(page_count as u64);
+    }
+
+    /// Updates the rates by which the cache values pages. `interval` is the time since the last call.
+    /// Returns whether [`Self::load_maintained_versions`] is due.
+    pub(crate) fn sample_rates(&self, interval: Duration) -> bool {
+        self.traffic.sample_rates(&self.store, self.get_durable_commit().page_count, interval)
+    }
+
+    /// Returns `false` from the moment that shutdown begins.
+    #[inline]
+    pub(crate) fn is_active(&self) -> bool {
+        self.phase.load(Ordering::SeqCst) == Phase::Active as u8
+    }
+
+    /// Returns whether reads at or below the durable LSN are served.
+    #[inline]
+    pub fn is_readable(&self) -> bool {
+        self.phase.load(Ordering::SeqCst) != Phase::Closed as u8
+    }
+
+    /// Refuses new requests. With `serves_reads`, page reads continue until a call without it.
+    pub(crate) fn refuse_requests(&self, serves_reads: bool) {
+        let phase = if serves_reads { Phase::ReadOnly } else { Phase::Closed };
+        self.phase.fetch_max(phase as u8, Ordering::SeqCst);
+    }
+
+    pub(crate) fn get_durable_commit(&self) -> CommitInfo {
+        self.durable.borrow().commit
+    }
+
+    pub(crate) fn get_durable_state(&self) -> DurableState {
+        self.durable.borrow().clone()
+    }
+
+    pub(crate) async fn wait_for_state(&self, condition: impl FnMut(&DurableState) -> bool) {
+        drop(self.durable.subscribe().wait_for(condition).await);
+    }
+
+    #[inline]
+    pub fn get_durable_lsn(&self) -> Lsn {
+        Lsn(self.durable_lsn.load(Ordering::Acquire))
+    }
+
+    #[inline]
+    pub(crate) fn ensure_active(&self) -> Result<()> {
+        if self.is_active() { Ok(()) } else { Err(self.store.create_refusal()) }
+    }
+
+    pub(crate) fn load_map(&self) -> Result<Arc<FileMap>> {
+        self.map.load_full().ok_or_else(|| self.store.create_refusal())
+    }
+
+    /// Publishes a new version of the layer map, unless shutdown has removed the map.
+    pub(crate) fn update_map(&self, change: impl FnOnce(&mut FileMap)) {
+        let _writer = self.map_lock.lock();
+        if let Some(map) = self.map.load_full() {
+            let mut map = FileMap::clone(&map);
+            change(&mut map);
+            if cfg!(debug_assertions) {
+                map.check_invariants();
+            }
+            self.map.store(Some(Arc::new(map)));
+        }
+    }
+
+    /// Returns the map without counting a reference, or `None` after shutdown.
+    pub(crate) fn peek_map(&self) -> Guard<Option<Arc<FileMap>>> {
+        self.map.load()
+    }
+
+    /// Makes the map that of the stored `manifest`, which lists `added` instead of `removed`. The memory
+    /// layers that it has flushed leave the map in the same swap (R2).
+    pub(crate) fn apply_manifest(
+        &self,
+        manifest: &Manifest,
+        added: Vec<Arc<Layer>>,
+        removed: &[Arc<Layer>],
+    ) {
+        self.update_map(|map| {
+            for layer in removed {
+                map.remove_file(&layer.descriptor);
+                layer.set_listed(false);
+                layer.retire_cached_blocks();
+            }
+            map.insert_files(added);
+            for layer in
+                map.memory_layers.iter().filter(|layer| layer.start_lsn < manifest.flushed.lsn)
+            {
+                self.store.block_cache.set_layer_retired(layer.id, true);
+            }
+            map.set_flushed(manifest.flushed);
+            map.oldest_lsn = manifest.oldest_lsn;
+        });
+    }
+
+    pub(crate) fn drop_map(&self) {
+        let _writer = self.map_lock.lock();
+        if let Some(map) = self.map.swap(None) {
+            map.iter_files().for_each(|layer| layer.retire_cached_blocks());
+            self.store.discard_versions();
+        }
+    }
+}

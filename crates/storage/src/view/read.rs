@@ -1,4 +1,4 @@
-//! Reads of pages.
+//! Reads of pages and of commit metadata.
 //!
 //! Reads are served only at or below the durable LSN (I3). Such a page never changes, so it is
 //! right even if this server has lost the database meanwhile.
@@ -11,10 +11,16 @@ use pagestore_layer_store::{
     VersionEntry,
 };
 use pagestore_layers::{BaseOrigin, PageVersion};
-use pagestore_types::{ApiError, CommitInfo, Lsn};
-use tokio::time::timeout;
+use pagestore_types::{ApiError, ChangeSet, CommitInfo, Lsn, VersionQuery, WriterEpoch};
+use tokio::{sync::oneshot, time::timeout};
 
-use crate::{Result, attachment::Attachment};
+use super::DatabaseView;
+use crate::Result;
+
+/// A change set with more pages than this has no page list.
+const MAX_CHANGED_PAGE_COUNT: usize = 16_384;
+/// A change set has the records of its commits if they are at most this large.
+const MAX_CHANGE_RECORD_BYTES: usize = 16 << 10;
 
 pub(crate) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
     ApiError::lsn_expired(format!("lsn {lsn} is below oldest_lsn {oldest_lsn}"))
@@ -57,7 +63,7 @@ fn search_page(
     Some(Ok(result.content))
 }
 
-impl Attachment {
+impl DatabaseView {
     #[inline]
     fn ensure_readable(&self) -> Result<()> {
         if self.is_readable() { Ok(()) } else { Err(self.store.create_refusal()) }
@@ -78,7 +84,7 @@ impl Attachment {
             search_page(&self.store, map, source, (&entry, version), page, lsn)
         });
         if content.is_some() {
-            self.read_count.add(1);
+            self.traffic.read_count.add(1);
         }
         content.transpose()
     }
@@ -90,8 +96,8 @@ impl Attachment {
             return Err(self.create_not_durable_error(lsn));
         }
         let map = self.load_map()?;
-        self.read_count.add(1);
-        self.raise_read_rate();
+        self.traffic.read_count.add(1);
+        self.traffic.raise_read_rate(&self.store, || self.get_durable_commit().page_count);
         self.store.counters.uncached_page_reads.add(1);
         self.store.reach_failpoint("read.after_map_load").await?;
         let (entry, version) = self.store.find_version(page, true);
@@ -127,10 +133,8 @@ impl Attachment {
     }
 
     /// Caches the pages that flushes will maintain, while few deltas have to be read for that.
-    pub(crate) async fn load_maintained_versions(self: Arc<Self>) {
+    pub(crate) async fn load_maintained_versions(&self) {
         let store = &self.store;
-        let _permit =
-            self.services.compactions.acquire(store.get_consumer(Priority::Compaction), 1).await;
         let Ok(mut map) = self.load_map() else { return };
         Arc::make_mut(&mut map).memory_layers.clear();
         let CommitInfo { lsn, page_count, .. } = map.flushed;
@@ -192,8 +196,72 @@ impl Attachment {
     ) -> Result<Option<T>> {
         tokio::select! {
             biased;
-            () = self.scopes.requests.cancelled() => Err(self.store.create_refusal()),
+            () = self.request_scope.cancelled() => Err(self.store.create_refusal()),
             outcome = timeout(max_wait, wait) => Ok(outcome.ok()),
+        }
+    }
+
+    pub(crate) async fn search_version(&self, query: VersionQuery) -> Result<CommitInfo> {
+        let (map, durable_commit) = self.load_map_at_durable_commit()?;
+        let is_at_or_before = |lsn, time| {
+            lsn <= durable_commit.lsn
+                && match query {
+                    VersionQuery::Lsn(query_lsn) => lsn <= query_lsn,
+                    VersionQuery::Time(query_time) => time <= query_time,
+                }
+        };
+        let mut provider = CacheProvider::for_client(&self.store);
+        let commit = provider.resolve(|source| map.find_commit(source, is_at_or_before)).await?;
+        if commit.lsn >= map.oldest_lsn && is_at_or_before(commit.lsn, commit.time) {
+            return Ok(commit);
+        }
+        Err(match query {
+            VersionQuery::Lsn(lsn) => create_expired_error(lsn, map.oldest_lsn),
+            VersionQuery::Time(_) => ApiError::lsn_expired(format!(
+                "the requested time is before the commit at oldest_lsn {}",
+                map.oldest_lsn
+            )),
+        })
+    }
+
+    /// Returns a map and a durable commit that it holds and has not expired.
+    pub(crate) fn load_map_at_durable_commit(&self) -> Result<(Arc<FileMap>, CommitInfo)> {
+        let mut commit = self.durable.borrow().commit;
+        let map = self.load_map()?;
+        if commit.lsn < map.flushed.lsn {
+            // The map has a streamed commit shortly before that is published as durable.
+            commit = std::cmp::min_by_key(map.flushed, self.durable.borrow().commit, |commit| {
+                commit.lsn
+            });
+        }
+        Ok((map, commit))
+    }
+
+    pub(crate) async fn search_changes(
+        &self,
+        map: Arc<FileMap>,
+        lsns @ (_, after_lsn): (Lsn, Lsn),
+        end: (CommitInfo, WriterEpoch),
+    ) -> Result<ChangeSet> {
+        if let Some(changes) = map.find_recent_changes(after_lsn, end, MAX_CHANGE_RECORD_BYTES) {
+            return Ok(changes);
+        }
+        let (store, (mut reply, changes)) = (self.store.clone(), oneshot::channel());
+        let search = async move {
+            let mut provider = CacheProvider::for_client(&store);
+            let changes = provider
+                .resolve(|source| map.find_changes(source, lsns, end, MAX_CHANGED_PAGE_COUNT));
+            tokio::select! {
+                biased;
+                () = reply.closed() => {}
+                result = changes => drop(reply.send(result)),
+            }
+        };
+        self.store.spawn(&self.request_scope, Priority::Foreground, "change search", search)?;
+        tokio::select! {
+            biased;
+            () = self.request_scope.cancelled() => Err(self.store.create_refusal()),
+            result = changes => result.map_err(|_| self.store.create_refusal())?,
         }
     }
 }

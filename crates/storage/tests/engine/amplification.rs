@@ -93,7 +93,7 @@ async fn reads_of_other_pages_do_not_load_the_shrinks() {
     };
     let initial_count = count_block_reads();
     for page in (0..4).cycle().take(10_000) {
-        database.check_read(page, 1, database.attachment.read_page(page, lsn).await);
+        database.check_read(page, 1, database.attachment.view.read_page(page, lsn).await);
     }
     // The summary, the index block and the four chunks of the first delta.
     assert!(count_block_reads() - initial_count <= 6);
@@ -283,6 +283,6 @@ async fn the_first_read_of_a_cold_small_database_takes_two_round_trips() {
     cluster.store.set_faults(MemoryFaults::with_latency(ROUND_TRIP));
     let start_time = Instant::now();
     database.attachment = b.engine.attach(database.id, AttachMode::ForRead).await.unwrap();
-    database.check_read(0, 3, database.attachment.read_page(0, Lsn(3)).await);
+    database.check_read(0, 3, database.attachment.view.read_page(0, Lsn(3)).await);
     assert!(start_time.elapsed() < 3 * ROUND_TRIP, "{:?}", start_time.elapsed());
 }

@@ -38,7 +38,7 @@ async fn start_with_block_file() -> (Cluster, Server, Server, Database) {
 
 async fn check_pages_twice(database: &Database, pages: Range<u64>) {
     for page in pages.flat_map(|page| [page; 2]) {
-        database.check_read(page, 1, database.attachment.read_page(page, Lsn(1)).await);
+        database.check_read(page, 1, database.attachment.view.read_page(page, Lsn(1)).await);
     }
 }
 
@@ -51,7 +51,7 @@ async fn repeatedly_read_blocks_are_served_from_the_disk_and_others_are_not_writ
     let read_count = a.engine.get_statistics().disk_block_reads - initial.disk_block_reads;
     assert!(read_count >= 4 * HOT_PAGES.count() as u64, "read_count is {read_count}");
     for page in 0..HOT_PAGES.start {
-        database.check_read(page, 1, database.attachment.read_page(page, Lsn(1)).await);
+        database.check_read(page, 1, database.attachment.view.read_page(page, Lsn(1)).await);
     }
     wait_for_background_work().await;
     let statistics = a.engine.get_statistics();

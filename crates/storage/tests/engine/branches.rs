@@ -106,6 +106,6 @@ async fn a_branch_refuses_another_file_in_place_of_an_inherited_one() {
     let content = cluster.store.connect().get(&other_key).await.unwrap().unwrap().content;
     cluster.store.set_object(&key, content);
     let branch = parent.create_branch(1, &b).await.unwrap();
-    let error = branch.attachment.read_page(0, Lsn(1)).await.unwrap_err();
+    let error = branch.attachment.view.read_page(0, Lsn(1)).await.unwrap_err();
     assert!(error.code == ErrorCode::DataCorrupt && error.message.contains(&key), "{error}");
 }

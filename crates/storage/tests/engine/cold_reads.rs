@@ -36,7 +36,7 @@ async fn restart_with_large_layer(keeps_disk: bool) -> (Cluster, Server, Databas
 
 async fn check_pages(database: &Database, pages: impl Iterator<Item = u64>) {
     let check_page = async |page| {
-        database.check_read(page, 1, database.attachment.read_page(page, Lsn(1)).await)
+        database.check_read(page, 1, database.attachment.view.read_page(page, Lsn(1)).await)
     };
     join_all(pages.map(check_page)).await;
 }
@@ -58,7 +58,8 @@ async fn assert_reads_end_without_download(read_count: u64) {
     let filter = RequestFilter::new(RequestKind::Get, "/layers/").with_max_match_count(1);
     let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
     let pages = PAGE_COUNT - 1 - read_count..PAGE_COUNT - 1;
-    let reads = join_all(pages.clone().map(|page| database.attachment.read_page(page, Lsn(1))));
+    let reads =
+        join_all(pages.clone().map(|page| database.attachment.view.read_page(page, Lsn(1))));
     let outcomes =
         timeout(Duration::from_secs(1), reads).await.expect("the reads wait for the download");
     for (page, outcome) in pages.zip(outcomes) {

@@ -29,7 +29,7 @@ async fn reads_during_a_200_file_compaction_are_exact() {
         reads.push((
             page,
             lsn,
-            tokio::spawn(async move { attachment.read_page(page, Lsn(lsn)).await }),
+            tokio::spawn(async move { attachment.view.read_page(page, Lsn(lsn)).await }),
         ));
         sleep(Duration::from_millis(10)).await;
     }

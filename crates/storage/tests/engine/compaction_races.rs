@@ -98,7 +98,7 @@ async fn garbage_collection_keeps_the_image_below_retained_deltas() {
         layers.iter().map(|layer| (layer.end_lsn.0, layer.kind.as_str())).collect();
     layers.sort_unstable();
     assert_eq!(layers, [(2, "image"), (4, "delta"), (4, "image")]);
-    let error = database.attachment.read_page(0, Lsn(1)).await.unwrap_err();
+    let error = database.attachment.view.read_page(0, Lsn(1)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::LsnExpired);
     cluster.verify_after_crash(&a, &mut database).await;
 }

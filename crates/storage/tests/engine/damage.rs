@@ -54,7 +54,7 @@ async fn the_layer_of_another_database_is_an_error_and_never_a_page() {
             };
             cluster.store.set_object(key, replacement);
             database.attachment.evict().await.unwrap();
-            assert_damage(database.attachment.read_page(0, Lsn(1)).await, key);
+            assert_damage(database.attachment.view.read_page(0, Lsn(1)).await, key);
         }
     }
 }
@@ -110,7 +110,7 @@ async fn after_an_eviction_no_cache_hides_a_damaged_object() {
     let summary_offset = cluster.store.get_object(&key).unwrap().len() - 20;
     cluster.store.corrupt_object(&key, summary_offset);
     database.attachment.evict().await.unwrap();
-    assert_damage(database.attachment.read_page(0, Lsn(1)).await, &key);
+    assert_damage(database.attachment.view.read_page(0, Lsn(1)).await, &key);
 }
 
 #[tokio::test(start_paused = true)]
@@ -135,7 +135,7 @@ async fn a_damaged_layer_fails_only_its_pages() {
             database.attachment.flush().await.unwrap();
             sleep(Duration::from_millis(100)).await;
         }
-        assert_damage(database.attachment.read_page(0, Lsn(299)).await, &keys[0]);
+        assert_damage(database.attachment.view.read_page(0, Lsn(299)).await, &keys[0]);
         assert_eq!(server.engine.list_damaged_objects(10), keys);
         assert!(database.attachment.describe().read_depth < 150);
         database.verify(&pages[1..]).await;
@@ -320,7 +320,7 @@ async fn retention_erases_a_damaged_layer_once_no_retained_page_needs_it() {
         database.attachment.evict().await.unwrap();
         database.attachment.set_retention(Some(1)).await.unwrap();
         sleep(Duration::from_secs(900)).await;
-        assert_damage(database.attachment.read_page(0, Lsn(2)).await, key);
+        assert_damage(database.attachment.view.read_page(0, Lsn(2)).await, key);
 
         let operation = reference::Operation::Image { data: vec![7; PAGE_BYTES] };
         let records = (0..if is_removed { page_count } else { 1 })
@@ -348,6 +348,6 @@ async fn an_eviction_hides_the_blocks_that_an_earlier_attachment_has_cached() {
     cluster.store.set_object(&key, vec![0; cluster.store.get_object(&key).unwrap().len()]);
     for database in [&database, &branch] {
         database.attachment.evict().await.unwrap();
-        assert_damage(database.attachment.read_page(0, Lsn(1)).await, &key);
+        assert_damage(database.attachment.view.read_page(0, Lsn(1)).await, &key);
     }
 }

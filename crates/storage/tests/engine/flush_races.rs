@@ -209,8 +209,8 @@ async fn commits_wait_through_an_outage_while_local_reads_go_on() {
     let ticket = tokio::spawn(ticket.unwrap());
     wait_for_background_work().await;
     assert!(!ticket.is_finished());
-    assert_retryable(database.attachment.read_page(0, Lsn(3)).await);
-    database.check_read(0, 2, database.attachment.read_page(0, Lsn(2)).await);
+    assert_retryable(database.attachment.view.read_page(0, Lsn(3)).await);
+    database.check_read(0, 2, database.attachment.view.read_page(0, Lsn(2)).await);
     cluster.store.set_outage(false);
     assert_eq!(ticket.await.unwrap(), Ok(Lsn(3)));
     database.history.append_commit(commit);

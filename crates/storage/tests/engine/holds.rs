@@ -187,7 +187,7 @@ async fn a_pending_hold_refuses_expire_versions_above_it_until_its_release() {
     attachment.expire_versions(Lsn(1)).await.unwrap();
     let error = attachment.expire_versions(Lsn(2)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::InvalidArgument);
-    attachment.read_page(0, Lsn(1)).await.unwrap();
+    attachment.view.read_page(0, Lsn(1)).await.unwrap();
     attachment.hold_version(1, Lsn(1), Duration::ZERO, None).await.unwrap();
     attachment.expire_versions(Lsn(2)).await.unwrap();
 }

@@ -109,7 +109,7 @@ async fn a_corrupt_truncated_or_missing_object_is_an_error_and_never_a_page() {
     for damage in damages {
         database.attachment.evict().await.unwrap();
         damage();
-        let error = database.attachment.read_page(0, Lsn(1)).await.unwrap_err();
+        let error = database.attachment.view.read_page(0, Lsn(1)).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::DataCorrupt, "{error}");
         cluster.store.set_object(&key, content.clone());
         database.verify(&[0, 1]).await;
@@ -131,7 +131,7 @@ async fn a_restart_reuses_an_old_copy_of_the_disk_where_it_is_still_valid() {
     wait_for_background_work().await;
     assert_eq!(restarted.disk.list_files().len(), 2, "the merged deltas are removed");
     cluster.store.take_requests();
-    database.check_read(0, 1, database.attachment.read_page(0, Lsn(1)).await);
+    database.check_read(0, 1, database.attachment.view.read_page(0, Lsn(1)).await);
     assert!(cluster.store.take_requests().iter().all(|request| request.kind != RequestKind::Get));
     database.verify(&[0]).await;
 }

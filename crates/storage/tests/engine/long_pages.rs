@@ -82,7 +82,7 @@ async fn a_read_of_many_copy_records_in_a_file_without_images_yields_its_thread(
 
     // Every block is cached now, so the read is pending only where it yields.
     assert_eq!(database.attachment.try_read_page(0, Lsn(2)), Ok(None));
-    let (mut read, mut poll_count) = (Box::pin(database.attachment.read_page(0, Lsn(2))), 0);
+    let (mut read, mut poll_count) = (Box::pin(database.attachment.view.read_page(0, Lsn(2))), 0);
     let outcome = std::future::poll_fn(|context| {
         poll_count += 1;
         read.as_mut().poll(context)

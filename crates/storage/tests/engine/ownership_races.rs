@@ -59,7 +59,7 @@ async fn a_former_owner_does_not_mistake_collected_layers_for_corruption() {
     cluster.fail_over(&mut database, &a, &b).await;
     database.attachment.compact().await.unwrap();
     wait_for_background_work().await;
-    assert_retryable(former.read_page(0, Lsn(2)).await);
+    assert_retryable(former.view.read_page(0, Lsn(2)).await);
 }
 
 #[tokio::test(start_paused = true)]
@@ -223,12 +223,12 @@ async fn a_cold_read_takes_at_most_five_round_trips() {
     cluster.store.set_faults(MemoryFaults::with_latency(round_trip));
     let start_time = tokio::time::Instant::now();
     database.attach(&b).await;
-    database.check_read(777, 2, database.attachment.read_page(777, Lsn(2)).await);
+    database.check_read(777, 2, database.attachment.view.read_page(777, Lsn(2)).await);
     assert!(start_time.elapsed() < 6 * round_trip, "{:?}", start_time.elapsed());
 
     // The end of the index came with the summary.
     let start_time = tokio::time::Instant::now();
-    database.check_read(19_000, 2, database.attachment.read_page(19_000, Lsn(2)).await);
+    database.check_read(19_000, 2, database.attachment.view.read_page(19_000, Lsn(2)).await);
     assert!(start_time.elapsed() < 2 * round_trip, "{:?}", start_time.elapsed());
 }
 

@@ -28,7 +28,7 @@ async fn commit_images(database: &mut Database) {
 async fn read_latest_pages(database: &Database) {
     let lsn = database.history.get_last_lsn();
     for page in 0..PAGE_COUNT {
-        database.check_read(page, lsn, database.attachment.read_page(page, Lsn(lsn)).await);
+        database.check_read(page, lsn, database.attachment.view.read_page(page, Lsn(lsn)).await);
     }
 }
 
@@ -65,7 +65,7 @@ async fn a_version_from_a_pruned_delta_is_out_of_range_before_the_regrowth() {
     database.commit(create_additions(5, 2, [1])).await;
     database.commit(create_additions(6, 6, [1])).await;
     for lsn in [6, 5, 4] {
-        database.check_read(5, lsn, database.attachment.read_page(5, Lsn(lsn)).await);
+        database.check_read(5, lsn, database.attachment.view.read_page(5, Lsn(lsn)).await);
     }
 }
 

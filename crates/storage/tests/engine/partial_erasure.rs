@@ -48,7 +48,7 @@ async fn a_damaged_page_does_not_keep_the_expired_data_of_other_pages() {
     database.attachment.flush().await.unwrap();
     database.attachment.set_retention(Some(1)).await.unwrap();
     sleep(Duration::from_secs(3600)).await;
-    let error = database.attachment.read_page(0, Lsn(3)).await.unwrap_err();
+    let error = database.attachment.view.read_page(0, Lsn(3)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::DataCorrupt);
     assert!(!has_secret(&cluster, &database), "the expired data is still stored");
 }
@@ -231,7 +231,7 @@ async fn erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repa
             wait_for_erasure(&server, &mut clock_offset_ms).await;
             let mut expired_markers = list_expired_markers(&cluster, &database, key);
             for page in 0..PAGE_COUNT {
-                match database.attachment.read_page(page, Lsn(lsn)).await {
+                match database.attachment.view.read_page(page, Lsn(lsn)).await {
                     Err(error) if error.code == ErrorCode::DataCorrupt => {
                         expired_markers.retain(|number| u64::from(number & 0xff) != page);
                         unreadable_count += 1;
@@ -471,7 +471,7 @@ async fn verify_readable_pages(database: &Database, pages: &[u64]) {
     let oldest_lsn = database.attachment.describe().status.oldest_lsn.0;
     for lsn in oldest_lsn..=database.history.get_last_lsn() {
         for &page in pages {
-            match database.attachment.read_page(page, Lsn(lsn)).await {
+            match database.attachment.view.read_page(page, Lsn(lsn)).await {
                 Err(error) if error.code == ErrorCode::DataCorrupt => {}
                 outcome => database.check_read(page, lsn, outcome),
             }

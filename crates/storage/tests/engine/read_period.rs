@@ -27,7 +27,7 @@ async fn the_source_serves_only_old_pages_while_the_destination_commits() {
     database.attach(&b).await;
     database.commit_additions(4).await;
     for lsn in 1..=3 {
-        database.check_read(0, lsn, source.read_page(0, Lsn(lsn)).await);
+        database.check_read(0, lsn, source.view.read_page(0, Lsn(lsn)).await);
     }
     assert_retryable(source.wait_for_lsn(&[0], Lsn(4), None, Duration::MAX).await);
     assert_retryable(source.get_status().await);
@@ -35,7 +35,7 @@ async fn the_source_serves_only_old_pages_while_the_destination_commits() {
     assert_retryable(source.flush().await);
 
     expect_prompt(a.engine.finish_release(database.id)).await;
-    assert_retryable(source.read_page(0, Lsn(1)).await);
+    assert_retryable(source.view.read_page(0, Lsn(1)).await);
     assert_eq!(a.disk.list_files(), []);
     cluster.expect_no_operations(&a, &database, || {}).await;
 }
@@ -50,7 +50,7 @@ async fn a_layer_that_the_destination_has_deleted_is_a_retryable_refusal() {
     database.attachment.compact().await.unwrap();
     assert!(cluster.list_layer_keys(&database).iter().all(|key| !released_keys.contains(key)));
     assert!(source.is_readable());
-    assert_retryable(source.read_page(0, Lsn(2)).await);
+    assert_retryable(source.view.read_page(0, Lsn(2)).await);
     assert_eq!(a.engine.get_statistics().corrupt_objects, 0);
 }
 
@@ -65,7 +65,7 @@ async fn a_deletion_or_a_move_back_first_ends_the_read_period() {
             ),
         }
         assert_eq!(a.engine.get_statistics().shutdowns, 1);
-        assert_retryable(database.attachment.read_page(0, Lsn(1)).await);
+        assert_retryable(database.attachment.view.read_page(0, Lsn(1)).await);
     }
 }
 
@@ -91,9 +91,9 @@ async fn a_stuck_final_flush_does_not_extend_the_read_period() {
     let _pause = a.pause_at("shutdown.before_final_flush", &database);
     let check_reads = async {
         sleep(MAX_READ_PERIOD / 2).await;
-        database.check_read(0, 1, database.attachment.read_page(0, Lsn(1)).await);
+        database.check_read(0, 1, database.attachment.view.read_page(0, Lsn(1)).await);
         sleep(MAX_READ_PERIOD).await;
-        assert_retryable(database.attachment.read_page(0, Lsn(1)).await);
+        assert_retryable(database.attachment.view.read_page(0, Lsn(1)).await);
     };
     let release = expect_timely(a.engine.begin_release(database.id, b.address.clone()));
     assert_retryable(tokio::join!(release, check_reads).0);

@@ -148,7 +148,7 @@ async fn a_stalled_read_of_megabytes_does_not_delay_an_ordinary_cold_read() {
     database.attachment.evict().await.unwrap();
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(10)));
     let attachment = database.attachment.clone();
-    let large_read = tokio::spawn(async move { attachment.read_page(0, Lsn(2)).await });
+    let large_read = tokio::spawn(async move { attachment.view.read_page(0, Lsn(2)).await });
     let is_charged = || {
         let reports = server.engine.get_scheduler().list_reports();
         reports
@@ -160,7 +160,7 @@ async fn a_stalled_read_of_megabytes_does_not_delay_an_ordinary_cold_read() {
         sleep(Duration::from_millis(1)).await;
     }
     let _pause = server.pause_at("download.before_request", &database);
-    expect_prompt(other.attachment.read_page(0, Lsn(6))).await.unwrap();
+    expect_prompt(other.attachment.view.read_page(0, Lsn(6))).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -168,7 +168,7 @@ async fn excess_reads_that_replay_megabytes_are_refused_within_two_seconds() {
     let (cluster, _server, database) = create_page_without_image(false, 8000).await;
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(50)));
     let start_time = tokio::time::Instant::now();
-    let outcomes = join_all((0..64).map(|_| database.attachment.read_page(0, Lsn(2)))).await;
+    let outcomes = join_all((0..64).map(|_| database.attachment.view.read_page(0, Lsn(2)))).await;
     assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
     assert!(outcomes.iter().any(Result::is_ok));
     for outcome in outcomes {
@@ -212,7 +212,7 @@ async fn assert_long_reads_wait_for_memory(
         create_page_without_image(is_compression_enabled, record_count).await;
     let peak_bytes = measure_peak_bytes(async {
         for outcome in
-            join_all((0..read_count).map(|_| database.attachment.read_page(0, Lsn(2)))).await
+            join_all((0..read_count).map(|_| database.attachment.view.read_page(0, Lsn(2)))).await
         {
             database.check_read(0, 2, outcome);
         }
@@ -239,7 +239,7 @@ async fn cancelled_reads_of_a_stalled_store_retain_a_bounded_amount_of_memory() 
         let stall = cluster.intercept(&server, RequestKind::Get, "/layers/", Interception::Stall);
         let peak_bytes = measure_peak_bytes(async {
             for _ in 0..1000 {
-                let reads = (0..20).map(|page| database.attachment.read_page(page, Lsn(1)));
+                let reads = (0..20).map(|page| database.attachment.view.read_page(page, Lsn(1)));
                 _ = timeout(Duration::from_millis(1), join_all(reads)).await;
             }
         });
@@ -263,7 +263,7 @@ async fn a_cancelled_read_caches_the_blocks_that_it_has_requested() {
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(10)));
     // Each attempt is cancelled before the store answers, as when another page of its read is refused.
     for _ in 0..3 {
-        _ = timeout(Duration::from_millis(1), database.attachment.read_page(0, Lsn(1))).await;
+        _ = timeout(Duration::from_millis(1), database.attachment.view.read_page(0, Lsn(1))).await;
         sleep(Duration::from_millis(100)).await;
     }
     assert!(database.attachment.try_read_page(0, Lsn(1)).unwrap().is_some());

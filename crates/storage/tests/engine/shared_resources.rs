@@ -113,7 +113,7 @@ async fn measure_takeover_duration(background_latency: Duration) -> Duration {
     let start_time = Instant::now();
     join_all(databases.iter_mut().map(async |database| {
         database.attach(&successor).await;
-        database.check_read(0, 1, database.attachment.read_page(0, Lsn(1)).await);
+        database.check_read(0, 1, database.attachment.view.read_page(0, Lsn(1)).await);
     }))
     .await;
     start_time.elapsed()

@@ -65,7 +65,7 @@ async fn every_request_during_shutdown_gets_a_retryable_refusal() {
     let attachment = &database.attachment;
     let check_requests = async || {
         assert_retryable(attachment.try_read_page(0, Lsn(1)));
-        assert_retryable(attachment.read_page(0, Lsn(1)).await);
+        assert_retryable(attachment.view.read_page(0, Lsn(1)).await);
         assert_retryable(attachment.get_status().await);
         assert_retryable(attachment.find_version(VersionQuery::Lsn(Lsn(1))).await);
         assert_retryable(

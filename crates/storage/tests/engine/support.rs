@@ -415,7 +415,7 @@ impl Database {
 
     pub fn start_read(&self, page: u64, lsn: u64) -> JoinHandle<Result<Bytes, ApiError>> {
         let attachment = self.attachment.clone();
-        tokio::spawn(async move { attachment.read_page(page, Lsn(lsn)).await })
+        tokio::spawn(async move { attachment.view.read_page(page, Lsn(lsn)).await })
     }
 
     pub fn start_flush(&self) -> JoinHandle<Result<(), ApiError>> {
@@ -451,7 +451,7 @@ impl Database {
         );
         for lsn in status.oldest_lsn.0.saturating_sub(1)..=status.durable_lsn.0 {
             for &page in pages {
-                self.check_read(page, lsn, self.attachment.read_page(page, Lsn(lsn)).await);
+                self.check_read(page, lsn, self.attachment.view.read_page(page, Lsn(lsn)).await);
             }
             match self.attachment.find_version(VersionQuery::Lsn(Lsn(lsn))).await {
                 Ok(version) => {

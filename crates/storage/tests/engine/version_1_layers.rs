@@ -55,7 +55,7 @@ async fn swapped_pages_are_detected_after_the_finalization_and_a_compaction() {
     }
     for database in [&branch, &database] {
         database.attachment.evict().await.unwrap();
-        let outcome = database.attachment.read_page(0, Lsn(1)).await;
+        let outcome = database.attachment.view.read_page(0, Lsn(1)).await;
         assert_eq!(outcome.map(drop).map_err(|error| error.code), Err(ErrorCode::DataCorrupt));
     }
 }

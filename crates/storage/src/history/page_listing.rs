@@ -49,17 +49,17 @@ impl Attachment {
 
     /// The ranges of the result are empty only if its `end_page` is `u64::MAX`.
     async fn search_written_pages(&self, mut first_page: u64, lsn: Lsn) -> Result<WrittenPages> {
-        self.ensure_active()?;
+        self.view.ensure_active()?;
         if lsn > self.get_durable_lsn() {
-            return Err(self.create_not_durable_error(lsn));
+            return Err(self.view.create_not_durable_error(lsn));
         }
         // A search copies the page numbers of a memory layer, a fraction of what that is charged.
         let _guard = if self.admission.lock().memory.get_byte_count() > MAX_UNLOCKED_LISTING_BYTES {
-            self.wait_while_active(self.listing_lock.lock(), Duration::MAX).await?
+            self.view.wait_while_active(self.listing_lock.lock(), Duration::MAX).await?
         } else {
             None
         };
-        let map = self.load_map()?;
+        let map = self.view.load_map()?;
         if lsn < map.oldest_lsn {
             return Err(create_expired_error(lsn, map.oldest_lsn));
         }
@@ -79,7 +79,7 @@ impl Attachment {
     async fn list_nonzero_pages(&self, first_page: u64, lsn: Lsn) -> Result<WrittenPages> {
         let deadline = Instant::now() + MAX_EXACT_LISTING_TIME;
         let mut candidates = self.search_written_pages(first_page, lsn).await?;
-        let page_count = match self.search_version(VersionQuery::Lsn(lsn)).await {
+        let page_count = match self.view.search_version(VersionQuery::Lsn(lsn)).await {
             Err(error) if error.code == ErrorCode::DataCorrupt => u64::MAX,
             version => version?.page_count,
         };
@@ -119,7 +119,7 @@ impl Attachment {
 
     /// Returns `page`, and whether it may have content. A damaged one may.
     async fn check_page_content(&self, page: u64, lsn: Lsn) -> Result<(u64, bool)> {
-        match self.read_page(page, lsn).await {
+        match self.view.read_page(page, lsn).await {
             Ok(content) => Ok((page, content.iter().any(|&byte| byte != 0))),
             Err(error) if error.code == ErrorCode::DataCorrupt => Ok((page, true)),
             Err(error) if error.code == ErrorCode::PageOutOfRange => Ok((page, false)),

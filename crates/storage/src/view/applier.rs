@@ -1,0 +1,166 @@
+//! Applies durable log entries to a view. The owner's ingest and the replay of an attach both use it.
+//!
+//! Invariants:
+//! - A view has exactly one [`LogApplier`], so entries are applied one at a time, without a lock.
+//! - A commit is applied only if it continues the last one. A gap changes nothing.
+//! - An applied entry is invisible until [`LogApplier::publish_entries`]. Whatever is derived from the
+//!   log must therefore be updated in [`LogApplier::apply_entry`].
+
+use std::sync::{Arc, atomic::Ordering};
+
+use pagestore_layer_store::{FileMap, LayerStore};
+use pagestore_layers::{AppendOutcome, MemoryLayer};
+use pagestore_types::{Commit, CommitInfo, Lsn, Timestamp, WriterEpochStart};
+use tokio::task::yield_now;
+
+use super::{DatabaseView, durable_state::DurableState, epoch_history::record_writer_epoch};
+
+/// A log entry that is known to be durable, and whose records have been validated.
+pub(crate) enum DurableEntry<'a> {
+    Commit {
+        commit: &'a Commit,
+        time: Timestamp,
+    },
+    /// The result of [`DatabaseView::index_commit`]. Its layer becomes the open layer.
+    IndexedCommit(IndexedCommit),
+    /// A commit whose files the map has already: a streamed one, or one that a replay has sorted in files.
+    FlushedCommit(CommitInfo),
+    WriterEpoch(WriterEpochStart),
+}
+
+/// A large commit in a memory layer of its own, which no map has yet.
+pub(crate) struct IndexedCommit {
+    previous_lsn: Lsn,
+    commit: CommitInfo,
+    layer: Arc<MemoryLayer>,
+    outcome: AppendOutcome,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the log has no commit from lsn {applied_lsn} to {previous_lsn}")]
+pub(crate) struct LogGap {
+    pub applied_lsn: Lsn,
+    pub previous_lsn: Lsn,
+}
+
+/// Wakes the reads that wait for `lsn` when it is dropped, so a caller can first release its locks.
+pub(crate) struct Publication<'a> {
+    view: &'a DatabaseView,
+    pub lsn: Lsn,
+}
+
+impl Drop for Publication<'_> {
+    fn drop(&mut self) {
+        self.view.lsn_waiters.wake_through(self.lsn);
+    }
+}
+
+fn create_commit_info(commit: &Commit, time: Timestamp) -> CommitInfo {
+    CommitInfo { lsn: commit.lsn, time, page_count: commit.page_count }
+}
+
+impl DatabaseView {
+    /// Indexes a commit that follows the durable LSN. It yields between slices, and changes nothing.
+    pub(crate) async fn index_commit(&self, commit: &Commit, time: Timestamp) -> IndexedCommit {
+        let layer = self.create_memory_layer(self.get_durable_commit());
+        let now = self.store.process.environment.get_cluster_time().latest;
+        let outcome = layer.append_in_slices(commit, time, now, yield_now).await;
+        IndexedCommit {
+            previous_lsn: commit.previous_lsn,
+            commit: create_commit_info(commit, time),
+            layer,
+            outcome,
+        }
+    }
+
+    fn create_memory_layer(&self, previous_commit: CommitInfo) -> Arc<MemoryLayer> {
+        let store = &self.store;
+        Arc::new(MemoryLayer::new(store.process.allocate_id(), store.page_size, previous_commit))
+    }
+}
+
+/// The write end of a [`DatabaseView`].
+pub(crate) struct LogApplier {
+    view: Arc<DatabaseView>,
+    /// Includes the entries that have not been published.
+    state: DurableState,
+    open_layer: Option<Arc<MemoryLayer>>,
+}
+
+impl LogApplier {
+    /// Creates a view of `map`, which must have no memory layer, and returns its applier.
+    pub fn new(store: Arc<LayerStore>, map: FileMap, writer_epochs: Vec<WriterEpochStart>) -> Self {
+        let state = DurableState { commit: map.flushed, writer_epochs: Arc::new(writer_epochs) };
+        Self {
+            view: Arc::new(DatabaseView::new(store, map, state.clone())),
+            state,
+            open_layer: None,
+        }
+    }
+
+    pub fn get_view(&self) -> &Arc<DatabaseView> {
+        &self.view
+    }
+
+    /// Fails unless a commit after `previous_lsn` continues the applied ones.
+    pub fn check_continuity(&self, previous_lsn: Lsn) -> Result<(), LogGap> {
+        let applied_lsn = self.state.commit.lsn;
+        if previous_lsn == applied_lsn { Ok(()) } else { Err(LogGap { applied_lsn, previous_lsn }) }
+    }
+
+    /// Applies the next entry of the log. Returns its effect on the open layer, if it has one.
+    pub fn apply_entry(
+        &mut self,
+        entry: DurableEntry<'_>,
+    ) -> Result<Option<AppendOutcome>, LogGap> {
+        let view = &self.view;
+        let add_layer = |layer: Arc<MemoryLayer>| {
+            view.update_map(|map| map.memory_layers.push(layer.clone()));
+            layer
+        };
+        match entry {
+            DurableEntry::Commit { commit, time } => {
+                self.check_continuity(commit.previous_lsn)?;
+                let layer = (self.open_layer)
+                    .get_or_insert_with(|| add_layer(view.create_memory_layer(self.state.commit)));
+                let now = view.store.process.environment.get_cluster_time().latest;
+                let outcome = layer.append(commit, time, now);
+                self.state.commit = create_commit_info(commit, time);
+                Ok(Some(outcome))
+            }
+            DurableEntry::IndexedCommit(IndexedCommit { previous_lsn, commit, layer, outcome }) => {
+                self.check_continuity(previous_lsn)?;
+                self.check_continuity(layer.start_lsn)?;
+                (self.open_layer, self.state.commit) = (Some(add_layer(layer)), commit);
+                Ok(Some(outcome))
+            }
+            DurableEntry::FlushedCommit(commit) => {
+                (self.open_layer, self.state.commit) = (None, commit);
+                Ok(None)
+            }
+            DurableEntry::WriterEpoch(start) => {
+                record_writer_epoch(Arc::make_mut(&mut self.state.writer_epochs), start);
+                Ok(None)
+            }
+        }
+    }
+
+    /// Makes the applied entries visible to reads, by raising the durable LSN.
+    pub fn publish_entries(&self) -> Publication<'_> {
+        let (view, lsn) = (&*self.view, self.state.commit.lsn);
+        view.durable.send_modify(|durable| {
+            view.durable_lsn.store(lsn.0, Ordering::Release);
+            *durable = self.state.clone();
+        });
+        Publication { view, lsn }
+    }
+
+    pub fn has_open_layer(&self) -> bool {
+        self.open_layer.is_some()
+    }
+
+    /// Ends the open layer and returns it. It stays in the map, and the next commit opens a new one.
+    pub fn freeze_layer(&mut self) -> Option<Arc<MemoryLayer>> {
+        self.open_layer.take()
+    }
+}
