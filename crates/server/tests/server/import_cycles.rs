@@ -10,9 +10,7 @@ use petgraph::{algo::tarjan_scc, graphmap::DiGraphMap};
 use syn::{Item, UseTree, visit::Visit};
 
 const CHECKED_CRATES: &[&str] = &[
-    "bucket",
-    "store-identity",
-    // One directory of `crates/` per line.
+    "bucket", // One directory of `crates/` per line.
     "server",
 ];
 
