@@ -26,6 +26,10 @@ const GOAL_TO_UNLOADED_LATENCY_RATIO: u32 = 4;
 /// While clients read, large transfers start this many times their own duration apart. The device then
 /// holds one at a time, and a burst of them leaves the reads half of its time.
 const LARGE_TRANSFER_SPACING: f64 = 2.0;
+/// The spacing rests on an estimate, which is too high while all samples are of a slow period. These
+/// limits bound what that error costs one transfer, and all that wait.
+const MAX_SPACING: Duration = Duration::from_millis(20);
+const MAX_START_DELAY: Duration = Duration::from_millis(100);
 /// 4 GB/s.
 const MIN_NS_PER_BYTE: f64 = 0.25;
 /// An estimate needs this much time, which is the period of the kernel's I/O throttle, and this many
@@ -60,8 +64,9 @@ pub(super) struct CostModel {
     unloaded_latency: Duration,
     latency_goal: Duration,
     interval: Interval,
-    /// The lowest latency per byte of a large transfer.
-    unloaded_ns_per_byte: Option<f64>,
+    /// The lowest latency per byte of any transfer. Small transfers alone overestimate it.
+    unloaded_ns_per_byte: f64,
+    has_large_sample: bool,
     last_read_time: Option<Duration>,
     next_start_time: Duration,
 }
@@ -74,7 +79,8 @@ impl CostModel {
             unloaded_latency: Duration::MAX,
             latency_goal: MIN_LATENCY_GOAL,
             interval: Interval::default(),
-            unloaded_ns_per_byte: None,
+            unloaded_ns_per_byte: f64::MAX,
+            has_large_sample: false,
             last_read_time: None,
             next_start_time: Duration::ZERO,
         };
@@ -114,13 +120,14 @@ impl CostModel {
         // A prefetch may share the device with the server whose reads it prepares to take over.
         let is_prefetch = class == WorkClass::Prefetch;
         let has_reads = self.last_read_time.is_some_and(|time| now < time + MIN_INTERVAL);
-        if class <= WorkClass::Commit || !(has_reads || is_prefetch) {
+        if class <= WorkClass::Commit || !(has_reads || is_prefetch) || !self.has_large_sample {
             return Duration::ZERO;
         }
-        let start_time = self.next_start_time.max(now);
-        let duration_ns = self.unloaded_ns_per_byte.unwrap_or(0.0) * byte_count as f64;
+        let start_time = self.next_start_time.clamp(now, now + MAX_START_DELAY);
+        let duration_ns = self.unloaded_ns_per_byte * byte_count as f64;
         let spacing = Duration::from_nanos((duration_ns * LARGE_TRANSFER_SPACING) as u64);
-        self.next_start_time = start_time + if is_prefetch { 2 * spacing } else { spacing };
+        let spacing = if is_prefetch { 2 * spacing } else { spacing };
+        self.next_start_time = start_time + spacing.min(MAX_SPACING);
         start_time - now
     }
 
@@ -128,11 +135,9 @@ impl CostModel {
     /// [`Self::update_estimate`] is due.
     pub fn record_transfer(&mut self, now: Duration, transfer: Transfer) -> bool {
         self.unloaded_latency = self.unloaded_latency.min(transfer.max_latency);
-        if transfer.byte_count >= PIECE_BYTES {
-            let ns_per_byte = transfer.max_latency.as_nanos() as f64 / transfer.byte_count as f64;
-            self.unloaded_ns_per_byte =
-                Some(ns_per_byte.min(self.unloaded_ns_per_byte.unwrap_or(f64::MAX)));
-        }
+        let ns_per_byte = transfer.max_latency.as_nanos() as f64 / transfer.byte_count as f64;
+        self.unloaded_ns_per_byte = self.unloaded_ns_per_byte.min(ns_per_byte);
+        self.has_large_sample |= transfer.byte_count >= PIECE_BYTES;
         let interval = &mut self.interval;
         if interval.transfer_count == 0 {
             interval.start_time = now;
@@ -250,6 +255,33 @@ mod tests {
         assert_eq!(list_delays(&mut model), [Duration::ZERO; 3]);
         model.record_client_read(now);
         assert_eq!(list_delays(&mut model), [Duration::ZERO, Duration::ZERO, 2 * latency]);
+    }
+
+    #[test]
+    fn one_slow_transfer_delays_no_other_beyond_the_limit() {
+        let (mut model, latency) = (CostModel::new(), Duration::from_secs(1));
+        let transfer =
+            Transfer { byte_count: PIECE_BYTES, min_latency: latency, max_latency: latency };
+        model.record_transfer(latency, transfer);
+        for _ in 0..1000 {
+            let delay = model.reserve_start_time(latency, WorkClass::Prefetch, PIECE_BYTES / 2);
+            assert!(delay <= Duration::from_millis(100), "{delay:?}");
+        }
+    }
+
+    #[test]
+    fn small_transfer_corrects_the_estimate_of_a_slow_one() {
+        let (mut model, now) = (CostModel::new(), Duration::from_secs(1));
+        let (small_bytes, small_latency) = (PIECE_BYTES / 2, Duration::from_nanos(1 << 16));
+        for (byte_count, latency) in [(small_bytes, small_latency), (PIECE_BYTES, now)] {
+            model.record_transfer(
+                now,
+                Transfer { byte_count, min_latency: latency, max_latency: latency },
+            );
+        }
+        let delays =
+            [(); 2].map(|()| model.reserve_start_time(now, WorkClass::Prefetch, small_bytes));
+        assert_eq!(delays, [Duration::ZERO, 4 * small_latency]);
     }
 
     #[test]

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 
 use super::{
     cost_model::{CostModel, Transfer},
-    thread_pool::{JobContext, ThreadPool},
+    thread_pool::{JobContext, STALL_CHECK_INTERVAL, ThreadPool},
 };
 
 pub(super) struct Device {
@@ -93,12 +93,21 @@ impl Device {
     ///
     /// A piece spends one latency goal in a saturated device. It first yields to the reads of rings
     /// for so long that its part of the time is the ratio of its class's share to theirs.
-    pub fn acquire_time_blocking(&self, job: &JobContext<'_>, byte_count: usize) -> Permit {
+    ///
+    /// The wait is no stall of the disk, and fails once the job is cancelled or revoked.
+    pub fn acquire_time_blocking(
+        &self,
+        job: &JobContext<'_>,
+        byte_count: usize,
+    ) -> io::Result<Permit> {
         let (now, class) = (self.creation_time.elapsed(), job.get_consumer().class);
         let delay = self.model.lock().reserve_start_time(now, class, byte_count);
-        thread::sleep(delay);
+        if !delay.is_zero() {
+            job.ensure_active()?;
+            thread::sleep(delay);
+        }
         let cost = match self.try_acquire_time(job.get_consumer(), byte_count) {
-            Ok(permit) => return permit,
+            Ok(permit) => return Ok(permit),
             Err(cost) => cost,
         };
         let mut request = pin!(self.disk_time.acquire(job.get_consumer(), cost));
@@ -111,18 +120,18 @@ impl Device {
         let mut deadline = Instant::now() + max_wait;
         loop {
             if let Poll::Ready(permit) = request.as_mut().poll(&mut Context::from_waker(&waker)) {
-                return permit;
+                return Ok(permit);
             }
+            job.ensure_active()?;
             let now = Instant::now();
             if now >= deadline {
                 // Rings do not wait in the fair queue, so it cannot make them yield.
                 if self.ring_time_ns.load(Relaxed) + cost > self.disk_time.get_capacity() {
-                    return self.disk_time.force_acquire(job.get_consumer(), cost);
+                    return Ok(self.disk_time.force_acquire(job.get_consumer(), cost));
                 }
-                job.record_progress();
                 deadline = now + Duration::from_nanos(self.disk_time.get_capacity());
             }
-            thread::park_timeout(deadline - now);
+            thread::park_timeout((deadline - now).min(STALL_CHECK_INTERVAL));
         }
     }
 

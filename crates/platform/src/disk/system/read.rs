@@ -105,7 +105,7 @@ impl ReadOperation {
                 device.get_piece_bytes()
             });
             let _permit =
-                permit.take().unwrap_or_else(|| device.acquire_time_blocking(job, length));
+                permit.take().map_or_else(|| device.acquire_time_blocking(job, length), Ok)?;
             let read = || pread(file, &mut space[..length], offset).map(|(data, _)| data.len());
             match device.make_transfer(job, length, || Ok(retry_on_intr(read)?))? {
                 0 => return Err(ErrorKind::UnexpectedEof.into()),

@@ -25,7 +25,7 @@ use crate::{DiskCaller, OperationGuard, disk::create_revocation_error, set_affin
 
 /// Ten times the p99 of a request to Amazon S3, which serves the same data.
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
-const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_THREAD_COUNT: usize = 64;
 const MAX_QUEUED_JOB_COUNT: usize = 65_536;
 const IDLE_THREAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -82,13 +82,13 @@ impl JobContext<'_> {
 
     /// Makes one system call even if nobody waits for the job, unless it is revoked.
     pub fn make_cleanup_call<T>(&self, call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        self.record_progress();
+        self.pool.state.lock().call_start_times.insert(self.job_id, Instant::now());
         if self.caller.is_revoked() { Err(create_revocation_error()) } else { call() }
     }
 
-    /// Shows that the job is not blocked in a system call.
-    pub fn record_progress(&self) {
-        self.pool.state.lock().call_start_times.insert(self.job_id, Instant::now());
+    /// Shows that the job is not blocked in a system call. Fails if it is cancelled or revoked.
+    pub fn ensure_active(&self) -> io::Result<()> {
+        self.make_call(|| Ok(()))
     }
 
     pub fn get_consumer(&self) -> Consumer {

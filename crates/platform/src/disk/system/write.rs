@@ -104,7 +104,7 @@ fn write_pieces(
     for offset in (0..padded_length).step_by(piece_bytes) {
         let piece = &mut allocation[start..][..(padded_length - offset).min(piece_bytes)];
         content.copy_next_bytes(piece)?;
-        let _permit = device.acquire_time_blocking(job, piece.len());
+        let _permit = device.acquire_time_blocking(job, piece.len())?;
         device.make_transfer(job, piece.len(), || {
             file.write_all_at(piece, start_offset + offset as u64)
         })?;
@@ -149,7 +149,7 @@ fn shrink_file(
     let length = job.make_call(|| file.metadata())?.len();
     iter_shrink_steps(length, min_length).try_for_each(|length| {
         // A discard occupies the device about as long as a write of the same blocks.
-        let _permit = device.acquire_time_blocking(job, SHRINK_STEP_BYTES as usize);
+        let _permit = device.acquire_time_blocking(job, SHRINK_STEP_BYTES as usize)?;
         job.make_call(|| file.set_len(length))
     })
 }
