@@ -1,6 +1,6 @@
 //! Writes new layer files. Flush, recovery and compaction all produce their output here.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use pagestore_layers::{
@@ -10,6 +10,7 @@ use pagestore_lifecycle::{TaskHandle, TaskScope};
 use pagestore_manifest::{LayerDescriptor, LayerKind, ObjectName};
 use pagestore_scheduler::Permit;
 use pagestore_types::{Lsn, Operation};
+use tokio::time::{Instant, timeout};
 
 use super::{
     BlockProvider, CacheProvider, FileMap, Layer, LayerStore, PageChunk, provider::run_replay,
@@ -22,6 +23,10 @@ const YIELD_INTERVAL_BYTES: usize = 256 * 1024;
 const MAX_CONCURRENT_UPLOADS: usize = 64;
 /// The records of this many pages are loaded together, so that their CPU cache misses overlap.
 const PAGE_GROUP_LENGTH: usize = 32;
+/// How long one run may wait in total for the reads of its redundant images. Commits, branches and
+/// moves can wait for a flush.
+const FLUSH_IMAGE_READ_TIME: Duration = Duration::from_secs(2);
+const COMPACTION_IMAGE_READ_TIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
 pub struct OutputOptions {
@@ -154,6 +159,7 @@ pub struct RunWriter<'a, 'store> {
     /// The page and LSN of the last operation.
     position: Option<(u64, Lsn)>,
     next_yield_bytes: usize,
+    remaining_image_read_time: Duration,
 }
 
 impl<'a, 'store> RunWriter<'a, 'store> {
@@ -166,6 +172,11 @@ impl<'a, 'store> RunWriter<'a, 'store> {
     ) -> Self {
         Self {
             file: uploader.create_file_writer(),
+            remaining_image_read_time: match uploader.options {
+                OutputOptions { is_urgent: true, .. } => Duration::ZERO,
+                OutputOptions { priority: Priority::Compaction, .. } => COMPACTION_IMAGE_READ_TIME,
+                _ => FLUSH_IMAGE_READ_TIME,
+            },
             map,
             planner,
             uploader,
@@ -276,7 +287,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
     }
 
     /// Follows a long chunk with an image of its page, so that no read replays past it. The image
-    /// is redundant, and is left out if the page cannot be read.
+    /// is redundant, and is left out if the page cannot be read in time.
     async fn end_long_chunk(&mut self) {
         let Some((page, lsn)) = self.file.get_long_chunk() else { return };
         let map = self.map;
@@ -293,10 +304,16 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         });
         let image = match replayed {
             Some((_, replay)) => Some(run_replay(replay).await),
-            None if self.uploader.options.is_urgent => {
+            None if self.remaining_image_read_time.is_zero() => {
                 provider.resolve_from_memory(|source| map.reconstruct_page(source, page, lsn)).await
             }
-            None => provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await.ok(),
+            None => {
+                let (read_time, start_time) = (self.remaining_image_read_time, Instant::now());
+                let read = provider.resolve(|source| map.reconstruct_page(source, page, lsn));
+                let result = timeout(read_time, read).await;
+                self.remaining_image_read_time = read_time.saturating_sub(start_time.elapsed());
+                result.ok().and_then(Result::ok)
+            }
         };
         if let Some(image) = image {
             self.file.push(page, lsn, Operation::Image { data: &image });

@@ -71,6 +71,7 @@ pub struct Attachment {
     pub(crate) is_flush_scheduled: AtomicBool,
     pub(crate) maintenance: MaintenanceState,
     pub(crate) reference_searches: crate::history::branch::ReferenceSearchSchedule,
+    pub(crate) recent_branch_points: crate::history::branch::RecentBranchPoints,
     /// Set when shutdown begins.
     pub(crate) shutdown: OnceLock<Shutdown>,
     pub(crate) last_error: Mutex<Option<String>>,
@@ -121,6 +122,7 @@ impl Attachment {
             applied: Mutex::new(AppliedState::new(applier)),
             maintenance: MaintenanceState::new(manifest),
             reference_searches: Default::default(),
+            recent_branch_points: Default::default(),
             manifest: ArcSwap::from_pointee(committed),
             manifest_lock: tokio::sync::Mutex::new(()),
             flush_lock: tokio::sync::Mutex::new(()),

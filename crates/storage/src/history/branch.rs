@@ -6,6 +6,7 @@
 //! - Only the database that has written a layer deletes it.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -24,7 +25,36 @@ use pagestore_types::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{Result, attachment::Attachment, view::read::create_expired_error};
+use crate::{
+    Result, attachment::Attachment, ingest::flush::FlushTarget, view::read::create_expired_error,
+};
+
+/// It exceeds the time between two attempts of the controller.
+const BRANCH_POINT_LIFETIME: Duration = Duration::from_secs(120);
+
+/// What the first attempt to create a branch has selected.
+#[derive(Clone, Default)]
+struct BranchPoint {
+    commit: Option<CommitInfo>,
+    flush_target: FlushTarget,
+}
+
+/// The creations that have needed a flush, with the time of their last attempt. A retry must not flush
+/// later commits: with a slow flush, every attempt would outlast the timeout of its caller.
+#[derive(Default)]
+pub(crate) struct RecentBranchPoints(Mutex<BTreeMap<DatabaseId, (BranchPoint, Instant)>>);
+
+impl RecentBranchPoints {
+    fn get_point(&self, branch_id: DatabaseId) -> Option<BranchPoint> {
+        self.0.lock().get(&branch_id).map(|(point, _)| point.clone())
+    }
+
+    fn record_attempt(&self, branch_id: DatabaseId, point: BranchPoint) {
+        let (mut points, now) = (self.0.lock(), Instant::now());
+        points.retain(|_, (_, attempt_time)| now - *attempt_time < BRANCH_POINT_LIFETIME);
+        points.insert(branch_id, (point, now));
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct ReferenceSearchSchedule {
@@ -48,7 +78,7 @@ impl ReferenceSearchSchedule {
 
 impl Attachment {
     /// Stores the first manifest of `branch_id`, for `server` to attach, unless it has one. Without a
-    /// `query`, the branch has every commit that was acknowledged before the call.
+    /// `query`, the branch has every commit that was acknowledged before the first call for `branch_id`.
     pub async fn create_branch(
         self: &Arc<Self>,
         branch_id: DatabaseId,
@@ -56,20 +86,28 @@ impl Attachment {
         server: ServerAddress,
     ) -> Result<()> {
         self.ensure_version_2_formats()?;
-        let commit = match query {
-            Some(query) => Some(self.select_branch_commit(query).await?),
-            None => None,
+        let point = match (self.recent_branch_points.get_point(branch_id), query) {
+            (Some(point), _) => point,
+            (None, Some(query)) => {
+                let commit = Some(self.select_branch_commit(query).await?);
+                BranchPoint { commit, ..BranchPoint::default() }
+            }
+            (None, None) => BranchPoint::default(),
         };
         let flush = async {
-            let lsn = commit.map_or(self.get_durable_lsn(), |commit| commit.lsn);
-            if lsn > self.view.load_map()?.flushed.lsn { self.flush().await } else { Ok(()) }
+            let lsn = point.commit.map_or(self.get_durable_lsn(), |commit| commit.lsn);
+            if lsn <= self.view.load_map()?.flushed.lsn {
+                return Ok(());
+            }
+            self.recent_branch_points.record_attempt(branch_id, point.clone());
+            self.flush_to_target(point.flush_target.clone()).await
         };
         // The CAS that adds the id also proves that no other server had attached the database.
         tokio::try_join!(biased; self.add_branch_id(branch_id), flush)?;
 
         let epoch = self.generate_first_epoch(self.view.get_durable_state().get_writer_epoch());
         let branch = NewDatabase { id: branch_id, server, epoch };
-        let task = self.clone().store_branch_manifest(branch, commit);
+        let task = self.clone().store_branch_manifest(branch, point.commit);
         self.run_task(&self.scopes.maintenance, Priority::Handover, FLUSH_TASK, task).await
     }
 

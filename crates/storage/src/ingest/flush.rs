@@ -7,7 +7,7 @@
 //!   freeze is never left without a task.
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, OnceLock, atomic::Ordering},
     time::Duration,
 };
 
@@ -23,6 +23,8 @@ use crate::{
     attachment::Attachment,
     view::{durable_state::DurableState, epoch_history::select_flushed_epochs},
 };
+
+pub(crate) type FlushTarget = Arc<OnceLock<DurableState>>;
 
 /// Returns the frozen layers of `map` above `start_lsn` through `end_lsn`.
 pub(crate) fn iter_frozen_contents(
@@ -40,17 +42,22 @@ pub(crate) fn iter_frozen_contents(
 impl Attachment {
     /// Stores everything that is durable now in layer files.
     pub async fn flush(self: &Arc<Self>) -> Result<()> {
+        self.flush_to_target(FlushTarget::default()).await
+    }
+
+    /// Stores everything that was durable at the first call with a clone of `target`.
+    pub(crate) async fn flush_to_target(self: &Arc<Self>, target: FlushTarget) -> Result<()> {
         self.view.ensure_active()?;
         let attachment = self.clone();
         let (mut caller, _receiver) = oneshot::channel::<()>();
         let flush = async move {
-            let target = {
+            let target = target.get_or_init(|| {
                 let mut applied = attachment.applied.lock();
                 applied.freeze_layer();
                 applied.frozen.clone()
-            };
+            });
             // The background task takes over if this flush fails, or its caller stops waiting.
-            let outcome = attachment.flush_through(&target, Some(&mut caller)).await;
+            let outcome = attachment.flush_through(target, Some(&mut caller)).await;
             attachment.schedule_flush();
             outcome
         };

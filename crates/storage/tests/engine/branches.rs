@@ -109,3 +109,27 @@ async fn a_branch_refuses_another_file_in_place_of_an_inherited_one() {
     let error = branch.attachment.view.read_page(0, Lsn(1)).await.unwrap_err();
     assert!(error.code == ErrorCode::DataCorrupt && error.message.contains(&key), "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retried_creation_does_not_flush_the_commits_after_its_first_attempt() {
+    let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
+    let (id, attachment) = (DatabaseId(7), parent.attachment.clone());
+    let start_attempt = || {
+        let (attachment, server) = (attachment.clone(), a.address.clone());
+        tokio::spawn(async move { attachment.create_branch(id, None, server).await })
+    };
+    parent.commit_additions(4).await;
+    let pause = a.pause_at("flush.before_manifest", &parent);
+    let first_attempt = start_attempt();
+    pause.wait_until_reached().await;
+    first_attempt.abort();
+
+    parent.commit_additions(4).await;
+    let second_attempt = start_attempt();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    drop(pause);
+    second_attempt.await.unwrap().unwrap();
+    start_attempt().await.unwrap().unwrap();
+    assert_eq!(cluster.read_manifest(&parent).await.flushed.lsn, Lsn(1));
+    verify_without_caches(&parent.open_branch(id, 1, &a).await).await;
+}

@@ -90,3 +90,43 @@ async fn a_read_of_many_copy_records_in_a_file_without_images_yields_its_thread(
     database.check_read(0, 2, outcome.await);
     assert!(poll_count > 50, "1.2 GB were copied in {poll_count} slices");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_flush_on_a_slow_disk_omits_the_images_that_it_cannot_read_in_time() {
+    use std::time::Duration;
+
+    const PAGE_COUNT: u64 = 100;
+    let mut config = pagestore_storage::StorageConfig::new(1 << 30, 1 << 30);
+    config.is_page_cache_enabled = false;
+    let (mut cluster, a, _, mut database) = start_cluster(config).await;
+    // Twenty of these writes exceed 8 KiB, and none replaces its page.
+    let create_writes = |lsn, count_per_page| {
+        let mut commit = create_additions(
+            lsn,
+            PAGE_COUNT,
+            (0..PAGE_COUNT * count_per_page).map(|index| index % PAGE_COUNT),
+        );
+        for (index, record) in commit.records.iter_mut().enumerate() {
+            let data =
+                Vec::from_iter((1..PAGE_BYTES).map(|offset| (offset * offset + index) as u8));
+            record.operation = pagestore_reference::Operation::Write { offset: 1, data };
+        }
+        commit
+    };
+    database.commit(create_writes(1, 1)).await;
+    database.attachment.flush().await.unwrap();
+    wait_for_background_work().await;
+    a.engine.shut_down().await;
+    let restarted = cluster.crash_and_restart(&a, true).await;
+    database.attach(&restarted).await;
+    wait_for_background_work().await;
+
+    restarted.disk.set_latency(Duration::from_millis(500));
+    database.commit(create_writes(2, 20)).await;
+    let start_time = tokio::time::Instant::now();
+    database.attachment.flush().await.unwrap();
+    let duration = start_time.elapsed();
+    assert!((1..5).contains(&duration.as_secs()), "the flush took {duration:?}");
+    database.attachment.evict().await.unwrap();
+    database.verify(&[0, PAGE_COUNT - 1]).await;
+}
