@@ -8,4 +8,4 @@
 - **Test:** `a_fill_does_not_wait_for_a_damaged_database`.
 
 The wait was added because `drains_during_mass_deletion_fill_the_new_servers` failed in about half of its runs. Its result varied because `#[tokio::test]` does not seed tokio's own
-generator, which orders the receivers of a `watch` channel. The fleet scenarios now seed it, as [the simulation](simulation.md) does.
+generator, which orders the receivers of a `watch` channel. The fleet scenarios now seed it, as [the simulation](../simulation.md) does.

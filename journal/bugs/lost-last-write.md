@@ -9,7 +9,7 @@
 - **First fix:** a watermark every 250 ms, for which no commit waited. That left the owner's last 250 ms unprotected.
 - **Cost:** a second, shared `fdatasync` in each PUT of the object server. A commit without log servers takes two store round trips instead of one, and at a low rate two PUTs.
   The interval of segments rose from 1.25 to 2.5 ms, so that a busy log still sends at most about 800 PUTs a second, and its 32 segments in flight span both round trips.
-  The p99 of small commits in `reference-resident` [rose](cost-of-the-0.3.0-fixes.md#the-watermark-83a833b-to-0f23911) from 10.9 to 17.1 ms, above its target of 12 ms. Commits on log servers are unchanged.
+  The p99 of small commits in `reference-resident` [rose](../cost-of-the-0.3.0-fixes.md#the-watermark-83a833b-to-0f23911) from 10.9 to 17.1 ms, above its target of 12 ms. Commits on log servers are unchanged.
   With four watermarks in flight, a commit waits for up to a third round trip. On a store of 100 ms, a tester measured a median of 203 ms at 10 commits/s, and of 220 to 225 ms at 100 commits/s, against 101 to 105 ms before.
   A sealed log that release 0.2.0 trims keeps its last watermarks.
 - **Remains:** segments that are removed together with their watermarks.

@@ -1,6 +1,6 @@
 # The catch-up after a 10-minute store outage nearly exhausted the memory
 
-- **Found by** repeating the run that had once ended in an [out-of-memory kill](small-commits.md#memory-after-a-store-outage).
+- **Found by** repeating the run that had once ended in an [out-of-memory kill](../small-commits.md#memory-after-a-store-outage).
 - **Symptom:** the server was no longer killed, but came within 254 and 208 MiB of its limit. It answered no commit for 11 s, and no read for 4 and 7 s.
 - **Cause:** the index copies of the next checkpoint are charged during the outage, but allocated only when it ends: about 1.2 GiB within seconds. The thread that
   shrinks the cache looked only at allocated memory, so it let fragmentation and the cache take that room.

@@ -26,7 +26,7 @@ such as a confirmation option or emptying those directories. That is possible, a
 ## A replaced log bucket
 
 A tester, a model, found that `cluster recover` fails after a third-party log bucket was replaced by an empty one, because the running log servers miss their sentinels.
-They cannot tell that from a wrong disk. [Recovery](../docs/recovery.md#running-a-recovery) and the error now name the missing step, a restart of all log servers.
+They cannot tell that from a wrong disk. [Recovery](../../docs/operations/recovery.md#running-a-recovery) and the error now name the missing step, a restart of all log servers.
 
 ## The sentinel file
 

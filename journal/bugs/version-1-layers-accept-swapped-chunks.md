@@ -1,6 +1,6 @@
 # A layer of version 1 with swapped chunks gave a wrong page
 
-- **Found by** an earlier check of [layer identity](layer-identity.md), and shown by the tester of known bugs, a model.
+- **Found by** an earlier check of [layer identity](../layer-identity.md), and shown by the tester of known bugs, a model.
 - **Cause:** all pages that end with their own CRC-32C have the same chunk checksum in version 1. Neither the finalization nor `compact` replaced such a file.
 - **Fix:** from level 2 on, compaction rewrites each file of version 1 with the same pages and LSNs, when it has nothing else to do. The checksum of the summary in the
   descriptor identifies such a file without a read. A branch rewrites its parent's files only in `compact`, because every branch would otherwise make a copy.

@@ -5,7 +5,7 @@ Found by the project's own runs of `reference-disk`, in which requests reached t
 | Where a request waited | Limit before | Now |
 |---|---|---|
 | In the client, for a retry after a move or failover | 10 s, or its timeout | [0.5 s](reads-queued-in-the-client.md) |
-| For the load of a cold layer | None | [0.5 s](cold-caches.md#first-reads-that-waited-for-a-download) |
+| For the load of a cold layer | None | [0.5 s](../cold-caches.md#first-reads-that-waited-for-a-download) |
 | For the memory of a long replay | None | 1 s, and 50 ms in an overload |
 | For a request to the store | 2 s | 1 s. With 0.75 s, a burst of 512 requests on an idle server was refused. |
 | In a writer's buffer | `max_writer_buffer_bytes` | Unchanged |

@@ -1,0 +1,118 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code
+when it was written; the [manual](../docs/README.md) describes today's product. [`bugs/`](bugs) has one report per fixed or open bug.
+
+## Reads, caches and the disk
+
+- [What the read cache holds](read-cache.md)
+- [Page versions, and databases that overwrite themselves](page-versions.md)
+- [Network runtime: thread per core, turns and quanta](network-runtime.md)
+- [Thread placement and the read tail](thread-placement.md)
+- [An executor for the tasks of databases](executor.md)
+- [Local disk reads and writes](disk-io.md)
+- [Data three times the memory, on one disk](disk-overload.md)
+- [Disk time and disk threads](disk-time.md)
+- [Whole files or blocks on the local disk](disk-block-cache.md)
+- [Downloads into a full local disk](disk-eviction.md)
+- [What a busy database writes to the local disk](disk-footprint.md)
+- [Cold caches, and reads through a move](cold-caches.md)
+
+## Layers and compaction
+
+- [Layer map and compaction](layer-map-and-compaction.md)
+- [Compaction of large and sparse databases](large-database-compaction.md)
+- [The index of a memory layer](memory-layer-index.md)
+- [How a layer proves its identity](layer-identity.md)
+- [Who may delete a shared layer](branches.md)
+
+## Commits
+
+- [Group commit](log-group-commit.md)
+- [Commit log checkpoints](log-checkpoints.md)
+- [The path of a small commit](small-commits.md)
+- [The log server](log-server.md)
+- [The owner and the sealer of a replicated log](log-replication.md)
+- [Streamed commits](streamed-commits.md)
+- [Lost stores, damaged logs and large commits](log-damage.md)
+
+## Memory and overload
+
+- [The server's heap](heap.md)
+- [Recovering a commit that is larger than memory](recovery-memory.md)
+- [One fair queue for every resource](scheduler.md)
+- [Isolation from floods and scans](isolation.md)
+- [Extreme inputs](extreme-inputs.md)
+
+## The controller and failover
+
+- [Catalog layout](catalog.md)
+- [Failure detection and the order of recovery](failure-detection.md)
+- [Exits and gray failures](gray-failures.md)
+- [Keeping the fleet stable under correlated failures](correlated-failures.md)
+- [What the first fleet runs changed](fleet-runs.md)
+- [Moving thousands of databases without stalling the rest](fleet-pacing.md)
+- [Rebalancing](rebalancing.md)
+- [Time that one wrong clock cannot change](cluster-time.md)
+- [Revoking tokens and reloading credentials](token-revocation.md)
+
+## Object storage, damage and recovery
+
+- [Digests, timeouts and the start-up probe of the S3 client](s3-transport.md)
+- [Review of the S3 client](s3-client-review.md)
+- [The write path of the object server](object-server-write-path.md)
+- [Torn, damaged and missing files in the object server](object-server-integrity.md)
+- [Binding nodes and clients to one store](store-binding.md)
+- [Refusals where the stored data cannot decide](ambiguous-evidence.md)
+- [Caveats that became mechanisms, and three that cannot](remaining-caveats.md)
+- [A copy of the manifest](manifest-copy.md)
+- [Catalog damage, recovery and finalization](catalog-damage-and-finalization.md)
+- [Backups](backups.md)
+
+## Clients and interfaces
+
+- [Cost of a request in the client](client-connection.md)
+- [Retries and resends in the client](client-retries.md)
+- [The client under overload](client-overload.md)
+- [The HTTP API is a client](http-api-over-the-client.md)
+- [Reads through Python and HTTP](python-and-http-reads.md)
+- [An import is ordinary commits](import-through-commits.md)
+- [Flags, variables and files from one definition](option-sources.md)
+- [The SQLite VFS](sqlite-vfs.md)
+- [A VFS that knows its connection](sqlite-connections.md)
+- [The SQLite write lock and its round trips](sqlite-write-lock.md)
+- [The latency of SQLite transactions](sqlite-latency.md)
+
+## Testing
+
+- [Deterministic simulation](simulation.md)
+- [Faults in real processes](process-faults.md)
+- [The independent check](independent-check.md)
+- [Mutation testing of the safety checks](mutation-testing.md)
+- [The race tests fail without their protections](removed-protections.md)
+- [Tests that had been weakened](weakened-tests.md)
+- [The soak test](soak.md)
+- [The workload runner](workload-runner.md)
+
+## Measurements of releases
+
+- [Measurements of release 0.1.0](measurements-0.1.0.md)
+- [Fleet measurements of release 0.1.0](fleet-measurements-0.1.0.md)
+- [What the fixes of 0.3.0 cost in latency](cost-of-the-0.3.0-fixes.md)
+
+## Accepted limits
+
+- [Offline guesses of the admin token, and unencrypted data](limit-admin-token-and-encryption.md)
+- [A misplaced catalog object of format level 1](limit-catalog-identity-at-level-1.md)
+- [Shared files and backups keep erased data](limit-erasure-of-shared-files-and-backups.md)
+- [A manifest that is put back after the finalization keeps its format](limit-manifest-put-back-after-finalization.md)
+- [A move or a deletion has no time limit while the store is down](limit-move-during-a-store-outage.md)
+- [Options that allow stale results](limit-options-that-allow-stale-results.md)
+- [The recovery of a very large commit takes minutes](limit-recovery-of-a-very-large-commit.md)
+- [Latency after a store outage, and the recovery times of a fleet](limit-recovery-times-after-faults.md)
+- [What a revocation cannot reach](limit-revocation-without-communication.md)
+- [What a shutdown cannot take back from the kernel](limit-shutdown-and-the-kernel.md)
+- [Stores that break an assumption](limit-store-properties.md)
+- [Tombstones and log headers are never deleted](limit-tombstones-and-log-headers.md)
+- [Two failures in one ensemble](limit-two-log-server-failures.md)
+- [Usage counters go back after a crash](limit-usage-counters-after-crash.md)
