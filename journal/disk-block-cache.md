@@ -64,5 +64,5 @@ A restart or a move loses the block files, since their index is only in memory. 
 
 ## Other capacity runs
 
-[docs/capacity.md](../docs/capacity.md) has the latest runs. In earlier builds, the p99 of bulk commits was 5.4 s in `many-databases`, while its small databases were flushed, and 1.5 s in `few-databases`.
+[docs/performance.md](../docs/performance.md#capacity) has the latest runs. In earlier builds, the p99 of bulk commits was 5.4 s in `many-databases`, while its small databases were flushed, and 1.5 s in `few-databases`.
 Several changes lie between those runs and the later ones, so the cause of the gain is not known. `large-server` first had 200,000 reads/s, at which its generator lagged by 0.4 s.
