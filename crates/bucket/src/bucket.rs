@@ -99,7 +99,7 @@ impl Bucket {
             upload_timer: Arc::default(),
             clock_observer: Arc::default(),
             list_page_size: MAX_KEYS_PER_REQUEST,
-            format_level: Arc::new(AtomicU32::new(FormatLevel::V1.0)),
+            format_level: Arc::new(AtomicU32::new(FormatLevel::MIN_WRITABLE.0)),
             cluster_id: Arc::default(),
             verifier: Arc::default(),
             pairing: None,

@@ -28,7 +28,6 @@ impl Leader {
         request_id: u64,
         fence: &Fence,
     ) -> Result<DatabaseInfo, ApiError> {
-        self.term.ensure_finalized("a branch")?;
         self.create_database_once(name, request_id, fence, |state| {
             let parent = state.select_database(parent)?;
             if parent.is_importing {

@@ -104,7 +104,7 @@ impl Leader {
         }
         let (id, grace_period_s) =
             (record.id, self.deletion_grace_period.as_secs_f64().ceil() as u64);
-        let is_recoverable = grace_period_s > 0 && self.term.is_finalized() && !record.is_importing;
+        let is_recoverable = grace_period_s > 0 && !record.is_importing;
         let operation = match mode {
             DeletionMode::Recoverable if record.is_being_deleted() => return Ok(id),
             DeletionMode::Recoverable if is_recoverable => {

@@ -126,8 +126,7 @@ impl Finalization<'_> {
         updates.buffer_unordered(SEAL_CONCURRENCY).try_collect().await
     }
 
-    /// Selects format version 3, unless a running server has the database. It does so with a token
-    /// generation for a hold that does not exist, which has no effect.
+    /// Stores the manifest at the latest level, unless a running server has the database.
     async fn fence_database(&self, id: DatabaseId) -> Result<(), ApiError> {
         let Term { bucket, catalog, .. } = self.term;
         let copy_version = find_latest_copy_version(bucket, id).await?;
@@ -139,7 +138,7 @@ impl Finalization<'_> {
         if copy_version > Some(stored.manifest.version) {
             return Ok(());
         }
-        while stored.manifest.hold_token_generations.is_empty() {
+        while !stored.manifest.format_level.is_finalized() {
             match &stored.manifest.ownership {
                 Ownership::Deleted => return Ok(()),
                 Ownership::Owned { server, log_id }
@@ -149,10 +148,8 @@ impl Finalization<'_> {
                 }
                 _ => {}
             }
-            let is_unused = |id: &u64| stored.manifest.version_holds.iter().all(|it| it.id != *id);
-            let hold_token_generations =
-                (0..).filter(is_unused).take(1).map(|id| (id, 0)).collect();
-            let manifest = Manifest { hold_token_generations, ..stored.manifest.clone() };
+            let manifest =
+                Manifest { format_level: FormatLevel::LATEST, ..stored.manifest.clone() };
             let (CasOutcome::Written(next) | CasOutcome::Conflict(next)) =
                 replace_manifest(bucket, &stored, manifest).await?;
             stored = next;

@@ -8,7 +8,7 @@ use pagestore_protocol::{
     CallHeader, Response, compute_call_digest,
     control::{ControllerRequest, DatabaseInfo, LogServerRequest},
 };
-use pagestore_types::{ApiError, DatabaseId, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseId};
 
 use crate::{catalog::Change, leader::Leader};
 
@@ -29,9 +29,7 @@ impl Leader {
     ) -> Result<(), ApiError> {
         let id = response.clone().decode_json::<DatabaseInfo>().ok().map(|info| info.id);
         let record = self.catalog.transact(|transaction| {
-            if transaction.required_level >= FormatLevel::V3 {
-                transaction.push(Change::PutCompletedCall(digest, id));
-            }
+            transaction.push(Change::PutCompletedCall(digest, id));
             Ok(())
         });
         record.await

@@ -14,7 +14,7 @@ use pagestore_protocol::{
     serve_requests,
 };
 use pagestore_store_identity::{StoreIdentity, VerificationError, wait_for_cluster};
-use pagestore_types::{ApiError, ProcessId, RetentionCondition, envelope::FormatLevel};
+use pagestore_types::{ApiError, ProcessId};
 use tokio::{runtime::Handle, sync::watch, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -292,12 +292,8 @@ impl Node {
             .with_admin_token(self.authenticator.clone());
         while let Some(leadership) = stop.run_until_cancelled(candidate.wait_for_leadership()).await
         {
-            let (store, mut state) = leadership?;
+            let (store, state) = leadership?;
             let (term, database_count) = (store.get_term(), state.databases.len());
-            if state.required_level < FormatLevel::V3 {
-                state.default_retention_version =
-                    RetentionCondition::compute_unstored_version(term);
-            }
             tracing::info!(term, database_count, "this controller is active");
             let leader = self.create_leader(Catalog::new(state, store.get_takeover_start_time()));
             self.leader.send_replace(Some(leader.clone()));

@@ -60,7 +60,7 @@ impl Leader {
             Err(error) if is_refusal(&error) => {
                 let change = Change::PutRefusedCall(digest, error.code, error.message.clone());
                 let record = self.catalog.transact(|transaction| {
-                    transaction.push_level_3_change(change);
+                    transaction.push(change);
                     Err(error)
                 });
                 record.await

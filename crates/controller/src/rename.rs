@@ -37,9 +37,6 @@ impl Leader {
             .map(|request_id| NamingRequest { request_id, name: new_name.clone() });
         let settings = update.owner_settings.unwrap_or_default();
         settings.limits.validate_values()?;
-        if settings.retention_s.is_some() && settings.limits != LimitsUpdate::default() {
-            self.term.ensure_finalized("a limit")?;
-        }
         let (renames, has_reservation) = (&self.routes.renames, settings != Default::default());
         // A refusal would leave the order of the attempts that reserve `new_name` to the callers'
         // backoff, in which one can starve.
@@ -62,9 +59,6 @@ impl Leader {
                 return Ok((record.clone(), None));
             }
             let record = check_rename(state, selector, new_name)?;
-            if record.name != *new_name {
-                self.term.ensure_finalized("a rename")?;
-            }
             state.ensure_no_reservation(|id, name| match (id == record.id, name == new_name) {
                 // A retry resumes the update.
                 (true, true) => !has_reservation || renames.is_reservation_in_use(id),
@@ -72,7 +66,7 @@ impl Leader {
             })?;
             if has_reservation {
                 record_changes(record.id)?;
-                state.set_reserved_name(record.id, Some(new_name.clone()));
+                state.push(Change::SetReservedName(record.id, Some(new_name.clone())));
             }
             let guard = renames.begin_attempt(record.id, has_reservation);
             Ok((record, Some(guard)))
@@ -124,7 +118,7 @@ impl Leader {
                 });
             }
             if let Some(request) = request {
-                transaction.push_level_3_change(Change::PutNamingRequest(request, id));
+                transaction.push(Change::PutNamingRequest(request, id));
             }
             guard.pending_name_version = None;
             guard.end_reservation(transaction);

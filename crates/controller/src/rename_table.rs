@@ -10,7 +10,7 @@ use pagestore_types::DatabaseId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::catalog::{CatalogState, Transaction};
+use crate::catalog::{CatalogState, Change, Transaction};
 
 /// It exceeds the time for which the HTTP API retries a call.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(12);
@@ -65,7 +65,7 @@ impl RenameTable {
 
     pub fn end_reservation(&self, transaction: &mut Transaction, id: DatabaseId) {
         self.0.lock().reservation_end_times.remove(&id);
-        transaction.set_reserved_name(id, None);
+        transaction.push(Change::SetReservedName(id, None));
     }
 
     pub fn record_interruption(&self, id: DatabaseId, name_version: u64) {

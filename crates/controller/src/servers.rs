@@ -163,7 +163,6 @@ impl ServerAdministration {
         fence: &Fence,
     ) -> Result<ClusterInfo, ApiError> {
         update.limits.validate_values()?;
-        self.term.ensure_finalized("a cluster default")?;
         let set_defaults = self.term.catalog.transact(|transaction| {
             let (mut defaults, version) =
                 (transaction.defaults, transaction.default_retention_version);
@@ -172,7 +171,7 @@ impl ServerAdministration {
             }
             fence.record_change(Setting::Defaults)?;
             if update.retention_s.is_some() {
-                transaction.push_level_3_change(Change::SetDefaultRetentionVersion(version + 1));
+                transaction.push(Change::SetDefaultRetentionVersion(version + 1));
             }
             defaults.retention_s = update.retention_s.unwrap_or(defaults.retention_s);
             update.limits.apply_to(&mut defaults.limits);

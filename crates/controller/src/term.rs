@@ -9,7 +9,7 @@ use pagestore_manifest::{
     CasOutcome, Manifest, get_manifest_key, read_existing_manifest, replace_manifest,
 };
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, DatabaseId, LogId, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseId, LogId};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -57,20 +57,6 @@ impl Term {
             stored = next;
         }
         ensure_purged(&stored.manifest).map(|()| stored.manifest)
-    }
-
-    pub fn is_finalized(&self) -> bool {
-        self.bucket.get_format_level().min(self.catalog.get_state().required_level)
-            >= FormatLevel::V2
-    }
-
-    pub fn ensure_finalized(&self, feature: &str) -> Result<(), ApiError> {
-        if !self.is_finalized() {
-            return Err(ApiError::invalid_argument(format!(
-                "{feature} needs format level 2; run `pagestore cluster finalize` first"
-            )));
-        }
-        Ok(())
     }
 
     /// Seals a log that the catalog lists as ended. Any other open log may belong to a process

@@ -27,9 +27,6 @@ impl TokenAdministration<'_> {
             let message = format!("ttl_s {ttl_s} must be from 1 to {MAX_TOKEN_TTL_S}");
             return Err(ApiError::invalid_argument(message));
         }
-        if oldest_lsn > Lsn::ZERO {
-            self.term.ensure_finalized("a token without history")?;
-        }
         let lookup = self.term.catalog.transact(|state| {
             state
                 .select_database(selector)
@@ -50,7 +47,6 @@ impl TokenAdministration<'_> {
         id: DatabaseId,
         token_generation: u64,
     ) -> Result<(), ApiError> {
-        self.term.ensure_finalized("revoking tokens")?;
         let revocation = self.term.catalog.transact(|transaction| {
             let current = transaction.select_database(&id.into())?.counters.token_generation;
             // The upper half is used one at a time, so that every generation has a successor.

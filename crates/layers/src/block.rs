@@ -13,7 +13,7 @@ use bytes::Bytes;
 use pagestore_manifest::{Extent, LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{
     CommitInfo, DatabaseId, Lsn, Operation, PageSize, Timestamp,
-    envelope::{FormatError, FormatLevel, StoredFormat, decode_body, encode_envelope},
+    envelope::{FormatError, StoredFormat, decode_body, encode_envelope},
     varint::read_varint,
 };
 use serde::{Deserialize, Serialize};
@@ -272,16 +272,6 @@ impl<Position> Summary<Position> {
     }
 }
 
-impl RunPosition {
-    /// Returns what may be stored of this position at `format_level`.
-    pub(crate) fn restrict_to_level(self, format_level: FormatLevel) -> Self {
-        match self {
-            Self::Image { .. } if format_level < FormatLevel::V3 => Self::Last,
-            position => position,
-        }
-    }
-}
-
 impl Summary {
     pub(crate) fn get_identity(&self) -> LayerIdentity {
         LayerIdentity { database_id: self.database_id, name: self.name, page_size: self.page_size }
@@ -367,11 +357,10 @@ impl IndexEntry {
         extent: Extent,
         has_image: bool,
         is_compressed: bool,
-        checksum_kind: ChecksumKind,
     ) -> Self {
         let flags = (u32::from(has_image) * HAS_IMAGE_FLAG)
             | (u32::from(is_compressed) * COMPRESSED_FLAG)
-            | (u32::from(checksum_kind == ChecksumKind::Xxh3) * XXH3_FLAG);
+            | XXH3_FLAG;
         Self {
             page: page.into(),
             first_lsn: first_lsn.0.into(),

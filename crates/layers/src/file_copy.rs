@@ -4,11 +4,11 @@ use bytes::Bytes;
 use pagestore_manifest::{Extent, ObjectName};
 use pagestore_types::{
     DatabaseId,
-    envelope::{FormatError, FormatLevel, StoredFormat},
+    envelope::{FormatError, StoredFormat},
 };
 
 use crate::{
-    Block, BlockAddress, ChecksumKind, LayerIdentity, Summary, block::SummaryV1,
+    Block, BlockAddress, ChecksumKind, LayerIdentity, RunPosition, Summary, block::SummaryV1,
     file_writer::TRAILER_MAGIC, visit_blocks,
 };
 
@@ -41,8 +41,10 @@ pub fn rename_layer_file(
 ) -> Result<(Extent, Bytes), FormatError> {
     Block::decode(summary_address, stored_summary, identity)?;
     let mut summary = Summary { database_id, name, ..Summary::decode(stored_summary)? };
-    // The result must be the same, and readable, at every format level that allows a restore.
-    summary.run_position = summary.run_position.map(|it| it.restrict_to_level(FormatLevel::V2));
+    // A restore reuses the uploads of one that release 0.3.0 has begun, which writes an image as version 2.
+    if let Some(position @ RunPosition::Image { .. }) = &mut summary.run_position {
+        *position = RunPosition::Last;
+    }
     let checksum_kind = summary_address.get_checksum_kind();
     let summary = match checksum_kind {
         ChecksumKind::Crc32c => SummaryV1(summary.with_run_position(())).encode(),

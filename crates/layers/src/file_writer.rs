@@ -5,17 +5,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use pagestore_manifest::{CommitRange, Extent, LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{
-    CommitInfo, DatabaseId, Lsn, Operation, PageSize,
-    envelope::{FormatLevel, StoredFormat},
-    varint::write_varint,
+    CommitInfo, DatabaseId, Lsn, Operation, PageSize, envelope::StoredFormat, varint::write_varint,
 };
 use zerocopy::IntoBytes;
 
 use crate::{
     ChecksumKind, Chunk, FileContent, IndexEntry, PageReplay, RunPosition, Shrink, Summary,
     block::{
-        CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES, SummaryV1,
-        compress_chunk,
+        CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES, compress_chunk,
     },
     page_filter::PageFilter,
     page_replay::ZEROS,
@@ -101,9 +98,6 @@ struct OpenChunk {
 /// Accepts operations sorted by page, and in log order within a page.
 pub struct LayerFileWriter {
     page_size: PageSize,
-    format_level: FormatLevel,
-    /// For chunks and the summary.
-    checksum_kind: ChecksumKind,
     /// `None` disables compression.
     compression_buffer: Option<Vec<u8>>,
     full_pieces: Vec<Bytes>,
@@ -118,15 +112,9 @@ pub struct LayerFileWriter {
 }
 
 impl LayerFileWriter {
-    pub fn new(page_size: PageSize, is_compressed: bool, format_level: FormatLevel) -> Self {
+    pub fn new(page_size: PageSize, is_compressed: bool) -> Self {
         Self {
             page_size,
-            format_level,
-            checksum_kind: if format_level >= FormatLevel::V2 {
-                ChecksumKind::Xxh3
-            } else {
-                ChecksumKind::Crc32c
-            },
             compression_buffer: is_compressed.then(Vec::new),
             full_pieces: Vec::new(),
             piece_offset: 0,
@@ -145,7 +133,7 @@ impl LayerFileWriter {
 
     /// Sets [`Summary::run_position`], which is [`RunPosition::Last`] by default.
     pub fn set_run_position(&mut self, run_position: RunPosition) {
-        self.run_position = run_position.restrict_to_level(self.format_level);
+        self.run_position = run_position;
     }
 
     pub fn get_byte_count(&self) -> usize {
@@ -188,7 +176,7 @@ impl LayerFileWriter {
     pub fn push_page(&mut self, page: u64, lsn: Lsn, data: &[u8]) -> usize {
         match find_nonzero_ranges(data) {
             Some(ranges) if ranges.is_empty() => 0,
-            Some(ranges) if self.format_level >= FormatLevel::V2 => {
+            Some(ranges) => {
                 let mut byte_count = size_of::<IndexEntry>();
                 for range in ranges {
                     byte_count += WRITE_HEADER_BYTES + range.len();
@@ -200,7 +188,7 @@ impl LayerFileWriter {
                 }
                 byte_count
             }
-            _ => {
+            None => {
                 self.push(page, lsn, Operation::Image { data });
                 data.len()
             }
@@ -239,15 +227,8 @@ impl LayerFileWriter {
         };
         let is_final_image = self.content.len() - offset == image_length && next_page != Some(page);
         let is_compressed = self.compress_from(offset);
-        let extent = self.get_extent_from(offset, self.checksum_kind);
-        let mut entry = IndexEntry::new(
-            page,
-            first_lsn,
-            extent,
-            image_length > 0,
-            is_compressed,
-            self.checksum_kind,
-        );
+        let extent = self.get_extent_from(offset, ChecksumKind::Xxh3);
+        let mut entry = IndexEntry::new(page, first_lsn, extent, image_length > 0, is_compressed);
         if is_final_image {
             entry.mark_as_final_image();
         }
@@ -342,15 +323,9 @@ impl LayerFileWriter {
             index_blocks,
             commit_blocks,
             shrinks: shrinks.into(),
-            run_position: (),
+            run_position: Some(self.run_position.clone()),
         };
-        let summary = match self.checksum_kind {
-            ChecksumKind::Crc32c => SummaryV1(summary).encode(),
-            ChecksumKind::Xxh3 => {
-                summary.with_run_position(Some(self.run_position.clone())).encode()
-            }
-        };
-        let summary = self.append_block(&summary, self.checksum_kind);
+        let summary = self.append_block(&summary.encode(), ChecksumKind::Xxh3);
         self.content.extend_from_slice(&summary.length.to_le_bytes());
         self.content.extend_from_slice(&TRAILER_MAGIC);
 

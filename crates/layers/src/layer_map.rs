@@ -330,15 +330,13 @@ mod tests {
     use std::panic::{AssertUnwindSafe, catch_unwind};
 
     use pagestore_manifest::ObjectName;
-    use pagestore_types::{
-        DatabaseId, Generation, LogId, Operation, Timestamp, envelope::FormatLevel,
-    };
+    use pagestore_types::{DatabaseId, Generation, LogId, Operation, Timestamp};
 
     use super::*;
     use crate::{CommitTable, LayerFileWriter};
 
     fn create_file(kind: LayerKind, page: u64, start_lsn: u64, end_lsn: u64) -> LayerDescriptor {
-        let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+        let mut file = LayerFileWriter::new(PageSize::MIN, false);
         file.push(page, Lsn(end_lsn), Operation::Image { data: &[1; 512] });
         let id = LayerId { log_id: LogId(1), sequence: end_lsn };
         let name = ObjectName { generation: Generation(1), id };

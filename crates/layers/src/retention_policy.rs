@@ -285,9 +285,7 @@ mod tests {
     use std::cell::Cell;
 
     use pagestore_manifest::{LayerDescriptor, LayerKind, ObjectName};
-    use pagestore_types::{
-        CommitInfo, DatabaseId, Generation, Operation, PageSize, envelope::FormatLevel,
-    };
+    use pagestore_types::{CommitInfo, DatabaseId, Generation, Operation, PageSize};
 
     use super::*;
     use crate::{CommitTable, LayerFileWriter};
@@ -307,7 +305,7 @@ mod tests {
     #[test]
     fn the_cost_of_a_collection_does_not_depend_on_the_partition_count() {
         let create_image = |page: u64, lsn: u64| {
-            let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+            let mut file = LayerFileWriter::new(PageSize::MIN, false);
             file.push_page(page, Lsn(lsn), &[1; 512]);
             let name = ObjectName {
                 generation: Generation(1),
@@ -337,7 +335,7 @@ mod tests {
     #[test]
     fn erasure_starts_with_the_partition_that_has_the_oldest_image() {
         let create_file = |kind, page: u64, lsns: (u64, u64)| {
-            let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+            let mut file = LayerFileWriter::new(PageSize::MIN, false);
             file.push_page(page, Lsn(lsns.1), &[1; 512]);
             let id = LayerId { log_id: LogId(1), sequence: page * 10 + lsns.1 };
             let name = ObjectName { generation: Generation(1), id };
@@ -365,7 +363,7 @@ mod tests {
     fn expired_empty_delta_between_recent_deltas_is_kept() {
         let create_commit = |lsn| CommitInfo { lsn: Lsn(lsn), time: Timestamp(0), page_count: 1 };
         let create_delta = |lsn: u64| {
-            let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+            let mut file = LayerFileWriter::new(PageSize::MIN, false);
             if lsn != 2 {
                 file.push(0, Lsn(lsn), Operation::Add { offset: 0, value: 1 });
             }
@@ -385,7 +383,7 @@ mod tests {
     fn expired_empty_delta_is_garbage_but_the_newest_empty_image_is_not() {
         let delta_kind = LayerKind::Delta { partition_start: 0 };
         for (kind, start_lsn, expected_count) in [(delta_kind, 0, 1), (LayerKind::Image, 1, 0)] {
-            let file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+            let file = LayerFileWriter::new(PageSize::MIN, false);
             let id = LayerId { log_id: LogId(1), sequence: 1 };
             let name = ObjectName { generation: Generation(1), id };
             let (lsns, table) = ((Lsn(start_lsn), Lsn(1)), CommitTable::default());

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_types::{
     BranchPoint, CommitInfo, DatabaseId, DatabaseSettings, Generation, Lsn, ServerAddress,
-    Timestamp, WriterEpoch, WriterEpochStart, WriterToken, envelope::FormatLevel,
+    Timestamp, WriterEpoch, WriterEpochStart, WriterToken,
 };
 
 use crate::{LayerDescriptor, LayerOrigin, Manifest, RESTORED_GENERATION, VersionHold};
@@ -60,6 +60,7 @@ impl Manifest {
         let CommitInfo { lsn, time, .. } = commit;
         let token = WriterToken(branch.id.0);
         Self {
+            format_level: self.format_level,
             flushed: commit,
             oldest_lsn: lsn,
             writer_epochs: vec![WriterEpochStart { epoch: branch.epoch, start_lsn: lsn, token }],
@@ -81,21 +82,18 @@ impl Manifest {
         database: NewDatabase,
         now: Timestamp,
         layers: impl Iterator<Item = &'a LayerDescriptor>,
-        format_level: FormatLevel,
     ) -> Self {
         let layers = Vec::from_iter(layers);
-        let &Self { oldest_lsn, branch_point, usage, schema_rewind_lsn, retention_version, .. } =
-            self;
+        let &Self { oldest_lsn, branch_point, usage, retention_version, .. } = self;
         let mut manifest = Self {
             oldest_lsn,
             branch_point,
             usage,
-            schema_rewind_lsn,
             retention_version,
             version_holds: self.version_holds.clone(),
             ..self.create_branch(database, self.flushed, layers.iter().copied())
         };
-        if let Some(point) = branch_point.filter(|_| format_level >= FormatLevel::V3) {
+        if let Some(point) = branch_point {
             manifest.earlier_ids = (layers.iter())
                 .filter(|layer| layer.end_lsn <= point.lsn && self.is_own_layer(layer))
                 // `origin_id` identifies the other layers of the last former id.
@@ -179,7 +177,7 @@ mod tests {
             let server = ServerAddress { id: "server".parse().unwrap(), address: "host:1".into() };
             let database = NewDatabase { id, server, epoch: WriterEpoch(1) };
             let layers = manifest.layers.iter().map(AsRef::as_ref);
-            manifest = manifest.create_undeleted(database, time, layers, FormatLevel::V3);
+            manifest = manifest.create_undeleted(database, time, layers);
         }
     }
 }

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use pagestore_bucket::Bucket;
 use pagestore_types::{
     DatabaseId, Lsn,
-    envelope::{FormatError, FormatLevel, StoredFormat},
+    envelope::{FormatError, StoredFormat},
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{Manifest, ManifestError, RESTORED_GENERATION, get_layer_prefix};
 
-/// An encoded manifest. Below format level 3, a copy is stored without this envelope.
+/// An encoded manifest. Below format level 3, a copy was stored without this envelope.
 #[derive(Serialize, Deserialize)]
 struct CopyEnvelope(Vec<u8>);
 
@@ -33,9 +33,8 @@ pub struct ManifestCopy {
 impl ManifestCopy {
     pub const MAGIC: [u8; 4] = *b"PSMC";
 
-    pub fn encode_manifest(manifest: &Manifest, level: FormatLevel) -> Bytes {
-        let content = manifest.encode();
-        if level < FormatLevel::V3 { content } else { CopyEnvelope(content.into()).encode() }
+    pub fn encode_manifest(manifest: &Manifest) -> Bytes {
+        CopyEnvelope(manifest.encode().into()).encode()
     }
 
     pub fn decode(content: &[u8]) -> Result<Self, FormatError> {
@@ -59,7 +58,7 @@ pub fn parse_copy_version(key: &str) -> Option<u64> {
 
 /// Stores a copy of `manifest`, which must have been stored.
 pub async fn store_copy(bucket: &Bucket, manifest: &Manifest) -> Result<(), ManifestError> {
-    let content = ManifestCopy::encode_manifest(manifest, bucket.get_format_level());
+    let content = ManifestCopy::encode_manifest(manifest);
     Ok(bucket.put(&get_copy_key(manifest.database_id, manifest.version), content).await?)
 }
 

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
 use pagestore_types::{
     DatabaseId,
-    envelope::{FormatError, StoredFormat},
+    envelope::{FormatError, FormatLevel, StoredFormat},
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ const LOAD_CONCURRENCY: usize = 64;
 /// An immutable object that lists layers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerList {
+    /// That of the manifest for which it was made. It selects the encoder.
+    pub format_level: FormatLevel,
     /// No other object in the cluster has this name, so it proves the identity of the content.
     pub name: ObjectName,
     pub layers: Vec<Arc<LayerDescriptor>>,
@@ -100,7 +102,13 @@ impl LayerCatalog {
         let spilled: Vec<_> = manifest.layers.drain(..spilled_list_count * list_length).collect();
         let new_lists: Vec<_> = spilled
             .chunks(list_length)
-            .map(|layers| Arc::new(LayerList { name: allocate_name(), layers: layers.to_vec() }))
+            .map(|layers| {
+                Arc::new(LayerList {
+                    format_level: manifest.format_level,
+                    name: allocate_name(),
+                    layers: layers.to_vec(),
+                })
+            })
             .collect();
         self.lists.extend_from_slice(&new_lists);
         manifest.layer_lists = self.lists.iter().map(|list| list.name).collect();

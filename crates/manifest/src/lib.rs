@@ -11,7 +11,6 @@ mod keys;
 mod layer_list;
 mod manifest;
 mod references;
-mod restored_settings;
 mod store;
 
 pub use branch::{

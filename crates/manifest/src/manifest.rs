@@ -6,8 +6,9 @@ use std::{
 };
 
 use pagestore_types::{
-    BranchPoint, CommitDigest, CommitInfo, DatabaseId, DatabaseName, DatabaseSettings, Generation,
-    LogId, Lsn, PageSize, ServerAddress, Timestamp, UsageCounters, WriterEpoch, WriterEpochStart,
+    BranchPoint, CommitDigest, CommitInfo, DatabaseId, DatabaseLimits, DatabaseName,
+    DatabaseSettings, Generation, LogId, Lsn, PageSize, ServerAddress, Timestamp, UsageCounters,
+    WriterEpoch, WriterEpochStart, envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,8 @@ pub struct DurabilityMark {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
+    /// Selects the encoder. No write lowers it, so it fences every release that lacks this level.
+    pub format_level: FormatLevel,
     pub database_id: DatabaseId,
     /// Increases with every write, so that no two versions have the same ETag.
     pub version: u64,
@@ -88,22 +91,22 @@ pub struct Manifest {
     pub name_version: u64,
     pub settings: DatabaseSettings,
     pub usage: UsageCounters,
-    /// The last flushed commits of the current epoch, in ascending order. Empty below format level 3.
+    /// The last flushed commits of the current epoch, in ascending order.
     pub commit_digests: Vec<CommitDigest>,
-    /// The token generation of each hold that a database token has taken, by the hold's id. Empty
-    /// below format level 3.
+    /// The token generation of each hold that a database token has taken, by the hold's id.
     pub hold_token_generations: BTreeMap<u64, u64>,
     /// In ascending order.
     pub durability_marks: Vec<DurabilityMark>,
-    /// No rewind above this LSN has replaced a SQLite schema. Zero if that is unknown, as below format level 3.
-    pub schema_rewind_lsn: Lsn,
     /// The former ids of an undeleted branch with layers that end at or below its branch point, unless
-    /// `origin_id` identifies those. Empty below format level 3.
+    /// `origin_id` identifies those.
     pub earlier_ids: BTreeSet<DatabaseId>,
-    /// Rises with every call that sets `retention_s`. Zero below format level 3.
+    /// Rises with every call that sets `retention_s`.
     pub retention_version: u64,
     /// The id of the key that has signed the token of each hold in `hold_token_generations`.
     pub hold_signing_key_ids: BTreeMap<u64, u32>,
+    /// This empty import has started with the settings of its backup, so the restore takes every
+    /// difference for the result of a call.
+    pub has_restored_settings: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,6 +126,7 @@ impl Manifest {
         successor: Option<ServerAddress>,
     ) -> Self {
         Self {
+            format_level: FormatLevel::MIN_WRITABLE,
             database_id,
             version: 0,
             generation: Generation::ZERO,
@@ -146,11 +150,21 @@ impl Manifest {
             commit_digests: Vec::new(),
             hold_token_generations: BTreeMap::new(),
             durability_marks: Vec::new(),
-            schema_rewind_lsn: Lsn::ZERO,
             earlier_ids: BTreeSet::new(),
             retention_version: 0,
             hold_signing_key_ids: BTreeMap::new(),
+            has_restored_settings: false,
         }
+    }
+
+    /// `self` must be the first manifest of an empty database.
+    pub fn set_restored_settings(&mut self, retention_s: Option<u64>, limits: DatabaseLimits) {
+        (self.retention_s, self.settings.limits) = (retention_s, limits);
+        self.has_restored_settings = true;
+    }
+
+    pub fn raise_format_level(&mut self, level: FormatLevel) {
+        self.format_level = self.format_level.max(level);
     }
 
     pub fn get_writer_epoch(&self) -> WriterEpoch {
@@ -198,6 +212,7 @@ impl Manifest {
     /// Turns this manifest into a tombstone that cannot be recovered.
     pub fn mark_deleted(&mut self) {
         *self = Self {
+            format_level: self.format_level,
             version: self.version,
             generation: self.generation,
             ownership: Ownership::Deleted,

@@ -81,7 +81,16 @@ fn decode_outcome(manifest: Manifest, outcome: WriteOutcome) -> Result<CasOutcom
             Ok(CasOutcome::Written(StoredManifest { manifest, object_version }))
         }
         WriteOutcome::Conflict(Some(object)) => {
-            decode_manifest(manifest.database_id, object).map(CasOutcome::Conflict)
+            let stored = decode_manifest(manifest.database_id, object)?;
+            // An earlier attempt of this write has other bytes if the level has risen since.
+            let format_level = stored.manifest.format_level;
+            let is_own_write = format_level < manifest.format_level
+                && stored.manifest == Manifest { format_level, ..manifest };
+            Ok(if is_own_write {
+                CasOutcome::Written(stored)
+            } else {
+                CasOutcome::Conflict(stored)
+            })
         }
         WriteOutcome::Conflict(None) => Err(ManifestError::Corrupt {
             key: get_manifest_key(manifest.database_id),
@@ -117,8 +126,9 @@ pub async fn read_manifest(
 /// Stores the first manifest of a database unless one exists, and then its copy.
 pub async fn create_manifest(
     bucket: &Bucket,
-    manifest: Manifest,
+    mut manifest: Manifest,
 ) -> Result<CasOutcome, ManifestError> {
+    manifest.raise_format_level(bucket.get_format_level());
     let outcome = bucket.create(&get_manifest_key(manifest.database_id), manifest.encode()).await?;
     let outcome = decode_outcome(manifest, outcome)?;
     let (CasOutcome::Written(stored) | CasOutcome::Conflict(stored)) = &outcome;
@@ -156,6 +166,7 @@ pub async fn replace_manifest(
     mut next: Manifest,
 ) -> Result<CasOutcome, ManifestError> {
     next.version = current.manifest.version + 1;
+    next.raise_format_level(current.manifest.format_level.max(bucket.get_format_level()));
     let key = get_manifest_key(next.database_id);
     let outcome = bucket.replace(&key, &current.object_version, next.encode()).await?;
     let outcome = decode_outcome(next, outcome)?;

@@ -8,17 +8,13 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_controller::{CatalogRecovery, CatalogRepair, ManifestSummary};
 use pagestore_manifest::{Manifest, Ownership, RESTORED_GENERATION, list_database_ids};
 use pagestore_platform::Environment;
-use pagestore_types::{
-    ClusterId, DatabaseId, DatabaseName, Generation, LogId, RetentionCondition, Secret,
-    envelope::FormatLevel,
-};
+use pagestore_types::{ClusterId, DatabaseId, DatabaseName, Generation, LogId, Secret};
 
 use crate::{
     Finding, Outcome, RecoveryError,
     branch_index::BranchIndex,
     database::{DatabaseRecovery, DatabaseRepair},
     logs::LogIndex,
-    skipped_scopes::SKIPPED_SCOPE_COUNT,
 };
 
 pub(crate) const DATABASE_CONCURRENCY: usize = 64;
@@ -139,21 +135,15 @@ impl ClusterRecovery {
         findings.extend(self.salvage_logs(&logs, &catalog, &manifests).await?);
 
         let generate_log_id = || LogId(self.environment.generate_u64());
-        if let Some(repair) = catalog.rebuild(&manifests.summaries, generate_log_id) {
-            if !repair.is_complete {
-                catalog.raise_default_retention_version(self.compute_min_retention_version());
-            }
+        let now = self.environment.get_wall_time();
+        if let Some(repair) = catalog.rebuild(&manifests.summaries, now, generate_log_id) {
             self.create_sealed_logs(&logs, catalog.list_logs()).await?;
             for key in catalog.list_replaced_keys() {
                 self.keep_copy(&key).await?;
             }
             let catalog_findings = describe_catalog_repair(&repair);
             self.store_findings(&catalog_findings).await?;
-            let (mut term, version) = catalog.find_last_term_and_version().await?;
-            if self.bucket.get_format_level() < FormatLevel::V3 {
-                term = self.skip_scopes("term", term, |_| SKIPPED_SCOPE_COUNT).await?;
-            }
-            catalog.store(term, version).await?;
+            catalog.store().await?;
             findings.extend(catalog_findings);
         }
         let subjects: BTreeSet<_> =
@@ -243,14 +233,6 @@ impl ClusterRecovery {
             }
         }
         Ok(index)
-    }
-
-    /// Returns the replacement of a lost retention version, which no delayed call can expect.
-    pub(crate) fn compute_min_retention_version(&self) -> u64 {
-        match self.bucket.get_format_level() >= FormatLevel::V3 {
-            true => RetentionCondition::compute_recovered_version(self.environment.get_wall_time()),
-            false => 0,
-        }
     }
 
     pub(crate) async fn keep_copy(&self, key: &str) -> Result<(), RecoveryError> {

@@ -214,9 +214,7 @@ fn has_last_page(layer: &LayerDescriptor, page_count: u64) -> bool {
 mod tests {
     use pagestore_layers::{CommitTable, LayerFileWriter, rebuild_descriptor};
     use pagestore_manifest::{LayerId, LayerKind, Manifest, ObjectName};
-    use pagestore_types::{
-        DatabaseId, Generation, LogId, Operation, Timestamp, envelope::FormatLevel,
-    };
+    use pagestore_types::{DatabaseId, Generation, LogId, Operation, Timestamp};
 
     use super::*;
     use crate::image_base::rebuild_from_images;
@@ -226,7 +224,7 @@ mod tests {
     /// The database has three pages at every LSN.
     fn create_layer(kind: LayerKind, pages: &[u64], lsns: &[u64]) -> StoredLayer {
         let (start_lsn, end_lsn) = (Lsn(lsns[0]), Lsn(lsns[lsns.len() - 1]));
-        let mut file = LayerFileWriter::new(PageSize::MIN, false, FormatLevel::LATEST);
+        let mut file = LayerFileWriter::new(PageSize::MIN, false);
         pages
             .iter()
             .for_each(|&page| file.push(page, end_lsn, Operation::Image { data: &[1; 512] }));

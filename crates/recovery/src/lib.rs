@@ -20,7 +20,6 @@ mod layer_selection;
 mod logs;
 mod markers;
 mod report;
-mod skipped_scopes;
 mod stored_findings;
 
 pub use cluster::ClusterRecovery;

@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 
 use pagestore_controller::CatalogRecovery;
 use pagestore_node::PROCESS_MARKER_PREFIX;
-use pagestore_store_identity::{CLUSTER_KEY, restore_markers};
+use pagestore_store_identity::{
+    CLUSTER_KEY, migrate_cluster, read_cluster_marker, restore_markers,
+};
 use pagestore_types::{ClusterId, envelope::FormatLevel};
 
 use crate::{ClusterRecovery, Finding, Outcome, RecoveryError};
@@ -42,6 +44,8 @@ impl ClusterRecovery {
             restored = restore_markers(&self.bucket, &self.environment, fallback).await?;
         }
         let (cluster_id, positions) = restored.ok_or(RecoveryError::NoCluster)?;
+        let marker = read_cluster_marker(&self.bucket, &self.environment).await?;
+        migrate_cluster(&self.bucket, &self.environment, marker.format_level).await?;
         let findings = Vec::from_iter(positions.into_iter().map(|position| {
             let problem = format!("it is missing or unreadable in {position}");
             Finding::new(Outcome::Repaired, CLUSTER_KEY, problem, &detail)

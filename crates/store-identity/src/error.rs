@@ -37,6 +37,13 @@ pub enum VerificationError {
         FormatLevel::LATEST.0
     )]
     UnsupportedLevel { required: FormatLevel },
+    #[error(
+        "the cluster is running at format level {}, and a rolling upgrade needs level {}; stop all \
+         its nodes and start them with this release, which migrates the cluster",
+        format_level.0,
+        FormatLevel::MIN_WRITABLE.0
+    )]
+    RunningAtEarlierLevel { format_level: FormatLevel },
     #[error("{position} is unusable: {defect}")]
     DefectiveStore { position: StorePosition, defect: StoreDefect },
     #[error(

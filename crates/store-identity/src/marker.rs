@@ -41,21 +41,16 @@ impl StoredFormat for ClusterMarker {
             let (required_level, format_level) = (FormatLevel::V1, FormatLevel::V1);
             Self { cluster_id, position, is_complete, nonce, required_level, format_level }
         };
-        (version == MarkerV1::FORMAT_VERSION).then(|| decode_body(body).map(convert))
+        (version == 1).then(|| decode_body(body).map(convert))
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct MarkerV1 {
     cluster_id: ClusterId,
     position: StorePosition,
     is_complete: bool,
     nonce: u64,
-}
-
-impl StoredFormat for MarkerV1 {
-    const MAGIC: [u8; 4] = ClusterMarker::MAGIC;
-    const FORMAT_VERSION: u32 = 1;
 }
 
 /// Reads the marker of the first store, and learns its format level.
@@ -147,15 +142,8 @@ impl<'a> Store<'a> {
         }
     }
 
-    /// Uses version 1 for as long as processes of release 0.1.0 may start.
     pub fn encode_marker(&self, marker: ClusterMarker) -> Bytes {
-        let ClusterMarker { cluster_id, position, is_complete, .. } = marker;
-        let nonce = self.environment.generate_u64();
-        if marker.required_level == FormatLevel::V1 {
-            MarkerV1 { cluster_id, position, is_complete, nonce }.encode()
-        } else {
-            ClusterMarker { nonce, ..marker }.encode()
-        }
+        ClusterMarker { nonce: self.environment.generate_u64(), ..marker }.encode()
     }
 
     pub fn decode_marker(&self, object: StoredObject) -> Result<(ClusterMarker, ObjectVersion)> {

@@ -8,7 +8,6 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     ApiError, Lsn, Operation, PageSize, Record, RecordError, Timestamp, WriterEpoch, WriterToken,
-    envelope::FormatLevel,
 };
 
 /// An atomic group of records. A read at L sees exactly the commits with `lsn <= L`.
@@ -57,19 +56,6 @@ impl Commit {
             record_count += 1;
         }
         Ok(record_count)
-    }
-
-    /// Checks that every release that runs at `format_level` can replay the records.
-    pub fn check_format_level(&self, format_level: FormatLevel) -> Result<(), ApiError> {
-        let mut records = self.batches.iter().flat_map(RecordBatch::iter).flatten();
-        if format_level < FormatLevel::V2
-            && let Some(index) = records.position(|record| record.operation == Operation::Discard)
-        {
-            return Err(ApiError::invalid_argument(format!(
-                "records[{index}]: a discard requires format level 2; run `pagestore cluster finalize`"
-            )));
-        }
-        Ok(())
     }
 }
 

@@ -15,15 +15,15 @@ pub struct RetentionCondition {
 }
 
 impl RetentionCondition {
-    /// Returns the first version of the attachment or term `scope_number`, which counts from 1, for a format level
-    /// that stores no version. Any earlier scope may have set the retention, so only the first begins at 0.
-    pub fn compute_unstored_version(scope_number: u64) -> u64 {
-        scope_number.saturating_sub(1) << CALL_COUNT_BITS
+    /// Returns a version above those of the first `scope_count` attachments or terms. Below format level 3,
+    /// each of them counted in memory, from its own start.
+    pub fn compute_version_after(scope_count: u64) -> u64 {
+        scope_count << CALL_COUNT_BITS
     }
 
     /// Returns a version above all those that were reported before `now`, for a recovery that has lost the last one.
     pub fn compute_recovered_version(now: Timestamp) -> u64 {
-        Self::compute_unstored_version(now.0 / 1_000_000)
+        Self::compute_version_after(now.0 / 1_000_000)
     }
 
     /// Returns whether `version` proves that a call has set the retention.

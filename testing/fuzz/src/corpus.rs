@@ -8,12 +8,14 @@ use crate::frames::{encode_requests, encode_responses};
 
 const FIXTURE_DIRECTORY: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates/cli/tests/fixtures/0.1.0/objects");
+const TAGGED_HEAD: &[u8] = include_bytes!("../../../crates/controller/fixtures/head-v4");
 
 /// Content by object key.
 pub(crate) static CORPUS: LazyLock<BTreeMap<String, Bytes>> = LazyLock::new(|| {
     let mut corpus = BTreeMap::from([
         ("frames/requests".to_owned(), encode_requests()),
         ("frames/responses".to_owned(), encode_responses()),
+        ("catalog/tagged-head".to_owned(), Bytes::from_static(TAGGED_HEAD)),
     ]);
     let mut paths = vec![Path::new(FIXTURE_DIRECTORY).to_owned()];
     while let Some(path) = paths.pop() {

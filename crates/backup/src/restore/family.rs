@@ -253,6 +253,7 @@ impl Restorer {
         };
         let RestoredSettings { retention_s, limits } = self.select_settings(source);
         let mut manifest = Manifest {
+            format_level: self.cluster.bucket.get_format_level(),
             generation: RESTORED_GENERATION,
             flushed: source.flushed,
             oldest_lsn: source.oldest_lsn,
@@ -272,7 +273,7 @@ impl Restorer {
 
 /// Returns `restored` with the changes that calls have made to the empty `import`.
 fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
-    let retention_s = if import.has_restored_settings()
+    let retention_s = if import.has_restored_settings
         || RetentionCondition::is_raised_by_call(import.retention_version)
     {
         import.retention_s
@@ -296,7 +297,7 @@ fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
         hold_signing_key_ids: import.hold_signing_key_ids.clone(),
         ..restored.clone()
     };
-    if !import.has_restored_settings() {
+    if !import.has_restored_settings {
         manifest.settings.limits = import.settings.limits.with_defaults(restored.settings.limits);
     }
     manifest.retain_holds(|hold| hold.lsn >= restored.oldest_lsn);

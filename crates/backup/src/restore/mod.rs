@@ -43,8 +43,9 @@ impl BackupStore {
             return Err(ApiError::invalid_argument("new_name requires database"));
         }
         let cluster_info = cluster.client.get_cluster().await?;
-        if cluster_info.format_level < FormatLevel::V2 {
-            let message = "a restore needs a finalized cluster; run `pagestore cluster finalize`";
+        if cluster_info.format_level < FormatLevel::MIN_WRITABLE {
+            let message =
+                "a restore needs format level 3 or above; run `pagestore cluster finalize`";
             return Err(ApiError::invalid_argument(message));
         }
         cluster.verify_identity(&cluster_info, &self.environment).await?;

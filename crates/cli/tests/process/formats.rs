@@ -18,14 +18,18 @@ use std::{
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_client::{Client, ClientConfig, DatabaseName, Lsn};
 use pagestore_local_cluster::{Node, Role};
-use pagestore_manifest::{LayerId, LayerList, Manifest, ObjectName};
+use pagestore_manifest::{LayerId, LayerList, Manifest, ManifestCopy, ObjectName};
 use pagestore_object_server::list_stored_objects;
 use pagestore_store_identity::CLUSTER_KEY;
 use pagestore_types::{ErrorCode, compute_checksum, envelope::StoredFormat};
 use serde_json::{Value, json};
 
-use crate::support::{
-    PAGE_SIZE, TestCluster, create_command, encode_base64, expect_failure, list_files, wait_until,
+use crate::{
+    recovery::create_recovery_command,
+    support::{
+        PAGE_SIZE, TestCluster, create_command, encode_base64, expect_failure, expect_success,
+        list_files, wait_until,
+    },
 };
 
 const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -171,11 +175,22 @@ fn list_port_replacements(cluster: &TestCluster) -> Vec<[Vec<u8>; 2]> {
 }
 
 fn replace_in_envelope(mut content: Vec<u8>, replacements: &[[Vec<u8>; 2]]) -> Vec<u8> {
-    for [old, new] in replacements {
-        while let Some(start) = content.windows(old.len()).position(|window| window == old) {
-            content[start..start + old.len()].copy_from_slice(new);
-            update_checksum(&mut content);
+    if content.starts_with(&ManifestCopy::MAGIC) {
+        let manifest = ManifestCopy::decode(&content).unwrap().manifest.encode();
+        let manifest = Manifest::decode(&replace_in_envelope(manifest.into(), replacements));
+        return ManifestCopy::encode_manifest(&manifest.unwrap()).into();
+    }
+    if [b"PSMF", b"PSCH", b"PSCC"].iter().any(|magic| content.starts_with(*magic)) {
+        let range = 12..content.len() - 4;
+        let mut fields =
+            lz4_flex::block::decompress_size_prepended(&content[range.clone()]).unwrap();
+        for [old, new] in replacements {
+            while let Some(start) = fields.windows(old.len()).position(|window| window == old) {
+                fields[start..start + old.len()].copy_from_slice(new);
+            }
         }
+        content.splice(range, lz4_flex::block::compress_prepend_size(&fields));
+        update_checksum(&mut content);
     }
     content
 }
@@ -192,7 +207,13 @@ async fn create_layer_list(bucket: &Bucket, database_id: &str) {
     let layer = manifest.layers.remove(0);
     let name = ObjectName { id: LayerId { sequence: 1000, ..layer.name.id }, ..layer.name };
     let list_key = LayerList::get_key(manifest.database_id, name);
-    bucket.put(&list_key, LayerList { name, layers: vec![layer] }.encode()).await.unwrap();
+    bucket
+        .put(
+            &list_key,
+            LayerList { format_level: manifest.format_level, name, layers: vec![layer] }.encode(),
+        )
+        .await
+        .unwrap();
     manifest.layer_lists.push(name);
     bucket.put(&key, manifest.encode()).await.unwrap();
 }
@@ -237,8 +258,7 @@ async fn verify_fixture(directory: &Path) {
     ] {
         assert!(keys.iter().any(|key| key.contains(kind)), "no {kind} among {keys:#?}");
     }
-    let expected: BTreeMap<String, Value> =
-        serde_json::from_slice(&fs::read(directory.join("answers.json")).unwrap()).unwrap();
+    let expected = read_answers(directory);
     let (cluster, _) = load_fixture(directory).await;
     start_stopped_nodes(&cluster).await;
     // A later release may add fields to a response.
@@ -251,6 +271,10 @@ async fn verify_fixture(directory: &Path) {
         }
     };
     assert_answers().await;
+    // Only a cluster of the previous release waits for the command, since it can be rolled back.
+    let expected_level = if directory.ends_with("0.3.0") { 3 } else { 4 };
+    let result = cluster.run_json_command("cluster finalize").await;
+    assert_eq!(result, json!({"previous_format_level": expected_level, "format_level": 4}));
     for name in DATABASE_NAMES {
         cluster.run_command(&format!("db compact {name}")).await;
     }
@@ -273,6 +297,26 @@ async fn every_committed_fixture_is_readable() {
     for entry in entries {
         verify_fixture(&entry.unwrap().path()).await;
     }
+}
+
+#[tokio::test]
+async fn every_committed_fixture_is_recovered_from_the_loss_of_a_manifest() {
+    for entry in fs::read_dir(FIXTURES_DIRECTORY).unwrap() {
+        let directory = entry.unwrap().path();
+        let (cluster, bucket) = load_fixture(&directory).await;
+        let expected = read_answers(&directory);
+        let id = expected["crashed"]["id"].as_str().unwrap();
+        bucket.delete(&[format!("databases/{id}/manifest")]).await.unwrap();
+        expect_success(&mut create_recovery_command(&cluster, "")).await;
+        start_stopped_nodes(&cluster).await;
+        for (question, answer) in record_answers(&cluster).await {
+            assert_eq!(answer["checksum"], expected[&question]["checksum"], "{question}");
+        }
+    }
+}
+
+fn read_answers(directory: &Path) -> BTreeMap<String, Value> {
+    serde_json::from_slice(&fs::read(directory.join("answers.json")).unwrap()).unwrap()
 }
 
 #[test]

@@ -3,10 +3,21 @@
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_local_cluster::Role;
 use serde_json::{Value, json};
+use tokio::process::Command;
 
 use crate::support::{TestCluster, create_command, expect_failure, expect_success};
 
 const LOG_BUCKET: &str = "commit-logs";
+
+pub(crate) fn create_recovery_command(cluster: &TestCluster, flags: &str) -> Command {
+    let url = cluster.processes.get_node(Role::ObjectServer, 0).get_url();
+    let secrets = cluster.processes.get_secrets();
+    let mut command = create_command(&format!("cluster recover --s3-endpoints {url} {flags}"));
+    command.env("PAGESTORE_S3_ACCESS_KEY_ID", &secrets.access_key_id);
+    command.env("PAGESTORE_S3_SECRET_ACCESS_KEY", &secrets.secret_access_key);
+    command.env("PAGESTORE_ADMIN_TOKEN", &cluster.token);
+    command
+}
 
 #[tokio::test]
 async fn one_command_recovers_everything_flushed_after_the_log_bucket_is_lost() {
@@ -26,13 +37,7 @@ async fn one_command_recovers_everything_flushed_after_the_log_bucket_is_lost() 
     let url = cluster.processes.get_node(Role::ObjectServer, 0).get_url();
     let secrets = cluster.processes.get_secrets();
     let create_recovery = |flags: &str| {
-        let mut command = create_command(&format!(
-            "cluster recover --s3-endpoints {url} --s3-log-bucket {LOG_BUCKET} {flags}"
-        ));
-        command.env("PAGESTORE_S3_ACCESS_KEY_ID", &secrets.access_key_id);
-        command.env("PAGESTORE_S3_SECRET_ACCESS_KEY", &secrets.secret_access_key);
-        command.env("PAGESTORE_ADMIN_TOKEN", &cluster.token);
-        command
+        create_recovery_command(&cluster, &format!("--s3-log-bucket {LOG_BUCKET} {flags}"))
     };
     expect_failure(&mut create_recovery("--dry-run"), "stop all controllers").await;
 

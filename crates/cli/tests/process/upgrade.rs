@@ -9,15 +9,9 @@ use crate::support::{EXECUTABLE, TestCluster, expect_failure, wait_until};
 
 const DATABASE_NAMES: [&str; 3] = ["a", "b", "c"];
 /// What an old process reports when it reads the finalized cluster marker, or the catalog head.
-const VERSION_ERRORS: [[&str; 2]; 2] = [
-    [
-        "format version 2 is not supported; this release reads version 1",
-        "format version 3 is not supported; this release reads version 1",
-    ],
-    [
-        "finalized at format level 3, but this release supports only level 2",
-        "format version 3 is not supported; this release reads version 2",
-    ],
+const VERSION_ERRORS: [&str; 2] = [
+    "finalized at format level 4, but this release supports only level 3",
+    "format version 4 is not supported; this release reads version 3",
 ];
 
 /// Each node runs the target of its own link in `directory`.
@@ -45,7 +39,7 @@ async fn commit_and_verify(cluster: &TestCluster, last_lsn: &mut u64) {
 }
 
 #[tokio::test]
-#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.1.0 or 0.2.0"]
+#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.3.0"]
 async fn upgrade_rollback_and_finalization_keep_every_commit() {
     let previous = &std::env::var("PREVIOUS_RELEASE").expect("PREVIOUS_RELEASE is not set");
     let links = tempfile::tempdir().unwrap();
@@ -69,8 +63,6 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
     for (index, name) in DATABASE_NAMES.into_iter().enumerate() {
         cluster.create_database(name, &format!("server-{index}")).await;
     }
-    // Release 0.1.0 states no level.
-    let previous_level = cluster.get("/v1/cluster").await["format_level"].as_u64().unwrap_or(1);
     let mut last_lsn = 0;
     let mut restart_node = async |node: &Node, executable: &str, is_crash: bool| {
         let _status = if is_crash { node.kill().await } else { node.stop().await }.unwrap();
@@ -108,13 +100,12 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
     })
     .await;
     let result = cluster.run_json_command("cluster finalize").await;
-    assert_eq!(result, json!({"previous_format_level": previous_level, "format_level": 3}));
+    assert_eq!(result, json!({"previous_format_level": 3, "format_level": 4}));
     old_server.send_signal(Signal::CONT).unwrap();
     for node in [old_server, old_standby] {
         wait_until("the old process exits", async || (!node.is_running()).then_some(())).await;
         let log = node.read_log_tail();
-        let errors = VERSION_ERRORS[previous_level as usize - 1];
-        assert!(errors.iter().any(|error| log.contains(error)), "{log}");
+        assert!(VERSION_ERRORS.iter().any(|error| log.contains(error)), "{log}");
         assert!(node.start().await.is_err());
         select_executable(links.path(), node.get_id(), EXECUTABLE);
         node.start().await.unwrap();

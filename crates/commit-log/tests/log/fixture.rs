@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use pagestore_bucket::{
-    Bucket, Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter, RequestKind,
+    Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter, RequestKind,
 };
 use pagestore_commit_log::{
     CommitLog, Coverage, DurabilityTicket, EntryReader, LogConfig, LogEntry, LogError, LogPayload,
@@ -87,8 +87,6 @@ pub struct Fixture {
     pub store: MemoryStore,
     pub network: SimulatedNetwork,
     pub environment: Environment,
-    /// The store client of `log`, named `owner`. Its format level is 1 until a test raises it.
-    pub bucket: Bucket,
     pub log: CommitLog,
 }
 
@@ -105,10 +103,8 @@ impl Fixture {
         create_cluster_at_level(&store.connect(), &environment, FormatLevel::LATEST).await.unwrap();
         let server_id = "server".parse().unwrap();
         let bucket = store.connect_as("owner");
-        let log = CommitLog::create(bucket.clone(), environment.clone(), server_id, config)
-            .await
-            .unwrap();
-        Self { store, network, environment, bucket, log }
+        let log = CommitLog::create(bucket, environment.clone(), server_id, config).await.unwrap();
+        Self { store, network, environment, log }
     }
 
     pub fn append(&self, database_id: DatabaseId, payload: LogPayload) -> DurabilityTicket {

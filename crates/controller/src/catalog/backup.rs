@@ -15,6 +15,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use pagestore_bucket::{Bucket, BucketError};
 use pagestore_platform::Backoff;
+use pagestore_types::envelope::StoredFormat;
 use tokio::{sync::watch, time::sleep};
 
 use super::{
@@ -108,7 +109,7 @@ pub(super) async fn run_backups(
 impl BackupWriter {
     async fn copy_catalog(&mut self, head: &Head) -> Result<(), CatalogError> {
         let bucket = &self.reader.bucket;
-        bucket.put(&head.get_backup_key(), head.encode_compatibly()).await?;
+        bucket.put(&head.get_backup_key(), head.encode()).await?;
         self.progress.send_modify(|progress| progress.copied_version = head.version);
         if self.head_count.is_multiple_of(MAX_BACKUP_HEAD_COUNT) {
             let is_obsolete =

@@ -15,6 +15,7 @@ use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
 use pagestore_protocol::Authenticator;
 use pagestore_store_identity::{VerificationError, read_cluster_marker};
+use pagestore_types::{RetentionCondition, envelope::FormatLevel};
 use tokio::time::sleep;
 
 use super::{
@@ -145,10 +146,17 @@ impl Candidate {
             sleep(REFUSED_TAKEOVER_DELAY).await;
             return Err(CatalogError::Superseded);
         }
-        if required_level > state.required_level {
-            state.apply(Change::RequireFormatLevel(required_level));
-            head.tail.push(Change::RequireFormatLevel(required_level));
+        let mut changes = Vec::new();
+        // Below level 3, each term counted the versions of the default retention in memory.
+        if state.required_level < FormatLevel::MIN_WRITABLE {
+            let version = RetentionCondition::compute_version_after(stored.head.term);
+            changes.push(Change::SetDefaultRetentionVersion(version));
         }
+        if state.required_level < required_level {
+            changes.push(Change::RequireFormatLevel(required_level));
+        }
+        changes.iter().for_each(|change| state.apply(change.clone()));
+        head.tail.extend(changes);
         let store =
             CatalogStore::take_over(reader, &self.environment, stored, head, &state).await?;
         Ok((store, state))

@@ -31,9 +31,9 @@ impl CatalogError {
     }
 
     pub(crate) fn from_format_error(key: &str, source: FormatError) -> Self {
-        match source {
-            FormatError::UnsupportedVersion { .. } => Self::Unsupported { key: key.into(), source },
-            _ => Self::damaged(key, source),
+        match source.is_unsupported() {
+            true => Self::Unsupported { key: key.into(), source },
+            false => Self::damaged(key, source),
         }
     }
 }

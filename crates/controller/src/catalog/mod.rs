@@ -42,7 +42,7 @@ pub(crate) use format::{
 };
 use lease::{LEASE_DURATION, LeaseStart};
 pub(crate) use naming_requests::NamingRequest;
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, LogId, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseId, LogId};
 use parking_lot::Mutex;
 pub use recovery::{CatalogRecovery, CatalogRepair, ManifestSummary};
 pub(crate) use state::CatalogState;
@@ -108,21 +108,6 @@ impl Transaction {
     pub fn push(&mut self, change: Change) {
         self.state.apply(change.clone());
         self.changes.push(change);
-    }
-
-    /// Pushes a change of format level 3. Below that level it is not stored, and lasts for this term.
-    pub fn push_level_3_change(&mut self, change: Change) {
-        match self.required_level >= FormatLevel::V3 {
-            true => self.push(change),
-            false => self.state.apply(change),
-        }
-    }
-
-    pub fn set_reserved_name(&mut self, id: DatabaseId, name: Option<DatabaseName>) {
-        match Change::encode_reservation(self.required_level, id, name.clone()) {
-            Some(change) => self.push(change),
-            None => self.state.apply(Change::SetReservedName(id, name)),
-        }
     }
 
     /// Makes the record of a database, if there is one, follow the `name_version` of its manifest.

@@ -60,28 +60,21 @@ impl NamingRequests {
 
 #[cfg(test)]
 mod tests {
-    use pagestore_types::envelope::FormatLevel;
-
     use super::*;
     use crate::catalog::{CatalogState, Change};
 
     #[test]
-    fn a_snapshot_has_the_latest_requests_from_level_3_on() {
+    fn a_snapshot_has_the_latest_requests() {
         let create_request =
             |index| NamingRequest { request_id: index as u64, name: "orders".parse().unwrap() };
         let mut state = CatalogState::default();
         for index in 0..=MAX_REQUEST_COUNT {
             state.apply(Change::PutNamingRequest(create_request(index), DatabaseId(index as u128)));
         }
-        for (level, expected_id) in
-            [(FormatLevel::V2, None), (FormatLevel::V3, Some(DatabaseId(1)))]
-        {
-            state.apply(Change::RequireFormatLevel(level));
-            let mut restored = CatalogState::default();
-            state.iter_snapshot().for_each(|change| restored.apply(change));
-            let ids = [0, 1]
-                .map(|index| restored.naming_requests.get_database_id(&create_request(index)));
-            assert_eq!(ids, [None, expected_id]);
-        }
+        let mut restored = CatalogState::default();
+        state.iter_snapshot().for_each(|change| restored.apply(change));
+        let ids =
+            [0, 1].map(|index| restored.naming_requests.get_database_id(&create_request(index)));
+        assert_eq!(ids, [None, Some(DatabaseId(1))]);
     }
 }

@@ -51,7 +51,7 @@ impl CatalogReader {
     ) -> Result<VerifiedChunk, CatalogError> {
         let content =
             self.bucket.get(&key).await?.ok_or_else(|| CatalogError::missing(&key))?.content;
-        let Chunk { identity, changes } = Chunk::decode(&content)
+        let Chunk { identity, changes, .. } = Chunk::decode(&content)
             .map_err(|error| CatalogError::from_format_error(&key, error))?;
         self.check_cluster_id(&key, identity.map(|identity| identity.cluster_id))?;
         if let Some(identity) = identity.filter(|identity| identity.name != reference.name) {

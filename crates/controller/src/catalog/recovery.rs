@@ -8,7 +8,8 @@ use std::{
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
 use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion};
 use pagestore_types::{
-    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress,
+    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, RetentionCondition, ServerAddress,
+    Timestamp,
     envelope::{FormatLevel, StoredFormat},
 };
 use tokio::time::sleep;
@@ -23,7 +24,7 @@ use super::{
         parse_backup_version,
     },
     reader::CatalogReader,
-    store::{encode_chunks, get_stored_cluster_id},
+    store::encode_chunks,
 };
 
 /// Lease renewals are not backed up. This exceeds decades of them, so a rebuilt head is newer than
@@ -272,9 +273,9 @@ impl CatalogRecovery {
         }
     }
 
-    pub fn raise_default_retention_version(&mut self, min_version: u64) {
-        let version = self.state.default_retention_version.max(min_version);
-        self.state.apply(Change::SetDefaultRetentionVersion(version));
+    /// Returns whether no later release than 0.1.0 has been required. Such a catalog may have no backup.
+    pub fn is_at_level_1(&self) -> bool {
+        self.state.required_level == FormatLevel::V1
     }
 
     /// Returns the logs that must have a header.
@@ -295,6 +296,7 @@ impl CatalogRecovery {
     pub fn rebuild(
         &mut self,
         manifests: &BTreeMap<DatabaseId, ManifestSummary>,
+        now: Timestamp,
         mut generate_log_id: impl FnMut() -> LogId,
     ) -> Option<CatalogRepair> {
         let (damaged_key, reason) = self.damage.clone()?;
@@ -330,6 +332,11 @@ impl CatalogRecovery {
             }
         }
         self.state.apply(Change::RequireFormatLevel(self.reader.bucket.get_format_level()));
+        // The last version is lost, or was counted in memory.
+        if !is_complete || old_state.required_level < FormatLevel::MIN_WRITABLE {
+            let version = RetentionCondition::compute_recovered_version(now);
+            self.state.default_retention_version = old_state.default_retention_version.max(version);
+        }
 
         let listed_ids = old_state.databases.keys().filter(|id| !deleted.contains_key(id));
         let ids: BTreeSet<_> = listed_ids.chain(live.keys().copied()).copied().collect();
@@ -408,7 +415,7 @@ impl CatalogRecovery {
     }
 
     /// Returns the highest term and the highest version of the head that any object shows.
-    pub async fn find_last_term_and_version(&self) -> Result<(u64, u64), CatalogError> {
+    async fn find_last_term_and_version(&self) -> Result<(u64, u64), CatalogError> {
         let Head { mut term, mut version, .. } = self.base.clone().unwrap_or_default();
         let backups = self.reader.bucket.list(BACKUP_PREFIX).await?;
         for key in backups.iter().map(|object| &object.key).chain(&self.chunk_keys) {
@@ -419,21 +426,22 @@ impl CatalogRecovery {
     }
 
     /// Stores the rebuilt catalog in new chunks. Fails if the head has changed since it was loaded.
-    /// The arguments are at least the result of [`Self::find_last_term_and_version`].
-    pub async fn store(&self, last_term: u64, last_version: u64) -> Result<(), CatalogError> {
+    pub async fn store(&self) -> Result<(), CatalogError> {
+        let (last_term, last_version) = self.find_last_term_and_version().await?;
         let bucket = &self.reader.bucket;
         let (term, version) = (last_term + 1, last_version + VERSION_INCREMENT);
-        let cluster_id = get_stored_cluster_id(&self.reader, &self.state);
+        let cluster_id = self.reader.cluster_id;
         let required_level = self.state.required_level;
-        let mut head = Head { cluster_id, term, version, required_level, ..Head::default() };
+        let mut head =
+            Head { cluster_id: Some(cluster_id), term, version, required_level, ..Head::default() };
         let changes: Vec<_> = self.state.iter_snapshot().collect();
         for (reference, content) in
-            encode_chunks(cluster_id, ChunkName { term, sequence: 0 }, &changes)
+            encode_chunks(cluster_id, required_level, ChunkName { term, sequence: 0 }, &changes)
         {
             bucket.put(&reference.name.get_key(), content).await?;
             head.chunks.push(reference);
         }
-        let content = head.encode_compatibly();
+        let content = head.encode();
         let outcome = match &self.head_object {
             Some(object) => bucket.replace(HEAD_KEY, &object.version, content).await?,
             None => bucket.create(HEAD_KEY, content).await?,

@@ -32,37 +32,34 @@ const MAX_CANCELLED_MOVE_COUNT: usize = 4096;
 pub(crate) struct CatalogState {
     pub databases: OrdMap<DatabaseId, Arc<DatabaseRecord>>,
     pub servers: OrdMap<ServerId, ServerRecord>,
-    /// A new leader needs them for the servers that it never hears from. Empty below format level 3.
+    /// A new leader needs them for the servers that it never hears from.
     pub server_zones: OrdMap<ServerId, Zone>,
     /// New servers that do not have their share of the databases yet.
     pub filling_servers: OrdSet<ServerId>,
     pub deleted: DeletedDatabases,
     /// Why the most recent abandoned creations have failed. A snapshot omits them.
     pub creation_errors: Vector<(DatabaseId, ApiError)>,
-    /// Below format level 3 they are not stored, and last for one term.
     pub naming_requests: NamingRequests,
     pub defaults: DatabaseDefaults,
-    /// Below format level 3 it lasts for one term.
     pub default_retention_version: u64,
-    /// The latest calls with an idempotency key that have succeeded, oldest first. Empty below format level 3.
+    /// The latest calls with an idempotency key that have succeeded, oldest first.
     pub completed_calls: Vector<(u128, Option<DatabaseId>)>,
-    /// The latest refusals of calls with a `request_id` or an idempotency key, oldest first. Below format
-    /// level 3 they last for one term.
+    /// The latest refusals of calls with a `request_id` or an idempotency key, oldest first.
     pub refused_calls: Vector<(u128, ApiError)>,
     /// The latest moves that have ended without reaching their destination, oldest first. That server may
     /// still be prefetching.
     pub cancelled_moves: Vector<(DatabaseId, ServerId)>,
     /// Purged databases whose objects may still exist.
     pub pending_purges: OrdSet<DatabaseId>,
-    /// The new ids of those that have been undeleted. Below format level 3 they last for one term.
+    /// The new ids of those that have been undeleted.
     pub undeleted_ids: OrdMap<DatabaseId, DatabaseId>,
     pub retired_logs: OrdSet<LogId>,
     /// The most recently trimmed logs, oldest first.
     pub trimmed_logs: Vector<LogId>,
     pub is_rebalance_paused: bool,
-    /// The recently rebalanced databases. Below format level 3 they last for one term.
+    /// The recently rebalanced databases.
     pub rebalance_times: OrdMap<DatabaseId, Timestamp>,
-    /// The new names of unfinished updates. At format level 1 they last for one term.
+    /// The new names of unfinished updates.
     pub reserved_names: OrdMap<DatabaseId, DatabaseName>,
     /// The level that every node must support, and in whose formats the catalog is stored.
     pub required_level: FormatLevel,
@@ -81,8 +78,8 @@ pub(crate) struct CatalogState {
 
 impl CatalogState {
     pub fn apply(&mut self, change: Change) {
-        match change.decode_reservation() {
-            Change::PutDatabase(record) | Change::PutDatabaseWithCounters(record, _) => {
+        match change {
+            Change::PutDatabase(record) => {
                 let previous = self.databases.insert(record.id, record.clone());
                 self.update_indexes(record.id, previous.as_deref(), Some(&record));
                 if let Some(server) = previous.as_ref().and_then(|it| it.get_prefetching_server())
@@ -185,11 +182,27 @@ impl CatalogState {
     /// Returns changes that turn an empty catalog into this one.
     pub fn iter_snapshot(&self) -> impl Iterator<Item = Change> {
         let put_log = |state| move |&id| Change::PutEndedLog(id, state);
-        let required_level = Some(self.required_level).filter(|level| *level > FormatLevel::V1);
         let defaults = Some(self.defaults).filter(|defaults| *defaults != Default::default());
         let retention_version = Some(self.default_retention_version).filter(|&it| it > 0);
         let (requests, zones) = (self.naming_requests.iter_requests(), self.server_zones.iter());
-        let level_3_changes = (requests.map(|(request, id)| Change::PutNamingRequest(request, id)))
+        let reservations = (self.reserved_names.iter())
+            .map(|(&id, name)| Change::SetReservedName(id, Some(name.clone())));
+        // A move that is replaced by the current record counts as cancelled again.
+        let cancelled_moves = self.cancelled_moves.iter().filter_map(|(id, destination)| {
+            let (record, destination) = (self.databases.get(id)?, destination.clone());
+            let operation = Some(Operation::Move { destination, reason: MoveReason::Request });
+            let moving = Arc::new(DatabaseRecord { operation, ..DatabaseRecord::clone(record) });
+            Some([moving, record.clone()].map(Change::PutDatabase))
+        });
+        std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
+            .chain([Change::RequireFormatLevel(self.required_level)])
+            .chain(self.servers.values().cloned().map(Change::PutServer))
+            .chain(self.filling_servers.iter().map(|id| Change::SetServerFilling(id.clone(), true)))
+            .chain(self.retired_logs.iter().map(put_log(EndedLogState::Retired)))
+            .chain(self.trimmed_logs.iter().map(put_log(EndedLogState::Trimmed)))
+            .chain(self.pending_purges.iter().copied().map(Change::RemoveDatabase))
+            .chain(defaults.map(Change::SetDefaults))
+            .chain(requests.map(|(request, id)| Change::PutNamingRequest(request, id)))
             .chain(
                 self.undeleted_ids.iter().map(|(&id, &new_id)| Change::PutUndeletedId(id, new_id)),
             )
@@ -208,26 +221,6 @@ impl CatalogState {
                 Change::PutRefusedCall(*digest, error.code, error.message.clone())
             }))
             .chain(retention_version.map(Change::SetDefaultRetentionVersion))
-            .filter(|_| self.required_level >= FormatLevel::V3);
-        let reservations = self.reserved_names.iter().filter_map(|(&id, name)| {
-            Change::encode_reservation(self.required_level, id, Some(name.clone()))
-        });
-        // A move that is replaced by the current record counts as cancelled again.
-        let cancelled_moves = self.cancelled_moves.iter().filter_map(|(id, destination)| {
-            let (record, destination) = (self.databases.get(id)?, destination.clone());
-            let operation = Some(Operation::Move { destination, reason: MoveReason::Request });
-            let moving = Arc::new(DatabaseRecord { operation, ..DatabaseRecord::clone(record) });
-            Some([moving, record.clone()].map(Change::PutDatabase))
-        });
-        std::iter::once(Change::SetRebalancePaused(self.is_rebalance_paused))
-            .chain(required_level.map(Change::RequireFormatLevel))
-            .chain(self.servers.values().cloned().map(Change::PutServer))
-            .chain(self.filling_servers.iter().map(|id| Change::SetServerFilling(id.clone(), true)))
-            .chain(self.retired_logs.iter().map(put_log(EndedLogState::Retired)))
-            .chain(self.trimmed_logs.iter().map(put_log(EndedLogState::Trimmed)))
-            .chain(self.pending_purges.iter().copied().map(Change::RemoveDatabase))
-            .chain(defaults.map(Change::SetDefaults))
-            .chain(level_3_changes)
             .chain(reservations)
             .chain(cancelled_moves.flatten())
             .chain(self.deleted.iter_records_after(None).cloned().map(Change::PutDeletedDatabase))

@@ -10,7 +10,10 @@ use std::{ops::RangeInclusive, time::Duration};
 use bytes::Bytes;
 use pagestore_bucket::{BucketError, StoredObject, WriteOutcome};
 use pagestore_platform::{Backoff, Environment};
-use pagestore_types::{ClusterId, envelope::FormatLevel};
+use pagestore_types::{
+    ClusterId,
+    envelope::{FormatLevel, StoredFormat},
+};
 use tokio::{sync::watch, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -61,7 +64,7 @@ impl CatalogStore {
         head: Head,
         state: &CatalogState,
     ) -> Result<Self, CatalogError> {
-        let cluster_id = get_stored_cluster_id(&reader, state);
+        let cluster_id = Some(reader.cluster_id);
         let head = Head { cluster_id, required_level: state.required_level, ..head };
         let mut store = Self {
             reader: reader.clone(),
@@ -106,21 +109,21 @@ impl CatalogStore {
         changes: Vec<Change>,
         state: &CatalogState,
     ) -> Result<(), CatalogError> {
-        let cluster_id = get_stored_cluster_id(&self.reader, state);
-        let mut head =
-            Head { cluster_id, required_level: state.required_level, ..self.stored.head.clone() };
+        let required_level = state.required_level;
+        let mut head = Head { required_level, ..self.stored.head.clone() };
         let mut is_renewal = changes.is_empty();
         head.tail.extend(changes);
         if head.tail.len() > MAX_TAIL_LENGTH {
             let tail = std::mem::take(&mut head.tail);
-            head.chunks.extend(self.upload_chunks(cluster_id, tail).await);
+            head.chunks.extend(self.upload_chunks(required_level, tail).await);
             let record_count = state.databases.len() + state.deleted.count_records();
             let extra_chunk_count = (record_count / MAX_TAIL_LENGTH)
                 .clamp(*EXTRA_CHUNK_COUNTS.start(), *EXTRA_CHUNK_COUNTS.end());
             let max_chunk_count = record_count / SNAPSHOT_CHUNK_LENGTH + extra_chunk_count;
             if head.chunks.len() > max_chunk_count && self.snapshot.is_none() {
-                let upload =
-                    tokio::spawn(self.upload_chunks(cluster_id, state.iter_snapshot().collect()));
+                let upload = tokio::spawn(
+                    self.upload_chunks(required_level, state.iter_snapshot().collect()),
+                );
                 self.snapshot = Some(PendingSnapshot {
                     replaced_chunk_count: head.chunks.len(),
                     upload: AbortOnDropHandle::new(upload),
@@ -158,15 +161,18 @@ impl CatalogStore {
     /// Allocates the names at once, so that a head always lists its chunks in name order.
     fn upload_chunks(
         &mut self,
-        cluster_id: Option<ClusterId>,
+        format_level: FormatLevel,
         changes: Vec<Change>,
     ) -> impl Future<Output = Vec<ChunkReference>> + use<> {
         let first_name = ChunkName { term: self.get_term(), sequence: self.next_chunk_sequence };
         self.next_chunk_sequence += changes.len().div_ceil(SNAPSHOT_CHUNK_LENGTH) as u64;
-        let (bucket, mut backoff) = (self.reader.bucket.clone(), self.backoff.clone());
+        let (CatalogReader { bucket, cluster_id }, mut backoff) =
+            (self.reader.clone(), self.backoff.clone());
         async move {
             let mut references = Vec::new();
-            for (reference, content) in encode_chunks(cluster_id, first_name, &changes) {
+            for (reference, content) in
+                encode_chunks(cluster_id, format_level, first_name, &changes)
+            {
                 while let Err(error) = bucket.put(&reference.name.get_key(), content.clone()).await
                 {
                     tracing::warn!(%error, "cannot upload a catalog chunk");
@@ -182,7 +188,7 @@ impl CatalogStore {
     /// waits for a damaged head, because a store can come back with its data.
     async fn write_head(&mut self, mut head: Head) -> Result<(), CatalogError> {
         head.version += 1;
-        let content = head.encode_compatibly();
+        let content = head.encode();
         loop {
             let hedge = async {
                 sleep(HEDGE_DELAY).await;
@@ -222,7 +228,7 @@ impl CatalogStore {
     /// Succeeds if `object` is the expected head under a new object version, as after a restore.
     fn resolve_conflict(&mut self, object: Option<StoredObject>) -> Result<(), CatalogError> {
         let object = object.ok_or_else(|| CatalogError::missing(HEAD_KEY))?;
-        if object.content == self.stored.head.encode_compatibly() {
+        if object.content == self.stored.head.encode() {
             self.stored.object_version = Some(object.version);
             return Ok(());
         }
@@ -241,25 +247,18 @@ pub(super) fn check_head_version(head: &Head, known_version: u64) -> Result<(), 
     Ok(())
 }
 
-/// Returns the cluster id that objects of `state` carry. Format version 1 has none.
-pub(super) fn get_stored_cluster_id(
-    reader: &CatalogReader,
-    state: &CatalogState,
-) -> Option<ClusterId> {
-    (state.required_level >= FormatLevel::V2).then_some(reader.cluster_id)
-}
-
 /// Splits `changes` into chunks with consecutive names.
 pub(super) fn encode_chunks(
-    cluster_id: Option<ClusterId>,
+    cluster_id: ClusterId,
+    format_level: FormatLevel,
     first_name: ChunkName,
     changes: &[Change],
 ) -> impl Iterator<Item = (ChunkReference, Bytes)> {
     let parts = (first_name.sequence..).zip(changes.chunks(SNAPSHOT_CHUNK_LENGTH));
     parts.map(move |(sequence, part)| {
         let name = ChunkName { sequence, ..first_name };
-        let identity = cluster_id.map(|cluster_id| ChunkIdentity { cluster_id, name });
-        let content = Chunk { identity, changes: part.to_vec() }.encode_compatibly();
+        let identity = Some(ChunkIdentity { cluster_id, name });
+        let content = Chunk { format_level, identity, changes: part.to_vec() }.encode();
         (ChunkReference { name, checksum: Some(ChunkChecksum::extract(&content)) }, content)
     })
 }

@@ -1,4 +1,5 @@
 mod damage;
+mod formats;
 
 use std::sync::Arc;
 
@@ -6,14 +7,14 @@ use futures::future::join_all;
 use pagestore_bucket::{Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_store_identity::wait_for_cluster;
-use pagestore_types::{ErrorCode, LogId, PageSize, envelope::StoredFormat};
+use pagestore_types::{
+    ErrorCode, LogId, PageSize,
+    envelope::{FormatLevel, StoredFormat},
+};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
-    format::{
-        BACKUP_PREFIX, CHUNK_PREFIX, Chunk, ChunkName, ChunkReference, HEAD_KEY, Head,
-        LeaderIdentity,
-    },
+    format::{BACKUP_PREFIX, CHUNK_PREFIX, Chunk, HEAD_KEY, Head},
     *,
 };
 
@@ -186,29 +187,6 @@ fn the_catalog_does_not_grow_with_the_number_of_restarts() {
     assert!(state.iter_snapshot().count() < 300);
 }
 
-#[test]
-fn format_version_1_is_read_and_written_unchanged() {
-    let head = Head {
-        cluster_id: None,
-        version: 9,
-        term: 2,
-        leader: Some(LeaderIdentity { address: "controller:6400".into(), process_id: 7 }),
-        chunks: vec![ChunkReference { name: ChunkName { term: 1, sequence: 4 }, checksum: None }],
-        tail: vec![put_database(1)],
-        required_level: Default::default(),
-    };
-    let stored_head = include_bytes!("../../fixtures/head-v1");
-    assert_eq!(head.encode_compatibly(), stored_head[..]);
-    assert_eq!(Head::decode(stored_head), Ok(head));
-    let chunk = include_bytes!("../../fixtures/chunk-v1");
-    let expected = Chunk { identity: None, changes: list_example_changes() };
-    assert_eq!(expected.clone().encode_compatibly(), chunk[..]);
-    assert_eq!(Chunk::decode(chunk), Ok(expected));
-    let description = describe_catalog_object(chunk).unwrap().unwrap();
-    assert_eq!(description["changes"][0]["PutDatabase"]["name"], "database-1000000");
-    assert_eq!(describe_catalog_object(b"another format"), None);
-}
-
 #[tokio::test(start_paused = true)]
 async fn only_the_same_address_on_the_same_machine_identifies_the_successor_of_a_leader() {
     for (address, host_name, is_takeover_expected) in
@@ -224,23 +202,18 @@ async fn only_the_same_address_on_the_same_machine_identifies_the_successor_of_a
 }
 
 #[test]
-fn a_snapshot_keeps_reservations_and_cancelled_moves_at_every_level_that_has_them() {
-    use pagestore_types::envelope::FormatLevel;
-
-    for level in [FormatLevel::V2, FormatLevel::V3] {
-        let (mut state, record) = (CatalogState::default(), create_record(1));
-        let (destination, reason) = ("destination".parse().unwrap(), MoveReason::Drain);
-        let operation = Some(Operation::Move { destination, reason });
-        let name = Some("archive".parse().unwrap());
-        state.apply(Change::RequireFormatLevel(level));
-        state.apply(Change::encode_reservation(level, record.id, name).unwrap());
-        state.apply(Change::PutDatabase(Arc::new(DatabaseRecord { operation, ..record.clone() })));
-        state.apply(Change::PutDatabase(Arc::new(DatabaseRecord { operation: None, ..record })));
-        assert_eq!((state.reserved_names.len(), state.cancelled_moves.len()), (1, 1));
-        let mut restored = CatalogState::default();
-        state.iter_snapshot().for_each(|change| restored.apply(change));
-        assert_eq!(restored, state);
-    }
+fn a_snapshot_keeps_reservations_and_cancelled_moves() {
+    let (mut state, record) = (CatalogState::default(), create_record(1));
+    let (destination, reason) = ("destination".parse().unwrap(), MoveReason::Drain);
+    let operation = Some(Operation::Move { destination, reason });
+    let name = Some("archive".parse().unwrap());
+    state.apply(Change::SetReservedName(record.id, name));
+    state.apply(Change::PutDatabase(Arc::new(DatabaseRecord { operation, ..record.clone() })));
+    state.apply(Change::PutDatabase(Arc::new(DatabaseRecord { operation: None, ..record })));
+    assert_eq!((state.reserved_names.len(), state.cancelled_moves.len()), (1, 1));
+    let mut restored = CatalogState::default();
+    state.iter_snapshot().for_each(|change| restored.apply(change));
+    assert_eq!(restored, state);
 }
 
 #[tokio::test(start_paused = true)]
@@ -259,7 +232,7 @@ async fn only_a_successor_on_the_same_host_takes_over_without_waiting_for_the_le
 fn a_head_with_a_call_digest_can_be_described() {
     let tail = vec![Change::PutCompletedCall(u128::MAX, None)];
     let head = format::Head { tail, ..Default::default() };
-    let description = describe_catalog_object(&head.encode_compatibly()).unwrap().unwrap();
+    let description = describe_catalog_object(&head.encode()).unwrap().unwrap();
     assert_eq!(description["tail"][0]["PutCompletedCall"][0], "f".repeat(32));
 }
 
@@ -270,10 +243,7 @@ fn a_snapshot_has_the_latest_refusals_and_they_evict_no_completed_call() {
     for digest in 1..=20_000 {
         state.apply(Change::PutRefusedCall(digest, ErrorCode::AlreadyExists, "message".into()));
     }
-    for (level, expected_counts) in [(FormatLevel::V2, [0, 0]), (FormatLevel::V3, [1, 16_384])] {
-        state.apply(Change::RequireFormatLevel(level));
-        let mut restored = CatalogState::default();
-        state.iter_snapshot().for_each(|change| restored.apply(change));
-        assert_eq!([restored.completed_calls.len(), restored.refused_calls.len()], expected_counts);
-    }
+    let mut restored = CatalogState::default();
+    state.iter_snapshot().for_each(|change| restored.apply(change));
+    assert_eq!([restored.completed_calls.len(), restored.refused_calls.len()], [1, 16_384]);
 }

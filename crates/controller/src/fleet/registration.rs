@@ -6,7 +6,7 @@ use futures::FutureExt;
 use pagestore_commit_log::LogState;
 use pagestore_protocol::control::{Heartbeat, HeartbeatReply};
 use pagestore_store_identity::StoreIdentity;
-use pagestore_types::{ApiError, ErrorCode, ServerAddress, ServerId, Zone, envelope::FormatLevel};
+use pagestore_types::{ApiError, ErrorCode, ServerAddress, ServerId, Zone};
 
 use super::Fleet;
 use crate::catalog::{
@@ -20,8 +20,10 @@ const MIN_FILL_DATABASE_COUNT: usize = 32;
 impl Fleet {
     pub async fn handle_heartbeat(&self, heartbeat: Heartbeat) -> Result<HeartbeatReply, ApiError> {
         let catalog = &self.term.catalog;
+        // A process of an earlier release loses its registration in a migration.
         let is_registered = |state: &CatalogState| {
             state.get_live_process(&heartbeat.server.id, heartbeat.log_id).is_some()
+                && heartbeat.supported_format_level >= state.required_level
         };
         let state = catalog.get_state();
         if !is_registered(&state) && !state.has_log_ended(heartbeat.log_id) {
@@ -63,9 +65,7 @@ impl Fleet {
     /// Stages the zone of a server if the catalog lacks it. The heartbeat does not wait for the commit.
     fn record_zone(&self, id: ServerId, zone: Option<Zone>) {
         let needs_change = |state: &CatalogState| {
-            state.required_level >= FormatLevel::V3
-                && state.servers.contains_key(&id)
-                && state.server_zones.get(&id) != zone.as_ref()
+            state.servers.contains_key(&id) && state.server_zones.get(&id) != zone.as_ref()
         };
         if needs_change(&self.term.catalog.get_state()) {
             let transaction = self.term.catalog.transact(|transaction| {
@@ -136,7 +136,6 @@ impl Fleet {
         let active_count = transaction.servers.values().filter(|it| it.is_schedulable()).count();
         if previous.is_none()
             && transaction.databases.len() / (active_count + 1) >= MIN_FILL_DATABASE_COUNT
-            && transaction.required_level >= FormatLevel::V2
         {
             transaction.push(Change::SetServerFilling(server.id.clone(), true));
         }

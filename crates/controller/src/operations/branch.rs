@@ -5,10 +5,10 @@
 
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, Manifest, NewDatabase, create_derived_manifest, create_manifest,
-    ensure_not_abandoned, generate_first_epoch, read_existing_manifest, replace_manifest,
+    generate_first_epoch, read_existing_manifest, replace_manifest,
 };
 use pagestore_protocol::control::{DatabaseSelector, ServerRequest};
-use pagestore_types::{ApiError, DatabaseId, ErrorCode, VersionQuery, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, VersionQuery};
 
 use super::Attempt;
 use crate::catalog::{Change, NamingRequest};
@@ -26,13 +26,7 @@ impl Attempt {
             drop(state);
             let request = ServerRequest::CreateBranch { branch_id, version, server };
             let result = self.fleet.call_server::<()>(&owner, parent_id, request).await;
-            result.inspect_err(|_| self.fleet.record_blocked_request(&owner))?;
-            // A server of release 0.2.0 also reports success if it has found a tombstone.
-            let levels = self.fleet.get_format_levels(&owner);
-            if levels.is_none_or(|(supported, _)| supported < FormatLevel::V3) {
-                ensure_not_abandoned(&self.term.read_manifest(branch_id).await?)?;
-            }
-            Ok(())
+            result.inspect_err(|_| self.fleet.record_blocked_request(&owner))
         };
         self.run_creation(creation, None).await
     }
@@ -61,8 +55,7 @@ impl Attempt {
             let server = self.term.catalog.get_state().get_route(&self.record);
             let layers = catalog.iter_layers(&tombstone).map(AsRef::as_ref);
             let database = NewDatabase { id, server, epoch };
-            let level = self.term.catalog.get_state().required_level;
-            let manifest = tombstone.create_undeleted(database, now.latest, layers, level);
+            let manifest = tombstone.create_undeleted(database, now.latest, layers);
             create_derived_manifest(bucket, manifest).await
         };
         self.run_creation(creation, Some(deleted_id)).await
@@ -101,11 +94,11 @@ impl Attempt {
         self.transact_if_pending(|transaction| {
             transaction.edit_database(id, |record| record.operation = None);
             if let Some(request) = request {
-                transaction.push_level_3_change(Change::PutNamingRequest(request, id));
+                transaction.push(Change::PutNamingRequest(request, id));
             }
             if let Some(replaced_id) = replaced_id {
                 transaction.push(Change::RemoveDatabase(replaced_id));
-                transaction.push_level_3_change(Change::PutUndeletedId(replaced_id, id));
+                transaction.push(Change::PutUndeletedId(replaced_id, id));
             }
         })
         .await

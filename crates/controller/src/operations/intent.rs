@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagestore_types::{ApiError, DatabaseId, ServerId, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseId, ServerId};
 
 use crate::catalog::{
     Catalog, CatalogState, Change, DatabaseRecord, MoveReason, Operation, Transaction,
@@ -82,10 +82,7 @@ pub(crate) async fn begin_delete_of_tombstone(
         .transact(|transaction| {
             if transaction.databases.get(&id).is_some_and(|record| !record.is_being_deleted()) {
                 // A recoverable deletion leaves either kind of tombstone as it is.
-                let operation = match transaction.required_level >= FormatLevel::V2 {
-                    true => Operation::RecoverableDelete { grace_period_s: 0 },
-                    false => Operation::Delete,
-                };
+                let operation = Operation::RecoverableDelete { grace_period_s: 0 };
                 transaction.edit_database(id, |record| record.operation = Some(operation));
             }
             Ok(())

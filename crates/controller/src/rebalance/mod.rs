@@ -70,12 +70,11 @@ impl Rebalancer {
         let transaction = self.term.catalog.transact(|transaction| {
             for (id, time) in transaction.rebalance_times.clone() {
                 if has_cooled_down(time, now) {
-                    transaction.push_level_3_change(Change::SetRebalanceTime(id, None));
+                    transaction.push(Change::SetRebalanceTime(id, None));
                 }
             }
             for planned in moves {
-                transaction
-                    .push_level_3_change(Change::SetRebalanceTime(planned.database_id, Some(now)));
+                transaction.push(Change::SetRebalanceTime(planned.database_id, Some(now)));
             }
             Ok(())
         });

@@ -6,9 +6,8 @@ use futures::future::join_all;
 use pagestore_bucket::MemoryFaults;
 use pagestore_client::{Database, DatabaseInfo, Operation, RecordBatchBuilder};
 use pagestore_manifest::get_layer_prefix;
-use pagestore_platform::Environment;
 use pagestore_protocol::{Access, control::ControllerRequest};
-use pagestore_types::{DatabaseId, ErrorCode, Lsn, Timestamp, VersionQuery, envelope::FormatLevel};
+use pagestore_types::{DatabaseId, ErrorCode, Lsn, Timestamp, VersionQuery};
 use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
@@ -244,32 +243,6 @@ async fn without_a_controller_a_cached_name_opens_its_database_only_until_a_rena
         counter.id
     );
     counter.verify().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn before_the_finalization_no_request_stores_a_new_format() {
-    let cluster = Cluster::new();
-    let environment = Environment::simulated(&cluster.network, "creator");
-    pagestore_store_identity::create_cluster_at_level(
-        &cluster.bucket,
-        &environment,
-        FormatLevel::V1,
-    )
-    .await
-    .unwrap();
-    let cluster = cluster.start_nodes(1).await;
-    let (client, id) = (&cluster.client, cluster.create_counter("orders", 0).await.id);
-    for result in [
-        client.create_branch(id, parse_name("new"), None).await,
-        client.rename_database(id, parse_name("new")).await,
-    ] {
-        assert!(result.unwrap_err().message.contains("pagestore cluster finalize"));
-    }
-    let other_id = cluster.create_counter("other", 0).await.id;
-    assert_eq!(client.delete_database(other_id).await.unwrap().purge_time, None);
-
-    client.finalize_cluster().await.unwrap();
-    assert_eq!(read_value(&create_branch(&cluster, id, "new", None).await, 1).await, 1);
 }
 
 #[tokio::test(start_paused = true)]

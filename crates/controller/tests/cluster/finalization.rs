@@ -1,4 +1,4 @@
-//! Raising the format level, with a server of release 0.1.0 represented by its log and heartbeats.
+//! Raising the format level, with a server of release 0.3.0 represented by its log and heartbeats.
 
 use std::time::Duration;
 
@@ -8,8 +8,14 @@ use pagestore_platform::Environment;
 use pagestore_protocol::control::{
     ControllerRequest, HeartbeatReply, LogServerRequest, ServerRequest, ServerState,
 };
-use pagestore_store_identity::{create_cluster_at_level, read_cluster_marker};
-use pagestore_types::{DiskId, ErrorCode, Incarnation, LogMember, Lsn, envelope::FormatLevel};
+use pagestore_store_identity::{
+    CLUSTER_KEY, ClusterMarker, VerificationError, create_cluster_at_level, read_cluster_marker,
+    wait_for_cluster,
+};
+use pagestore_types::{
+    DiskId, ErrorCode, Incarnation, LogMember,
+    envelope::{FormatLevel, StoredFormat},
+};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +26,7 @@ const OLD_SERVER_INDEX: usize = 9;
 async fn start_unfinalized_cluster() -> (Cluster, Environment) {
     let cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "old");
-    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V1).await.unwrap();
+    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V3).await.unwrap();
     (cluster.start_nodes(2).await, environment)
 }
 
@@ -35,6 +41,8 @@ async fn send_old_heartbeat(cluster: &Cluster, log: &CommitLog) -> HeartbeatRepl
         "server": {"id": get_server_id(OLD_SERVER_INDEX), "address": "old:1"},
         "log_id": log.get_id(),
         "storage_stall_ms": 0,
+        "supported_format_level": 3,
+        "format_level": 3,
         "load": {},
     }));
     cluster.call_controller(CONTROLLER, request.unwrap()).await.unwrap()
@@ -44,16 +52,11 @@ fn get_envelope_version(cluster: &Cluster, key: &str) -> u8 {
     cluster.store.get_object(key).unwrap()[4]
 }
 
-/// Flushes a commit, and returns the highest format version among the database's layers.
-async fn flush_layer(cluster: &Cluster, counter: &mut Counter) -> u8 {
+/// Flushes a commit, and returns the format version of the manifest.
+async fn flush_commit(cluster: &Cluster, counter: &mut Counter) -> u8 {
     counter.verify().await;
     cluster.call_server(0, counter.id, ServerRequest::Flush).await.unwrap();
-    let keys = cluster.store.list_keys(&format!("databases/{}/layers/", counter.id));
-    let get_version = |key: &String| {
-        let content = cluster.store.get_object(key).unwrap();
-        content.windows(5).rfind(|window| window.starts_with(b"PSLS")).unwrap()[4]
-    };
-    keys.iter().filter(|key| !key.ends_with(".manifest")).map(get_version).max().unwrap()
+    get_envelope_version(cluster, &pagestore_manifest::get_manifest_key(counter.id))
 }
 
 #[tokio::test(start_paused = true)]
@@ -64,20 +67,20 @@ async fn finalization_is_refused_until_the_last_old_server_is_down() {
     assert!(!send_old_heartbeat(&cluster, &log).await.is_fenced);
     let error = cluster.client.finalize_cluster().await.unwrap_err();
     assert!(error.code == ErrorCode::InvalidArgument && error.message.ends_with("server-9"));
-    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [1, 1]);
-    assert_eq!(flush_layer(&cluster, &mut counter).await, 1);
+    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [2, 3]);
+    assert_eq!(flush_commit(&cluster, &mut counter).await, 5);
 
     cluster.wait_for_state(OLD_SERVER_INDEX, ServerState::Down).await;
     let processes = cluster.list_processes().await;
-    for expected in [FormatLevel::V1, FormatLevel::LATEST] {
+    for expected in [FormatLevel::V3, FormatLevel::LATEST] {
         let result = cluster.client.finalize_cluster().await.unwrap();
         assert_eq!(
             (result.previous_format_level, result.format_level),
             (expected, FormatLevel::LATEST)
         );
     }
-    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [2, 3]);
-    assert_eq!(flush_layer(&cluster, &mut counter).await, 2);
+    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [2, 4]);
+    assert_eq!(flush_commit(&cluster, &mut counter).await, 6);
     assert_eq!(cluster.list_processes().await, processes, "no server has restarted");
 
     // A process that read the marker before the finalization creates its log only now.
@@ -94,7 +97,7 @@ async fn a_delayed_attempt_of_a_refused_finalization_has_no_effect() {
     let error = refused_client.finalize_cluster().await.unwrap_err();
     cluster.wait_for_state(OLD_SERVER_INDEX, ServerState::Down).await;
     assert_eq!(refused_client.finalize_cluster().await.unwrap_err(), error);
-    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [1, 1]);
+    assert_eq!(["cluster", "catalog/head"].map(|key| get_envelope_version(&cluster, key)), [2, 3]);
     for _ in 0..2 {
         let result = later_client.finalize_cluster().await.unwrap();
         assert_eq!(result.format_level, FormatLevel::LATEST);
@@ -116,13 +119,13 @@ async fn a_standby_resumes_a_finalization_and_fences_an_unregistered_server_firs
     let marker = read_cluster_marker(&cluster.bucket, &environment).await.unwrap();
     assert_eq!(
         (marker.required_level, marker.format_level),
-        (FormatLevel::LATEST, FormatLevel::V1)
+        (FormatLevel::LATEST, FormatLevel::V3)
     );
 
     cluster.crash_controller(CONTROLLER);
     cluster.get_controller(STANDBY).wait_until_active().await;
     let result = cluster.call_http_api(STANDBY, "POST", "/v1/cluster/finalize", "").await;
-    assert_eq!(result, json!({"previous_format_level": 1, "format_level": 3}));
+    assert_eq!(result, json!({"previous_format_level": 3, "format_level": 4}));
     assert!(log.confirm_ownership().await.is_err());
     assert_eq!(cluster.client.get_cluster().await.unwrap().format_level, FormatLevel::LATEST);
 }
@@ -136,8 +139,7 @@ async fn finalization_is_refused_until_the_last_old_log_server_is_down() {
         disk_id: DiskId(1),
         incarnation: Incarnation(1),
     };
-    let heartbeat =
-        json!({"member": member, "is_draining": false, "is_stopping": false, "load": {}});
+    let heartbeat = json!({"member": member, "is_draining": false, "is_stopping": false, "supported_format_level": 3, "load": {}});
     let request = LogServerRequest::Heartbeat(serde_json::from_value(heartbeat).unwrap());
     cluster.restart_controller().await;
     cluster.client.get_cluster().await.unwrap();
@@ -151,11 +153,11 @@ async fn finalization_is_refused_until_the_last_old_log_server_is_down() {
     assert!(error.code == ErrorCode::InvalidArgument && error.message.ends_with("log-server-0"));
     sleep(Duration::from_secs(2)).await;
     let result = cluster.client.finalize_cluster().await.unwrap();
-    assert_eq!(result.previous_format_level, FormatLevel::V1);
+    assert_eq!(result.previous_format_level, FormatLevel::V3);
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_finalization_makes_the_databases_of_a_down_server_unreadable_for_release_0_1_0() {
+async fn the_finalization_makes_the_databases_of_a_down_server_unreadable_for_release_0_3_0() {
     for is_released in [true, false] {
         let (mut cluster, _) = start_unfinalized_cluster().await;
         cluster.client.drain_server(get_server_id(1)).await.unwrap();
@@ -166,38 +168,11 @@ async fn the_finalization_makes_the_databases_of_a_down_server_unreadable_for_re
         }
         cluster.wait_for_state(0, ServerState::Down).await;
         let key = pagestore_manifest::get_manifest_key(counter.id);
-        assert_eq!(get_envelope_version(&cluster, &key), 1);
+        assert_eq!(get_envelope_version(&cluster, &key), 5);
         cluster.client.finalize_cluster().await.unwrap();
-        assert!(get_envelope_version(&cluster, &key) > 1);
+        assert_eq!(get_envelope_version(&cluster, &key), 6);
         cluster.start_server(0);
         counter.verify().await;
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_finalization_makes_the_databases_of_a_down_server_unreadable_for_release_0_2_0() {
-    for level in [FormatLevel::V1, FormatLevel::V2] {
-        let cluster = Cluster::new();
-        let environment = Environment::simulated(&cluster.network, "old");
-        create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
-        let mut cluster = cluster.start_nodes(2).await;
-        cluster.client.drain_server(get_server_id(1)).await.unwrap();
-        let mut counter = cluster.create_counter("orders", 0).await;
-        counter.database.hold_version(0, Lsn(1), Duration::from_secs(3600)).await.unwrap();
-        cluster.kill_server(0).await;
-        cluster.wait_for_state(0, ServerState::Down).await;
-        let key = pagestore_manifest::get_manifest_key(counter.id);
-        assert!(get_envelope_version(&cluster, &key) < 3);
-        cluster.client.finalize_cluster().await.unwrap();
-        assert_eq!(get_envelope_version(&cluster, &key), 3);
-        cluster.start_server(0);
-        counter.verify().await;
-        let manifest = cluster.get_manifest(counter.id).await;
-        assert_eq!(manifest.version_holds.len(), 1);
-        assert!(
-            !manifest.hold_token_generations.contains_key(&0),
-            "a revocation would end the hold"
-        );
     }
 }
 
@@ -233,4 +208,37 @@ async fn finalization_asks_for_a_new_server_if_all_servers_have_stopped() {
     tokio::time::sleep(std::time::Duration::from_secs(30)).await;
     let error = cluster.client.finalize_cluster().await.unwrap_err();
     assert!(error.message.contains("start one with the new release"), "{error}");
+}
+
+fn lower_marker_to_level_2(cluster: &Cluster) {
+    let mut marker =
+        ClusterMarker::decode(&cluster.store.get_object(CLUSTER_KEY).unwrap()).unwrap();
+    (marker.required_level, marker.format_level) = (FormatLevel::V2, FormatLevel::V2);
+    cluster.store.set_object(CLUSTER_KEY, marker.encode());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_cluster_of_level_2_is_not_migrated() {
+    let (cluster, environment) = start_unfinalized_cluster().await;
+    lower_marker_to_level_2(&cluster);
+    let marker = cluster.store.get_object(CLUSTER_KEY);
+    let error = wait_for_cluster(&cluster.store.connect(), &environment).await.unwrap_err();
+    assert!(matches!(error, VerificationError::RunningAtEarlierLevel { .. }), "{error}");
+    assert_eq!(cluster.store.get_object(CLUSTER_KEY), marker);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migration_fences_an_old_server_that_was_left_running() {
+    let (mut cluster, environment) = start_unfinalized_cluster().await;
+    let log = create_old_log(&cluster, environment).await;
+    assert!(!send_old_heartbeat(&cluster, &log).await.is_fenced);
+    lower_marker_to_level_2(&cluster);
+    cluster.restart_controller().await;
+    assert_eq!(cluster.client.get_cluster().await.unwrap().format_level, FormatLevel::LATEST);
+    assert_eq!(get_envelope_version(&cluster, "catalog/head"), 4);
+    for _ in 0..100 {
+        assert!(send_old_heartbeat(&cluster, &log).await.is_fenced);
+        sleep(Duration::from_millis(250)).await;
+    }
+    assert!(log.confirm_ownership().await.is_err());
 }

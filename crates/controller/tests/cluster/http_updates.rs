@@ -21,24 +21,6 @@ async fn call_orders(cluster: &Cluster, method: &str, body: &'static str) -> Val
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rename_that_needs_the_finalization_changes_no_other_field() {
-    let cluster = Cluster::new();
-    let environment = Environment::simulated(&cluster.network, "creator");
-    pagestore_store_identity::create_cluster_at_level(
-        &cluster.bucket,
-        &environment,
-        FormatLevel::V1,
-    )
-    .await
-    .unwrap();
-    let cluster = cluster.start_nodes(1).await;
-    let id = cluster.create_counter("orders", 0).await.id;
-    let expected = (call_orders(&cluster, "GET", "").await, cluster.get_manifest(id).await);
-    assert_eq!(call_orders(&cluster, "PATCH", UPDATE).await["error"]["code"], "invalid_argument");
-    assert_eq!((call_orders(&cluster, "GET", "").await, cluster.get_manifest(id).await), expected);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_rename_that_loses_its_new_name_keeps_the_history_and_the_flags() {
     let mut refusal_count = 0;
     for delay_ms in (0..100).step_by(2) {
@@ -400,19 +382,19 @@ async fn check_update_after_failure(level: FormatLevel, is_leader_failure: bool)
 
 #[tokio::test(start_paused = true)]
 async fn an_update_keeps_its_new_name_across_a_crash_of_the_owner() {
-    for level in [FormatLevel::V2, FormatLevel::V3] {
+    for level in [FormatLevel::V3, FormatLevel::V4] {
         check_update_after_failure(level, false).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_update_keeps_its_new_name_across_a_crash_of_the_leader() {
-    check_update_after_failure(FormatLevel::V3, true).await;
+    check_update_after_failure(FormatLevel::V4, true).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_update_keeps_its_new_name_across_a_crash_of_the_leader_before_the_finalization() {
-    check_update_after_failure(FormatLevel::V2, true).await;
+    check_update_after_failure(FormatLevel::V3, true).await;
 }
 
 #[tokio::test(start_paused = true)]

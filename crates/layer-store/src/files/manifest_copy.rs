@@ -18,7 +18,7 @@ impl LayerStore {
     pub async fn store_manifest_copy(&self, priority: Priority, manifest: &Manifest) -> Result<()> {
         if self.objects.lock().copy_versions.last() < Some(&manifest.version) {
             let key = get_copy_key(self.database_id, manifest.version);
-            let content = ManifestCopy::encode_manifest(manifest, self.get_format_level());
+            let content = ManifestCopy::encode_manifest(manifest);
             self.put_object(priority, &key, content).await?;
             self.objects.lock().copy_versions.insert(manifest.version);
         }

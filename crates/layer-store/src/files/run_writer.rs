@@ -73,12 +73,8 @@ impl<'a> Uploader<'a> {
 
     pub fn create_file_writer(&self) -> LayerFileWriter {
         let LayerStore { page_size, .. } = &**self.store;
-        LayerFileWriter::new(
-            *page_size,
-            self.store.config.is_compression_enabled,
-            self.store.get_format_level(),
-        )
-        .with_block_length(self.store.config.layer_block_length)
+        LayerFileWriter::new(*page_size, self.store.config.is_compression_enabled)
+            .with_block_length(self.store.config.layer_block_length)
     }
 
     pub async fn push(&mut self, descriptor: LayerDescriptor, content: FileContent) -> Result<()> {

@@ -55,7 +55,7 @@ pub struct ObjectTracker {
     /// The versions of the manifest that are known to have a copy.
     pub copy_versions: BTreeSet<u64>,
     /// Above zero until a copy is stored that has the inherited layers of the
-    /// manifest, and at format level 1 also its flushes.
+    /// manifest.
     pub copy_request_count: usize,
     /// When to search the store for objects that this tracker does not know.
     pub sweeps: SweepSchedule,

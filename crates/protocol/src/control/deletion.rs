@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[serde(rename_all = "snake_case")]
 pub enum DeletionMode {
     /// The database can be undeleted during the cluster's grace period. An unfinished import is
-    /// purged instead, and so is every database until the cluster is finalized.
+    /// purged instead.
     Recoverable,
     /// Needs the id, which may be that of a database in its grace period.
     Purge,

@@ -37,7 +37,11 @@ impl<E: Into<RecoveryError>> From<E> for Failure {
         match error.into() {
             error @ RecoveryError::Manifest(
                 ManifestError::Bucket(_)
-                | ManifestError::Corrupt { source: FormatError::UnsupportedVersion { .. }, .. },
+                | ManifestError::Corrupt {
+                    source:
+                        FormatError::UnsupportedVersion { .. } | FormatError::UnsupportedLevel { .. },
+                    ..
+                },
             ) => Self::Fatal(error),
             error @ (RecoveryError::Manifest(_) | RecoveryError::Log(LogError::Corrupt { .. })) => {
                 Self::Damage(error.to_string())
@@ -138,7 +142,6 @@ impl DatabaseRecovery<'_> {
             return Ok((tombstone, Outcome::Repaired, detail.to_owned(), None));
         }
         let (mut manifest, lsn) = self.restore_deletion(self.rebuild_manifest(current).await?)?;
-        self.skip_lost_generations(&mut manifest).await?;
         self.catalog.raise_counters(&mut manifest);
         let detail = format!(
             "the manifest is rebuilt with LSNs {} to {lsn}, which is the last commit unless a layer \
@@ -230,13 +233,14 @@ impl DatabaseRecovery<'_> {
     async fn store_manifest(
         &self,
         expected: Option<ObjectVersion>,
-        manifest: Manifest,
+        mut manifest: Manifest,
         finding: Option<Finding>,
     ) -> Result<DatabaseRepair, RecoveryError> {
         let (bucket, key) = (&self.cluster.bucket, get_manifest_key(self.id));
         self.cluster.ensure_stopped(self.logs, self.catalog).await?;
         self.cluster.keep_copy(&key).await?;
         self.cluster.store_findings(finding.as_slice()).await?;
+        manifest.raise_format_level(bucket.get_format_level());
         let outcome = match expected {
             Some(version) => bucket.replace(&key, &version, manifest.encode()).await?,
             None => bucket.create(&key, manifest.encode()).await?,

@@ -6,7 +6,7 @@ use pagestore_manifest::{
     LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, compute_min_generation,
     may_precede_restore, read_manifest_copy,
 };
-use pagestore_types::{Generation, Lsn, PageSize, ServerAddress, envelope::FormatLevel};
+use pagestore_types::{Generation, Lsn, PageSize, RetentionCondition, ServerAddress};
 
 use super::{
     DatabaseRecovery, Failure, find_copy_version, is_provisional, is_restored, is_superseded,
@@ -16,22 +16,11 @@ use crate::{
     flush_chain::append_flushes,
     image_base::rebuild_from_images,
     layer_selection::{Selection, StoredLayer, select_layers},
-    skipped_scopes::SKIPPED_SCOPE_COUNT,
 };
 
 /// Has an object for each database whose manifest was unusable while a log was damaged. A later
 /// recovery needs it, because it finds the salvaged log intact.
 const LOG_DAMAGE_PREFIX: &str = "log-damage/";
-
-/// A database that was not restored stays far below the generation that would prove a restore, so its
-/// skips shrink as it approaches half of that.
-fn compute_skip_count(generation: u64) -> u64 {
-    let max_generation = RESTORED_GENERATION.0 / 2;
-    match generation < RESTORED_GENERATION.0 {
-        true => SKIPPED_SCOPE_COUNT * max_generation.saturating_sub(generation) / max_generation,
-        false => SKIPPED_SCOPE_COUNT,
-    }
-}
 
 impl DatabaseRecovery<'_> {
     /// Returns whether the database's own objects are provably its whole history.
@@ -113,14 +102,13 @@ impl DatabaseRecovery<'_> {
             // An outdated retention could expire history.
             manifest.retention_s = latest.retention_s.filter(|_| has_current_retention);
         }
+        let now = self.cluster.environment.get_wall_time();
         if !has_current_retention {
             manifest.retention_version =
-                manifest.retention_version.max(self.cluster.compute_min_retention_version());
+                manifest.retention_version.max(RetentionCondition::compute_recovered_version(now));
         }
-        // A copy is stored with each branch, and format level 1 has none.
-        let are_branches_known =
-            copy.is_some() || self.cluster.bucket.get_format_level() == FormatLevel::V1;
-        manifest.branch_ids.extend(match are_branches_known {
+        // A copy is stored with each branch.
+        manifest.branch_ids.extend(match copy.is_some() {
             true => branches.list_branch_ids(self.id),
             false => self.list_possible_branch_ids(),
         });
@@ -146,7 +134,6 @@ impl DatabaseRecovery<'_> {
                 .fold(manifest.generation, Generation::max);
             // The generation bounds the lost epochs, which can continue those of another database.
             if let Some(latest) = latest.filter(|_| manifest.generation > Generation::ZERO) {
-                let now = self.cluster.environment.get_wall_time();
                 let min_generation = compute_min_generation(latest.get_writer_epoch(), now);
                 if min_generation.0 < RESTORED_GENERATION.0 / 2 {
                     manifest.generation = manifest.generation.max(min_generation);
@@ -160,21 +147,6 @@ impl DatabaseRecovery<'_> {
             }
         }
         Ok((manifest, last_lsn))
-    }
-
-    /// Keeps the attachments of the rebuilt `manifest` from repeating the retention versions of lost ones.
-    pub(super) async fn skip_lost_generations(
-        &self,
-        manifest: &mut Manifest,
-    ) -> Result<(), RecoveryError> {
-        let was_attached = manifest.generation > Generation::ZERO;
-        // The generation of an owner selects its commits in the log.
-        let is_owned = matches!(manifest.ownership, Ownership::Owned { .. });
-        if self.cluster.bucket.get_format_level() < FormatLevel::V3 && was_attached && !is_owned {
-            let skip = self.cluster.skip_scopes(self.id, manifest.generation.0, compute_skip_count);
-            manifest.generation = Generation(skip.await?);
-        }
-        Ok(())
     }
 
     async fn rebuild_layers(

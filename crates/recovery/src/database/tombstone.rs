@@ -1,7 +1,7 @@
 //! Builds the replacement of a tombstone that is lost, damaged or outdated.
 
 use pagestore_manifest::{Manifest, Ownership, get_copy_key};
-use pagestore_types::{Lsn, PageSize, envelope::FormatLevel};
+use pagestore_types::{Lsn, PageSize};
 
 use super::{DatabaseRecovery, Failure, find_copy_version};
 use crate::RecoveryError;
@@ -18,7 +18,7 @@ impl DatabaseRecovery<'_> {
         Ok(find_copy_version(&objects).is_some()
             || !objects.is_empty() && self.branches.list_branch_ids(self.id).is_empty()
             // At this level, a controller does not start beside a live manifest that it does not list.
-            || self.cluster.bucket.get_format_level() == FormatLevel::V1
+            || self.catalog.is_at_level_1()
             || self.was_unlisted().await?)
     }
 

@@ -23,7 +23,7 @@ use arc_swap::ArcSwap;
 use pagestore_layer_store::LayerStore;
 use pagestore_lifecycle::TaskScope;
 use pagestore_types::{
-    ApiError, DatabaseId, PageSize, RetentionCondition, UsageCounters, envelope::FormatLevel,
+    ApiError, DatabaseId, PageSize, UsageCounters,
 };
 use parking_lot::Mutex;
 
@@ -63,8 +63,6 @@ pub struct Attachment {
     pub(crate) manifest_lock: tokio::sync::Mutex<()>,
     pub(crate) flush_lock: tokio::sync::Mutex<()>,
     pub(crate) history_update_queues: crate::history::retention::HistoryUpdateQueues,
-    /// The version of the retention below format level 3, where the manifest has none.
-    pub(crate) unstored_retention_version: AtomicU64,
     pub(crate) pending_holds: crate::history::pending_holds::PendingHolds,
     /// Held by a listing that sorts the pages of large memory layers.
     pub(crate) listing_lock: tokio::sync::Mutex<()>,
@@ -101,13 +99,6 @@ impl Attachment {
             ingest: store.scope.create_child(),
             flush: store.scope.create_child(),
         };
-        // The level may have risen since the attach, which sets `schema_rewind_lsn` at level 3.
-        let is_version_unstored =
-            store.get_format_level() < FormatLevel::V3 || manifest.schema_rewind_lsn.0 == 0;
-        let unstored_retention_version = match is_version_unstored {
-            true => RetentionCondition::compute_unstored_version(store.generation.0),
-            false => 0,
-        };
         services.active_count.fetch_add(1, Ordering::Relaxed);
         let attachment = Arc::new(Self {
             initial_usage: manifest.usage,
@@ -127,7 +118,6 @@ impl Attachment {
             manifest_lock: tokio::sync::Mutex::new(()),
             flush_lock: tokio::sync::Mutex::new(()),
             history_update_queues: Default::default(),
-            unstored_retention_version: unstored_retention_version.into(),
             pending_holds: Default::default(),
             listing_lock: tokio::sync::Mutex::new(()),
             is_flush_scheduled: AtomicBool::new(false),

@@ -350,7 +350,6 @@ impl Attachment {
                 manifest.generation = store.generation.next().next();
             }
             self.record_usage(&mut manifest);
-            self.store_retention_version(&mut manifest);
             // The CAS of a streamed commit may have landed without having been published here.
             if frozen.commit.lsn > start_lsn {
                 manifest.flushed = frozen.commit;

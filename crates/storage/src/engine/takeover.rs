@@ -37,7 +37,6 @@ use crate::{
     attachment::{
         AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files, get_coverage,
     },
-    history::retention::start_retention_versions,
     view::applier::LogApplier,
 };
 
@@ -265,12 +264,7 @@ impl Takeover {
         let durable = view.get_durable_state();
         (manifest.flushed, manifest.writer_epochs) =
             (durable.commit, durable.writer_epochs.to_vec());
-        let format_level = store.get_format_level();
-        digests.store_digests(&mut manifest, format_level);
-        start_retention_versions(&mut manifest, previous, format_level);
-        if format_level >= pagestore_types::envelope::FormatLevel::V3 {
-            manifest.schema_rewind_lsn = pagestore_types::Lsn::MAX;
-        }
+        digests.store_digests(&mut manifest);
         // Only a release stores the holds that were waiting for the store.
         let may_have_lost_holds = matches!(previous.ownership, Ownership::Owned { .. });
         if !may_have_lost_holds {

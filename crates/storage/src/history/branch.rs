@@ -20,7 +20,6 @@ use pagestore_manifest::{
 };
 use pagestore_types::{
     ApiError, CommitInfo, DatabaseId, ErrorCode, Lsn, ServerAddress, VersionQuery,
-    envelope::FormatLevel,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -85,7 +84,7 @@ impl Attachment {
         query: Option<VersionQuery>,
         server: ServerAddress,
     ) -> Result<()> {
-        self.ensure_version_2_formats()?;
+        self.view.ensure_active()?;
         let point = match (self.recent_branch_points.get_point(branch_id), query) {
             (Some(point), _) => point,
             (None, Some(query)) => {
@@ -117,7 +116,7 @@ impl Attachment {
 
     /// Makes clients stop trusting a name that they have looked up at a lower `name_version`.
     pub async fn raise_name_version(self: &Arc<Self>, name_version: u64) -> Result<()> {
-        self.ensure_version_2_formats()?;
+        self.ensure_active()?;
         self.update_settings(move |manifest| {
             manifest.name_version = manifest.name_version.max(name_version);
             Ok(())
@@ -128,13 +127,6 @@ impl Attachment {
         self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
     }
 
-    /// The controller sends no such request before the finalization, so the refusal is temporary.
-    fn ensure_version_2_formats(&self) -> Result<()> {
-        if self.store.get_format_level() < FormatLevel::V2 {
-            return Err(ApiError::unavailable("the server does not write format level 2 yet"));
-        }
-        self.view.ensure_active()
-    }
 
     async fn select_branch_commit(&self, query: VersionQuery) -> Result<CommitInfo> {
         if let VersionQuery::Lsn(lsn) = query

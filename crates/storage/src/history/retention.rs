@@ -3,21 +3,15 @@
 //! `oldest_lsn` is raised in the manifest before any file below it is dropped, and an object is
 //! deleted only after a stored manifest has dropped it and its last reader has finished (I5).
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_layer_store::{BlockProvider, CacheProvider, FLUSH_TASK, FileMap, Priority};
 use pagestore_manifest::{
-    DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, ObjectName, RESTORED_GENERATION, VersionHold,
-    get_copy_key, get_layer_prefix,
+    DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, ObjectName, VersionHold, get_copy_key,
+    get_layer_prefix,
 };
 use pagestore_platform::TimeBounds;
-use pagestore_types::{
-    ApiError, Lsn, RetentionCondition, Timestamp, VersionQuery, envelope::FormatLevel,
-};
+use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery};
 use tokio::{sync::Semaphore, time::Instant};
 
 use crate::{
@@ -128,37 +122,10 @@ fn compute_undelete_hold_end(
     end_time.min(now.saturating_add(Duration::from_secs(new_s))).max(min_end_time)
 }
 
-/// Gives the `manifest` of the first attach at format level 3 a retention version above all those that
-/// earlier attachments have reported without storing them.
-pub(crate) fn start_retention_versions(
-    manifest: &mut Manifest,
-    previous: &Manifest,
-    level: FormatLevel,
-) {
-    // Every attach at that level sets `schema_rewind_lsn`.
-    let has_unstored_versions =
-        previous.schema_rewind_lsn == Lsn::ZERO && previous.generation != RESTORED_GENERATION;
-    if level >= FormatLevel::V3 && has_unstored_versions {
-        let version = RetentionCondition::compute_unstored_version(manifest.generation.0);
-        manifest.retention_version = manifest.retention_version.max(version);
-    }
-}
-
 impl Attachment {
     /// Sets how long history is kept. `None` keeps all of it.
     pub async fn set_retention(self: &Arc<Self>, retention_s: Option<u64>) -> Result<()> {
         self.set_retention_if(retention_s, |_, _| Ok(())).await
-    }
-
-    pub(crate) fn get_retention_version(&self, manifest: &Manifest) -> u64 {
-        manifest.retention_version.max(self.unstored_retention_version.load(Ordering::Relaxed))
-    }
-
-    /// Keeps the version from before a finalization for the next attachment.
-    pub(crate) fn store_retention_version(&self, manifest: &mut Manifest) {
-        if self.store.get_format_level() >= FormatLevel::V3 {
-            manifest.retention_version = self.get_retention_version(manifest);
-        }
     }
 
     /// Like [`Self::set_retention`]. `check_condition` runs under the lock of the manifest, and gets
@@ -169,16 +136,10 @@ impl Attachment {
         check_condition: impl FnOnce(Option<u64>, u64) -> Result<()> + Send + 'static,
     ) -> Result<()> {
         let now = self.store.process.environment.get_cluster_time().latest;
-        let attachment = self.clone();
         self.update_history_settings(&self.history_update_queues.admin, move |manifest| {
             let old_s = manifest.retention_s;
-            let version = attachment.get_retention_version(manifest);
-            check_condition(old_s, version)?;
-            if attachment.store.get_format_level() >= FormatLevel::V3 {
-                manifest.retention_version = version + 1;
-            } else {
-                attachment.unstored_retention_version.store(version + 1, Ordering::Relaxed);
-            }
+            check_condition(old_s, manifest.retention_version)?;
+            manifest.retention_version += 1;
             if let Some((new_s, hold)) = retention_s.zip(find_undelete_hold(manifest))
                 && hold.expiration_time > now
             {
@@ -193,7 +154,7 @@ impl Attachment {
 
     /// Keeps `lsn` readable for `duration`, across moves and restarts. A later call with the same
     /// `hold_id` replaces the hold, so a zero `duration` ends it. The hold of a database `token`
-    /// ends when that expires, and from format level 3 on also when it is revoked.
+    /// ends when that expires or is revoked.
     pub async fn hold_version(
         self: &Arc<Self>,
         hold_id: u64,
@@ -271,7 +232,7 @@ impl Attachment {
         }
         manifest.retain_holds(is_kept);
         manifest.version_holds.push(hold);
-        if let Some(token) = token.filter(|_| self.store.get_format_level() >= FormatLevel::V3) {
+        if let Some(token) = token {
             manifest.hold_token_generations.insert(hold.id, token.generation);
             manifest.hold_signing_key_ids.extend(token.signing_key_id.map(|id| (hold.id, id)));
         }

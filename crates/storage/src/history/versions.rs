@@ -76,7 +76,7 @@ impl Attachment {
             durable_lsn: durable.commit.lsn,
             oldest_lsn: manifest.oldest_lsn.min(durable.commit.lsn),
             retention_s: manifest.retention_s,
-            retention_version: self.get_retention_version(manifest),
+            retention_version: manifest.retention_version,
             limits: self.get_limits(),
             branch_point: manifest.branch_point,
             name_version: manifest.name_version,

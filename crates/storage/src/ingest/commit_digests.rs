@@ -1,10 +1,10 @@
 //! The digests of the commits that a writer is likely to resend: all unflushed ones, and the last
-//! flushed ones. From format level 3 on, the manifest has the latter.
+//! flushed ones. The manifest has the latter.
 
 use std::collections::VecDeque;
 
 use pagestore_manifest::Manifest;
-use pagestore_types::{CommitDigest, Lsn, envelope::FormatLevel};
+use pagestore_types::{CommitDigest, Lsn};
 
 use crate::attachment::Attachment;
 
@@ -47,20 +47,18 @@ impl CommitDigests {
     }
 
     /// Updates `manifest`, which already has its new flushed commit and writer epochs.
-    pub fn store_digests(&mut self, manifest: &mut Manifest, format_level: FormatLevel) {
+    pub fn store_digests(&mut self, manifest: &mut Manifest) {
         // A commit of an earlier epoch is fenced whatever its records are.
         let start_lsn = manifest.writer_epochs.last().map_or(Lsn::ZERO, |start| start.start_lsn);
         self.0.drain(..self.count_through(start_lsn));
         self.trim_digests(manifest.flushed.lsn);
-        if format_level >= FormatLevel::V3 {
-            let flushed_count = self.count_through(manifest.flushed.lsn);
-            manifest.commit_digests = self.0.range(..flushed_count).copied().collect();
-        }
+        let flushed_count = self.count_through(manifest.flushed.lsn);
+        manifest.commit_digests = self.0.range(..flushed_count).copied().collect();
     }
 }
 
 impl Attachment {
     pub(crate) fn store_digests(&self, manifest: &mut Manifest) {
-        self.admission.lock().digests.store_digests(manifest, self.store.get_format_level());
+        self.admission.lock().digests.store_digests(manifest);
     }
 }

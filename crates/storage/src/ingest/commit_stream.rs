@@ -354,10 +354,9 @@ impl Attachment {
             )));
         }
         let part = header.with_batches(vec![batch.clone()]);
-        let record_count = part.validate_records(store.page_size).map_err(|error| {
+        part.validate_records(store.page_size).map_err(|error| {
             ApiError::invalid_argument(format!("part {part_index}: {}", error.message))
-        })?;
-        part.check_format_level(store.get_format_level()).map(|()| record_count)
+        })
     }
 
     async fn store_stream(

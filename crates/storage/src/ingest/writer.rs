@@ -209,7 +209,6 @@ impl Attachment {
             commit.validate_lsns()?;
         }
         let record_count = commit.validate_records(self.get_page_size())?;
-        commit.check_format_level(store.get_format_level())?;
         let peak_bytes = MemoryLayer::estimate_max_bytes(&commit, record_count as u64);
         let max_memory_bytes = store.config.get_max_commit_memory_bytes();
         if peak_bytes > max_memory_bytes && !is_within_log {

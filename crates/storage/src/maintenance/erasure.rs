@@ -5,7 +5,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 use pagestore_layer_store::FileMap;
 use pagestore_layers::{CompactionJob, LayerHandle};
 use pagestore_manifest::LayerDescriptor;
-use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
+use pagestore_types::{ErrorCode, Lsn};
 
 use crate::{Result, attachment::Attachment};
 
@@ -61,8 +61,7 @@ impl Attachment {
     /// Returns the arguments for [`Self::prune_file`], oldest first. They pin no object.
     pub(crate) fn list_prunable_files(&self, erasure_lsn: Lsn) -> Result<Vec<LayerDescriptor>> {
         let map = self.load_uncollected_map()?;
-        // After a rollback, release 0.2.0 could take a pruned file for the history of its LSN range.
-        if !map.has_expired_history() || self.store.get_format_level() < FormatLevel::V3 {
+        if !map.has_expired_history() {
             return Ok(Vec::new());
         }
         let files = map.list_blocked_files(erasure_lsn);

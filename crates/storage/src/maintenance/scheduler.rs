@@ -19,7 +19,7 @@ use pagestore_layer_store::{COMPACTION_TASK, FileMap, Layer, Priority};
 use pagestore_layers::{CompactionPolicy, LayerHandle};
 use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
-use pagestore_types::{ErrorCode, Lsn, envelope::FormatLevel};
+use pagestore_types::{ErrorCode, Lsn};
 
 use crate::{Result, attachment::Attachment, maintenance::compaction::Jobs};
 
@@ -64,8 +64,8 @@ pub(crate) struct MaintenanceState {
     is_damage_check_due: AtomicBool,
     /// No delta has commits on both sides of this LSN, and none will.
     pub split_lsn: AtomicU64,
-    /// A check has found the format level at which layers of version 1 are rewritten.
-    has_format_level_2: AtomicBool,
+    /// The map has been searched for layers of version 1, which are rewritten.
+    has_checked_layer_versions: AtomicBool,
     /// The clock of the disk cache at the start of the running step of compaction, or 0.
     pub step_start_s: AtomicU32,
 }
@@ -194,8 +194,7 @@ impl Attachment {
         if state.get_job(Job::Compaction).is_requested.load(Ordering::Relaxed)
             || self.has_expired_file()
             || self.has_hold_of_removed_key()
-            || (self.store.get_format_level() >= FormatLevel::V2
-                && !state.has_format_level_2.swap(true, Ordering::Relaxed)
+            || (!state.has_checked_layer_versions.swap(true, Ordering::Relaxed)
                 && self.has_version_1_layer())
         {
             self.schedule_job(Job::Compaction);

@@ -1,4 +1,4 @@
-//! Rewrites the layer files of version 1 once the cluster has been finalized.
+//! Rewrites the layer files of version 1.
 //!
 //! Their chunks have CRC-32C checksums, which are equal for all pages that end with their own
 //! CRC-32C. One such page in the position of another would be served.
@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use pagestore_layer_store::Layer;
 use pagestore_layers::{CompactionJob, LayerHandle};
-use pagestore_types::envelope::FormatLevel;
 
 use crate::{Result, attachment::Attachment};
 
@@ -22,9 +21,6 @@ impl Attachment {
         self: &Arc<Self>,
         is_forced: bool,
     ) -> Result<bool> {
-        if self.store.get_format_level() < FormatLevel::V2 {
-            return Ok(false);
-        }
         let committed = self.manifest.load_full();
         self.run_planned_jobs(|map| {
             let committed = committed.clone();

@@ -13,7 +13,7 @@ use std::{
 
 use pagestore_manifest::Manifest;
 use pagestore_scheduler::TokenBucket;
-use pagestore_types::{ApiError, DatabaseLimits, DatabaseSettings, envelope::FormatLevel};
+use pagestore_types::{ApiError, DatabaseLimits, DatabaseSettings};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -103,11 +103,6 @@ impl Attachment {
         change: impl FnOnce(&mut Manifest) + Send + 'static,
     ) -> Result<()> {
         self.view.ensure_active()?;
-        if self.store.get_format_level() < FormatLevel::V2 {
-            return Err(ApiError::invalid_argument(
-                "the setting needs format level 2; run `pagestore cluster finalize` first",
-            ));
-        }
         self.update_history_settings(queue, move |manifest| {
             change(manifest);
             Ok(())

@@ -17,7 +17,7 @@ use pagestore_manifest::{
     replace_manifest,
 };
 use pagestore_platform::Backoff;
-use pagestore_types::envelope::{FormatLevel, StoredFormat};
+use pagestore_types::envelope::StoredFormat;
 
 use crate::{
     Result,
@@ -60,11 +60,7 @@ impl Attachment {
             manifest.retain_holds(|hold| !ended_ids.contains(&hold.id));
         }
         change(&mut manifest)?;
-        // The next attach trusts the retention version of such a manifest. A previous owner may have
-        // written it at format level 3, before this process has learned of the finalization.
-        if manifest.schema_rewind_lsn.0 > 0 {
-            manifest.retention_version = self.get_retention_version(&manifest);
-        }
+        manifest.raise_format_level(store.get_format_level());
         let edit = LayerEdit {
             added: added.iter().map(|layer| Arc::new(layer.descriptor.clone())).collect(),
             removed: removed.iter().map(|layer| layer.get_id()).collect(),
@@ -75,7 +71,6 @@ impl Attachment {
             return Ok(());
         }
         self.record_usage(&mut manifest);
-        self.store_retention_version(&mut manifest);
         store.objects.lock().has_unfinished_update = true;
         self.store_layer_lists(priority, &new_lists).await?;
 
@@ -100,10 +95,6 @@ impl Attachment {
             .map(|&name| LayerList::get_key(store.database_id, name));
         let mut objects = store.objects.lock();
         objects.deletable_keys.extend(dropped_lists);
-        // A layer of version 1 does not name its flush, so only a copy can prove that it counts.
-        let has_flushed = manifest.flushed.lsn > current.stored.manifest.flushed.lsn;
-        objects.copy_request_count +=
-            usize::from(has_flushed && store.get_format_level() == FormatLevel::V1);
         objects.has_unfinished_update = false;
         // Whoever sees these keys must also see the manifest that has dropped them.
         self.manifest.store(committed.clone());

@@ -11,7 +11,7 @@ use std::{
 
 use pagestore_layer_store::Priority;
 use pagestore_manifest::Manifest;
-use pagestore_types::{DatabaseUsage, UsageCounters, envelope::FormatLevel};
+use pagestore_types::{DatabaseUsage, UsageCounters};
 
 use crate::attachment::Attachment;
 
@@ -44,9 +44,7 @@ impl Attachment {
 
     /// Adds the usage to a manifest that is about to be stored.
     pub(crate) fn record_usage(&self, manifest: &mut Manifest) {
-        if self.store.get_format_level() >= FormatLevel::V2 {
-            manifest.usage = self.get_usage_counters();
-        }
+        manifest.usage = self.get_usage_counters();
         self.unsaved_usage_age_ms.store(0, Relaxed);
     }
 

@@ -8,8 +8,7 @@ use pagestore_manifest::{LayerDescriptor, LayerList, Manifest, get_manifest_key}
 use pagestore_reference as reference;
 use pagestore_storage::{AttachMode, StorageConfig};
 use pagestore_types::{
-    Commit, DatabaseId, Lsn, Operation, PageSize, RecordBatchBuilder,
-    envelope::{FormatLevel, StoredFormat},
+    Commit, DatabaseId, Lsn, Operation, PageSize, RecordBatchBuilder, envelope::StoredFormat,
 };
 use rand::{Rng, RngCore, SeedableRng, rngs::SmallRng};
 use tokio::time::{Instant, sleep_until};
@@ -24,9 +23,8 @@ fn create_config(target_layer_bytes: u64) -> StorageConfig {
 
 /// Writes 16 bytes to `write_count` random pages of 64 KiB, and compacts. Returns the uploaded bytes
 /// and the number of images.
-async fn write_sparse_pages(write_count: u64, format_level: FormatLevel) -> (u64, usize) {
+async fn write_sparse_pages(write_count: u64) -> (u64, usize) {
     let mut cluster = Cluster::new(create_config(64 << 10));
-    cluster.format_level = format_level;
     let server = cluster.start_server("a", pagestore_platform::MemoryDisk::new()).await;
     let mut database = cluster.create_database_with_page_size(&server, PageSize::MAX).await;
     let (mut random, page_count) = (SmallRng::seed_from_u64(1), write_count / 4);
@@ -53,17 +51,11 @@ async fn write_sparse_pages(write_count: u64, format_level: FormatLevel) -> (u64
 #[tokio::test(start_paused = true)]
 async fn images_of_sparse_pages_cost_what_the_pages_contain() {
     for write_count in [4000, 40_000] {
-        let (uploaded_bytes, image_count) = write_sparse_pages(write_count, FormatLevel::V2).await;
+        let (uploaded_bytes, image_count) = write_sparse_pages(write_count).await;
         println!("{write_count} writes: {uploaded_bytes} bytes, {image_count} images");
         assert!(uploaded_bytes < 250 * write_count);
         assert!(image_count as u64 <= write_count / 500);
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn images_have_whole_pages_until_the_cluster_is_finalized() {
-    let (_, image_count) = write_sparse_pages(400, FormatLevel::V1).await;
-    assert!(image_count >= 45, "{image_count} images");
 }
 
 #[tokio::test(start_paused = true)]

@@ -38,12 +38,12 @@ async fn the_layer_of_another_database_is_an_error_and_never_a_page() {
     let cases = [(FormatLevel::V1, false), (FormatLevel::V2, false), (FormatLevel::V2, true)];
     for (format_level, is_only_chunk_replaced) in cases {
         let mut cluster = Cluster::new(create_manual_config());
-        cluster.format_level = format_level;
         let server = cluster.start_server("a", MemoryDisk::new()).await;
         let mut layers = Vec::new();
         for seed in 0..8 {
             let mut database = cluster.create_database(&server).await;
             flush_self_checksummed_page(&mut database, seed).await;
+            cluster.downgrade_database(&server, &mut database, format_level).await;
             let key = cluster.list_layer_keys(&database).remove(0);
             layers.push((cluster.store.get_object(&key).unwrap(), key, database));
         }

@@ -2,13 +2,12 @@
 
 use std::{ops::Range, time::Duration};
 
-use pagestore_platform::MemoryDisk;
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::{ErrorCode, envelope::FormatLevel};
+use pagestore_types::envelope::FormatLevel;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
-use crate::support::{Cluster, PAGE_BYTES, create_small_config, encode_commit, start_cluster};
+use crate::support::{PAGE_BYTES, start_cluster};
 
 const PAGE_COUNT: u64 = 1000;
 
@@ -40,19 +39,4 @@ async fn discarded_pages_take_no_space_once_their_history_has_expired() {
         keys.iter().map(|key| cluster.store.get_object(key).unwrap().len()).sum();
     assert!(stored_bytes < 30 * PAGE_BYTES, "20 pages take {stored_bytes} bytes");
     database.verify(&[9, 10, 989, 990]).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_discard_is_refused_until_the_cluster_is_finalized() {
-    let mut cluster = Cluster::new(create_small_config());
-    cluster.format_level = FormatLevel::V1;
-    let server = cluster.start_server("a", MemoryDisk::new()).await;
-    let database = cluster.create_database(&server).await;
-    let commit = create_commit(1, 0..1, || Operation::Discard);
-    let result = database.attachment.submit_commit(database.epoch, encode_commit(0, &commit));
-    let stream_result = database.start_stream_commit(database.send_stream(&commit).await).await;
-    for error in [result.unwrap_err(), stream_result.unwrap().unwrap_err()] {
-        assert_eq!(error.code, ErrorCode::InvalidArgument);
-        assert!(error.message.contains("cluster finalize"), "{error}");
-    }
 }

@@ -130,23 +130,14 @@ async fn check_erasure_after_downtime(format_level: FormatLevel, move_count: u64
 #[tokio::test(start_paused = true)]
 async fn an_earlier_downtime_neither_delays_erasure_nor_shortens_the_retention() {
     for move_count in [1, 3] {
-        check_erasure_after_downtime(FormatLevel::V3, move_count).await;
+        check_erasure_after_downtime(FormatLevel::LATEST, move_count).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_earlier_downtime_delays_no_erasure_before_the_finalization() {
-    for format_level in [FormatLevel::V1, FormatLevel::V2] {
-        for move_count in [0, 1] {
-            check_erasure_after_downtime(format_level, move_count).await;
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn repeated_moves_after_a_downtime_delay_no_erasure_before_the_finalization() {
-    for format_level in [FormatLevel::V1, FormatLevel::V2] {
-        check_erasure_after_downtime(format_level, 3).await;
+    for move_count in [0, 1, 3] {
+        check_erasure_after_downtime(FormatLevel::V3, move_count).await;
     }
 }
 

@@ -151,7 +151,7 @@ async fn start_seeded_cluster(seed: u64) -> (Cluster, Server, Database, SmallRng
     config.compaction.target_layer_bytes = [2048, 8192, 1 << 20][seed as usize % 3];
     let mut cluster = Cluster::new(config);
     cluster.format_level =
-        if seed.is_multiple_of(5) { FormatLevel::V2 } else { FormatLevel::LATEST };
+        if seed.is_multiple_of(5) { FormatLevel::V3 } else { FormatLevel::LATEST };
     let server = cluster.start_server("a", MemoryDisk::new()).await;
     let database = cluster.create_database(&server).await;
     (cluster, server, database, SmallRng::seed_from_u64(seed))
@@ -217,7 +217,6 @@ async fn erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repa
             false => cluster.store.corrupt_object(key, 0),
         }
         database.attachment.evict().await.unwrap();
-        // Pruning starts with the finalization.
         cluster.format_level = FormatLevel::LATEST;
         server.bucket.raise_format_level(cluster.format_level);
         database.attachment.set_retention(Some(1)).await.unwrap();
@@ -595,16 +594,7 @@ async fn the_merge_of_a_pruned_delta_is_marked_incomplete() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_file_is_pruned_while_a_rollback_is_possible() {
-    let (cluster, _server, database) = compact_above_damage(FormatLevel::V2).await;
-    let keys = cluster.list_layer_keys(&database);
-    assert!(!keys.iter().any(|key| is_marked_incomplete(&cluster, key)));
-}
-
-/// A known issue: release 0.2.0 can take a pruned file for complete history.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the expired data is still stored")]
 async fn damage_keeps_no_expired_data_of_other_pages_before_the_finalization() {
-    let (cluster, _server, database) = compact_above_damage(FormatLevel::V2).await;
+    let (cluster, _server, database) = compact_above_damage(FormatLevel::V3).await;
     assert!(!has_secret(&cluster, &database), "the expired data is still stored");
 }

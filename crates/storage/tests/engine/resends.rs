@@ -44,7 +44,7 @@ fn create_commit(lsn: u64, value: u64) -> Commit {
 
 #[tokio::test(start_paused = true)]
 async fn only_the_stored_records_are_acknowledged_after_flushes_moves_and_crashes() {
-    let levels = [FormatLevel::V1, FormatLevel::V2, FormatLevel::V3];
+    let levels = [FormatLevel::V1, FormatLevel::V2, FormatLevel::V3, FormatLevel::V4];
     for (level, is_streamed) in levels.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut cluster, mut a, mut b, mut database) = start_at_level(level).await;
         database.commit_additions(4).await;
@@ -78,6 +78,10 @@ async fn only_the_stored_records_are_acknowledged_after_flushes_moves_and_crashe
                 }
                 _ => {}
             }
+            // Levels 1 and 2 have stored no digests.
+            if level < FormatLevel::V3 && ["move", "compaction"].contains(&step) {
+                cluster.downgrade_database(&a, &mut database, level).await;
+            }
             let context = format!("{level:?}, is_streamed {is_streamed}, after {step}");
             let last_lsn = database.history.get_last_lsn();
             assert_eq!(resend(&database, 1, &stored).await, Ok(last_lsn), "{context}");
@@ -87,9 +91,9 @@ async fn only_the_stored_records_are_acknowledged_after_flushes_moves_and_crashe
             }
         }
         database.verify(&[1, 3, 5]).await;
-        // Release 0.2.0 reads no later manifest than version 2.
+        // Release 0.3.0 reads no later manifest than version 5.
         let key = pagestore_manifest::get_manifest_key(database.id);
-        assert_eq!(cluster.store.get_object(&key).unwrap()[4] == 3, level == FormatLevel::V3);
+        assert_eq!(cluster.store.get_object(&key).unwrap()[4] > 5, level.is_finalized());
     }
 }
 
@@ -116,7 +120,7 @@ async fn the_latest_commit_can_be_resent_after_the_version_before_it_has_expired
 
 #[tokio::test(start_paused = true)]
 async fn without_a_digest_and_the_previous_version_no_resend_is_acknowledged() {
-    let (_cluster, a, b, mut database) = start_at_level(FormatLevel::V2).await;
+    let (cluster, a, b, mut database) = start_at_level(FormatLevel::LATEST).await;
     let create_write = |byte, length| {
         let operation = Operation::Write { offset: 0, data: vec![byte; length] };
         Commit { lsn: 2, page_count: 4, records: vec![Record { page: 0, operation }] }
@@ -125,6 +129,7 @@ async fn without_a_digest_and_the_previous_version_no_resend_is_acknowledged() {
     database.commit(create_write(1, 4)).await;
     database.attachment.expire_versions(Lsn(2)).await.unwrap();
     database.move_between(&a, &b).await;
+    cluster.downgrade_database(&b, &mut database, FormatLevel::V2).await;
     // Nothing tells the stored commit from a part of it.
     for length in [4, 2] {
         let outcome = resend(&database, 1, &create_write(1, length)).await;
@@ -139,7 +144,7 @@ async fn without_a_digest_and_the_previous_version_no_resend_is_acknowledged() {
 
 #[tokio::test(start_paused = true)]
 async fn a_commit_that_is_not_durable_yet_is_compared_too() {
-    let (_cluster, _a, _, database) = start_at_level(FormatLevel::V2).await;
+    let (_cluster, _a, _, database) = start_at_level(FormatLevel::LATEST).await;
     let submit = |value| {
         let commit = encode_commit(0, &create_commit(1, value));
         database.attachment.submit_commit(database.epoch, commit).unwrap()
@@ -216,7 +221,7 @@ async fn a_resend_of_the_same_effect_must_change_every_page_that_the_stored_comm
 #[tokio::test(start_paused = true)]
 async fn an_exact_resend_in_several_parts_gets_no_conflict_after_its_previous_version_has_expired()
 {
-    let (_cluster, a, b, mut database) = start_at_level(FormatLevel::V2).await;
+    let (cluster, a, b, mut database) = start_at_level(FormatLevel::LATEST).await;
     database.commit_additions(4).await;
     let operations = [
         Operation::Write { offset: 0, data: b"draft".to_vec() },
@@ -228,5 +233,6 @@ async fn an_exact_resend_in_several_parts_gets_no_conflict_after_its_previous_ve
     database.commit(commit.clone()).await;
     database.attachment.expire_versions(Lsn(2)).await.unwrap();
     database.move_between(&a, &b).await;
+    cluster.downgrade_database(&b, &mut database, FormatLevel::V2).await;
     assert_eq!(resend(&database, 1, &commit).await, Err(ErrorCode::LsnExpired));
 }

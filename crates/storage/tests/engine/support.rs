@@ -122,6 +122,22 @@ pub struct Server {
 }
 
 impl Cluster {
+    /// Attaches `database` again, with the objects that format `level` would have left.
+    pub async fn downgrade_database(
+        &self,
+        server: &Server,
+        database: &mut Database,
+        level: FormatLevel,
+    ) {
+        server.start_release(database, server).await.unwrap().unwrap();
+        let read_object = |key: String| (key.clone(), self.store.get_object(&key).unwrap());
+        let keys = self.store.list_keys(&format!("databases/{}/", database.id));
+        let mut objects = keys.into_iter().map(read_object).collect();
+        pagestore_legacy_objects::downgrade_databases(&mut objects, level);
+        objects.into_iter().for_each(|(key, content)| self.store.set_object(&key, content));
+        database.attach(server).await;
+    }
+
     pub fn new(config: StorageConfig) -> Self {
         let store = MemoryStore::new();
         store.set_faults(MemoryFaults::with_latency(Duration::from_millis(1)));

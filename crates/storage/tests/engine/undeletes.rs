@@ -27,7 +27,6 @@ async fn delete_and_undelete(
         NewDatabase { id, server: server.address.clone(), epoch },
         server.environment.get_wall_time(),
         catalog.iter_layers(&tombstone).map(AsRef::as_ref),
-        cluster.format_level,
     );
     create_manifest(&bucket, manifest).await.unwrap();
     (database.id, database.epoch) = (id, epoch);

@@ -12,9 +12,8 @@ use crate::support::{
     create_small_config, wait_for_background_work,
 };
 
-async fn start_at_level_1(config: StorageConfig) -> (Cluster, Server, Database) {
+async fn start_database(config: StorageConfig) -> (Cluster, Server, Database) {
     let mut cluster = Cluster::new(config);
-    cluster.format_level = FormatLevel::V1;
     let server = cluster.start_server("a", MemoryDisk::new()).await;
     let database = cluster.create_database(&server).await;
     (cluster, server, database)
@@ -28,8 +27,8 @@ fn count_version_1_layers(cluster: &Cluster, database: &Database) -> usize {
 }
 
 #[tokio::test(start_paused = true)]
-async fn swapped_pages_are_detected_after_the_finalization_and_a_compaction() {
-    let (mut cluster, server, mut database) = start_at_level_1(create_manual_config()).await;
+async fn swapped_pages_are_detected_after_a_compaction() {
+    let (mut cluster, server, mut database) = start_database(create_manual_config()).await;
     let mut random = SmallRng::seed_from_u64(1);
     let create_record = |page| {
         let mut data: Vec<u8> = (4..PAGE_BYTES).map(|_| random.random()).collect();
@@ -40,7 +39,7 @@ async fn swapped_pages_are_detected_after_the_finalization_and_a_compaction() {
         .commit(Commit { lsn: 1, page_count: 2, records: [0, 1].map(create_record).into() })
         .await;
     database.attachment.compact().await.unwrap();
-    cluster.format_level = FormatLevel::V2;
+    cluster.downgrade_database(&server, &mut database, FormatLevel::V1).await;
     let server = cluster.verify_after_crash(&server, &mut database).await;
     let branch = database.create_branch(1, &server).await.unwrap();
     for database in [&branch, &database] {
@@ -63,7 +62,7 @@ async fn swapped_pages_are_detected_after_the_finalization_and_a_compaction() {
 #[tokio::test(start_paused = true)]
 async fn every_layer_is_rewritten_once_in_the_background_and_keeps_its_history() {
     for seed in 0..16 {
-        let (mut cluster, server, mut database) = start_at_level_1(create_small_config()).await;
+        let (mut cluster, server, mut database) = start_database(create_small_config()).await;
         let mut random = SmallRng::seed_from_u64(seed);
         for lsn in 1..=40 {
             let page_count = if random.random_ratio(1, 10) { 10 } else { 40 };
@@ -81,14 +80,12 @@ async fn every_layer_is_rewritten_once_in_the_background_and_keeps_its_history()
         }
         database.attachment.flush().await.unwrap();
         wait_for_background_work().await;
+        cluster.downgrade_database(&server, &mut database, FormatLevel::V1).await;
         assert_eq!(
             count_version_1_layers(&cluster, &database),
             cluster.list_layer_keys(&database).len()
         );
 
-        // The finalization reaches a running server.
-        cluster.format_level = FormatLevel::V2;
-        server.bucket.raise_format_level(FormatLevel::V2);
         wait_for_background_work().await;
         assert_eq!(count_version_1_layers(&cluster, &database), 0, "seed {seed}");
         let keys = cluster.list_layer_keys(&database);

@@ -91,16 +91,15 @@ async fn an_invalid_commit_changes_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn a_commit_into_expired_history_is_never_acknowledged() {
-    // At this level a move drops the digests, which would still identify the commits.
     let mut cluster = Cluster::new(create_small_config());
-    cluster.format_level = FormatLevel::V2;
     let server = cluster.start_server("a", MemoryDisk::new()).await;
     let mut database = cluster.create_database(&server).await;
     for lsn in [10, 20, 30] {
         database.commit(create_additions(lsn, 1, [0])).await;
     }
     database.attachment.expire_versions(Lsn(30)).await.unwrap();
-    database.move_between(&server, &server).await;
+    // Level 2 has stored no digests, which would still identify the commits.
+    cluster.downgrade_database(&server, &mut database, FormatLevel::V2).await;
     for (previous_lsn, lsn) in [(10, 15), (10, 20), (15, 30)] {
         let error = submit(&database, database.epoch, previous_lsn, lsn).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::LsnExpired);

@@ -20,6 +20,7 @@ use crate::{
     identity::StoreIdentity,
     keys::CLUSTER_KEY,
     marker::{ClusterMarker, Store},
+    migration::migrate_cluster,
     pairing::verify_pairing,
 };
 
@@ -62,6 +63,7 @@ pub async fn create_cluster_at_level(
     bucket.raise_format_level(marker.format_level);
     let identity = StoreIdentity::from_bucket(bucket);
     identity.create_sentinels(marker.cluster_id, !marker.is_complete).await?;
+    migrate_cluster(bucket, environment, marker.format_level).await?;
     if !marker.is_complete {
         identity.confirm_stores();
     }

@@ -80,16 +80,16 @@ async fn refuses_a_store_that_ignores_a_condition() {
 
 #[tokio::test]
 async fn every_handle_learns_the_level_at_which_the_cluster_was_created() {
-    for level in [FormatLevel::V1, FormatLevel::V2] {
+    for level in [FormatLevel::V3, FormatLevel::V4] {
         let (store, environment) = (MemoryStore::new(), Environment::system());
         create_cluster_at_level(&store.connect(), &environment, level).await.unwrap();
         let bucket = store.connect();
         let other_bucket = store.connect().with_format_level_of(&bucket);
         verify_cluster(&bucket, &environment).await.unwrap();
         assert_eq!(other_bucket.get_format_level(), level);
-        // Release 0.1.0 starts only if the envelope has version 1.
+        // Release 0.3.0 reads the level only if the envelope has version 2.
         let content = bucket.get(CLUSTER_KEY).await.unwrap().unwrap().content;
-        assert_eq!(content[4..8], level.0.to_le_bytes());
+        assert_eq!(content[4..8], 2_u32.to_le_bytes());
     }
 }
 
@@ -168,4 +168,31 @@ async fn start_succeeds_while_the_keys_of_databases_are_unavailable() {
         let result = tokio::time::timeout(std::time::Duration::from_secs(20), verification).await;
         result.expect("the start waits for a listing below databases/").unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_start_resumes_an_interrupted_migration() {
+    use pagestore_types::envelope::StoredFormat;
+
+    let stores @ [main, log] = &create_stores();
+    let read_marker = |store: &MemoryStore| {
+        ClusterMarker::decode(&store.get_object(CLUSTER_KEY).unwrap()).unwrap()
+    };
+    let list_levels = || stores.each_ref().map(|store| read_marker(store).format_level);
+    verify_stores(&[main], &[log]).await.unwrap();
+    for store in stores {
+        let (required_level, format_level) = (FormatLevel::V2, FormatLevel::V2);
+        store.set_object(
+            CLUSTER_KEY,
+            ClusterMarker { required_level, format_level, ..read_marker(store) }.encode(),
+        );
+    }
+    let failure = main
+        .intercept_requests(RequestFilter::new(RequestKind::Put, CLUSTER_KEY), Interception::Fail);
+    let bucket = MemoryStore::connect_with_log_bucket([main], [log]);
+    migrate_cluster(&bucket, &Environment::system(), FormatLevel::V2).await.unwrap_err();
+    assert_eq!(list_levels(), [FormatLevel::V2, FormatLevel::LATEST]);
+    drop(failure);
+    verify_stores(&[main], &[log]).await.unwrap();
+    assert_eq!(list_levels(), [FormatLevel::LATEST; 2]);
 }

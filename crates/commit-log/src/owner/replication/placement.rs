@@ -6,7 +6,6 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_log_protocol::EnsembleRequest;
-use pagestore_types::envelope::FormatLevel;
 use tokio::{sync::watch, time::timeout};
 
 use super::{Destination, ReplicationServices, compute_quorum_value, link::TICK_INTERVAL};
@@ -42,16 +41,13 @@ async fn request_advice(
     advice: &watch::Sender<Destination>,
 ) {
     loop {
-        // Earlier releases cannot read a header that names an ensemble.
-        if shared.bucket.get_format_level() >= FormatLevel::V2 {
-            let request = EnsembleRequest {
-                log_id: shared.log_id,
-                current: shared.get_current_destination().get_members().cloned(),
-                suspected: shared.member_health.list_excluded_members(),
-            };
-            if let Ok(members) = services.ensembles.place_ensemble(request).await {
-                advice.send_replace(Destination::from_members(members));
-            }
+        let request = EnsembleRequest {
+            log_id: shared.log_id,
+            current: shared.get_current_destination().get_members().cloned(),
+            suspected: shared.member_health.list_excluded_members(),
+        };
+        if let Ok(members) = services.ensembles.place_ensemble(request).await {
+            advice.send_replace(Destination::from_members(members));
         }
         _ = timeout(ADVICE_INTERVAL, shared.member_health.new_failure.notified()).await;
     }

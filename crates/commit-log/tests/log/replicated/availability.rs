@@ -15,14 +15,6 @@ async fn assert_confirmation_is_replicated(cluster: &Cluster) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unfinalized_cluster_uses_no_log_server() {
-    let cluster = Cluster::start_unfinalized(LogConfig::default(), 0).await;
-    advance_until_idle().await;
-    assert!(cluster.measure_commits(1..=1).await >= STORE_LATENCY);
-    assert_eq!(cluster.get_stored_header().ensemble, None);
-}
-
-#[tokio::test(start_paused = true)]
 async fn small_commits_cost_few_store_requests() {
     const DURATION_S: usize = 12;
     let cluster = Cluster::start().await;

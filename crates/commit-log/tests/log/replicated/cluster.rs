@@ -11,10 +11,7 @@ use pagestore_log_protocol::{EnsembleRequest, EnsembleSource};
 use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::Environment;
 use pagestore_protocol::Authenticator;
-use pagestore_types::{
-    ApiError, DatabaseId, EnsembleMembers, Lsn,
-    envelope::{FormatLevel, StoredFormat},
-};
+use pagestore_types::{ApiError, DatabaseId, EnsembleMembers, Lsn, envelope::StoredFormat};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -69,13 +66,13 @@ impl Cluster {
 
     /// Returns once log servers 0, 1 and 2 are the ensemble.
     pub async fn start_with_config(config: LogConfig, seed: u64) -> Self {
-        let cluster = Self::start_unfinalized(config, seed).await;
-        cluster.bucket.raise_format_level(FormatLevel::V2);
+        let cluster = Self::start_without_ensemble(config, seed).await;
+        cluster.advise_ensemble(Some([0, 1, 2]));
         cluster.wait_for_ensemble(Some([0, 1, 2])).await;
         cluster
     }
 
-    pub async fn start_unfinalized(config: LogConfig, seed: u64) -> Self {
+    pub async fn start_without_ensemble(config: LogConfig, seed: u64) -> Self {
         let fixture = Fixture::with_config(config, seed).await;
         fixture.store.set_faults(MemoryFaults::with_latency(STORE_LATENCY));
         fixture.network.set_latency_ms(1..=1);
@@ -85,7 +82,6 @@ impl Cluster {
             cluster.disks.push(Arc::default());
             cluster.servers.push(cluster.start_server(index).await);
         }
-        cluster.advise_ensemble(Some([0, 1, 2]));
         let (ensembles, token) = (cluster.advice.clone(), ADMIN_TOKEN.into());
         cluster.log.start_replication(ReplicationServices { ensembles, token });
         cluster

@@ -303,10 +303,10 @@ async fn checkpoint_of_an_interrupted_seal_is_no_damage_after_all_members_have_r
 
 #[tokio::test(start_paused = true)]
 async fn header_from_before_the_ensemble_is_reported() {
-    let cluster = Cluster::start_unfinalized(Default::default(), 0).await;
+    let cluster = Cluster::start_without_ensemble(Default::default(), 0).await;
     let key = cluster.list_keys("header").remove(0);
     let first_header = cluster.store.get_object(&key).unwrap();
-    cluster.bucket.raise_format_level(pagestore_types::envelope::FormatLevel::V2);
+    cluster.advise_ensemble(Some([0, 1, 2]));
     cluster.wait_for_ensemble(Some([0, 1, 2])).await;
     cluster.store_manifest(FIRST, |_| ());
     cluster.measure_commits(1..=3).await;

@@ -6,9 +6,9 @@ use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::envelope::FormatLevel;
 use tokio::time::sleep;
 
-use super::*;
+use super::{format::convert_to_version_1, *};
 
-const LEVELS: [FormatLevel; 2] = [FormatLevel::V1, FormatLevel::V2];
+const LEVELS: [FormatLevel; 3] = [FormatLevel::V1, FormatLevel::V3, FormatLevel::V4];
 
 fn copy_objects(store: &MemoryStore) -> Vec<(String, Option<Bytes>)> {
     store.list_keys("").into_iter().map(|key| (key.clone(), store.get_object(&key))).collect()
@@ -17,8 +17,10 @@ fn copy_objects(store: &MemoryStore) -> Vec<(String, Option<Bytes>)> {
 /// Returns a store whose catalog has two chunks and a tail, and the head before the last change.
 async fn create_store(level: FormatLevel) -> (MemoryStore, Bytes) {
     let store = MemoryStore::new();
-    create_cluster_at_level(&store.connect(), &Environment::system(), level).await.unwrap();
-    let (catalog, _commits) = open_catalog(&store, "first").await;
+    create_cluster_at_level(&store.connect(), &Environment::system(), level.max(FormatLevel::V3))
+        .await
+        .unwrap();
+    let (catalog, commits) = open_catalog(&store, "first").await;
     let mut older_head = None;
     for indexes in [0..600, 600..1200, 1200..1201] {
         older_head = store.get_object(HEAD_KEY);
@@ -29,7 +31,12 @@ async fn create_store(level: FormatLevel) -> (MemoryStore, Bytes) {
         }
     }
     sleep(Duration::from_secs(1)).await;
+    drop(commits);
     if level == FormatLevel::V1 {
+        for key in store.list_keys("catalog/") {
+            store.set_object(&key, convert_to_version_1(&store.get_object(&key).unwrap()));
+        }
+        older_head = older_head.map(|content| convert_to_version_1(&content));
         // Release 0.1.0 writes no backup.
         store.list_keys(BACKUP_PREFIX).iter().for_each(|key| store.remove_object(key));
     }
@@ -83,8 +90,8 @@ async fn a_chunk_with_the_content_of_another_stops_the_controller() {
 
 #[tokio::test(start_paused = true)]
 async fn an_object_of_another_cluster_stops_the_controller() {
-    let (store, _) = create_store(FormatLevel::V2).await;
-    let (other_store, _) = create_store(FormatLevel::V2).await;
+    let (store, _) = create_store(FormatLevel::LATEST).await;
+    let (other_store, _) = create_store(FormatLevel::LATEST).await;
     for key in [&store.list_keys(CHUNK_PREFIX)[0], HEAD_KEY] {
         store.set_object(key, other_store.get_object(key).unwrap());
         assert_eq!(expect_damage(&store).await, key);
@@ -93,7 +100,7 @@ async fn an_object_of_another_cluster_stops_the_controller() {
 
 #[tokio::test(start_paused = true)]
 async fn running_controllers_wait_until_the_right_head_is_back() {
-    let (store, older_head) = create_store(FormatLevel::V2).await;
+    let (store, older_head) = create_store(FormatLevel::LATEST).await;
     let (catalog, _commits) = open_catalog(&store, "first").await;
     let mut candidate = create_candidate(&store, "second").await;
     let standby = tokio::spawn(async move { candidate.wait_for_leadership().await.map(drop) });
@@ -146,4 +153,13 @@ async fn a_starting_controller_waits_for_the_repair_of_an_altered_head() {
         store.set_object(HEAD_KEY, head);
     };
     assert!(tokio::join!(candidate.wait_for_leadership(), repair).0.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_migrated_catalog_stores_a_retention_version_above_those_of_its_terms() {
+    let (store, _) = create_store(FormatLevel::V1).await;
+    for _ in 0..2 {
+        let (catalog, _commits) = open_catalog(&store, "first").await;
+        assert_eq!(catalog.get_state().default_retention_version, 1 << 20);
+    }
 }

@@ -72,7 +72,7 @@ async fn a_recovery_that_publishes_an_interrupted_restore_stores_its_manifest_co
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_keeps_the_revocations_limits_holds_and_epoch_order_of_its_import() {
-    for level in [FormatLevel::V2, FormatLevel::LATEST] {
+    for level in [FormatLevel::V3, FormatLevel::LATEST] {
         let (backups, cluster, import) = interrupt_restore(level, ".delta").await;
         let (id, limit) = (import.get_id(), Some(1 << 30));
         cluster.client.revoke_tokens(id).await.unwrap();
@@ -110,7 +110,7 @@ async fn check_restored_retention(level: FormatLevel, new_retention_s: Option<Op
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_keeps_a_retention_that_was_set_on_its_import() {
-    for level in [FormatLevel::V2, FormatLevel::LATEST] {
+    for level in [FormatLevel::V3, FormatLevel::LATEST] {
         for new_retention_s in [None, Some(None), Some(Some(1_000_000))] {
             check_restored_retention(level, new_retention_s).await;
         }
@@ -119,8 +119,8 @@ async fn a_restore_keeps_a_retention_that_was_set_on_its_import() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restore_at_format_level_2_keeps_a_shorter_retention_of_its_import() {
-    check_restored_retention(FormatLevel::V2, Some(Some(60))).await;
+async fn a_restore_at_format_level_3_keeps_a_shorter_retention_of_its_import() {
+    check_restored_retention(FormatLevel::V3, Some(Some(60))).await;
 }
 
 /// Gives `import` the manifest with which release 0.2.0 creates it: the cluster defaults.
@@ -134,7 +134,7 @@ async fn remove_restored_settings(cluster: &Cluster, import: &Database) {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the restore has overwritten the settings")]
 async fn a_restore_keeps_the_changed_settings_of_an_import_of_release_0_2_0() {
-    let (backups, cluster, import) = interrupt_restore(FormatLevel::V2, ".delta").await;
+    let (backups, cluster, import) = interrupt_restore(FormatLevel::V3, ".delta").await;
     remove_restored_settings(&cluster, &import).await;
     import.set_retention(Some(60)).await.unwrap();
     let update = LimitsUpdate { max_size_bytes: Some(None), ..LimitsUpdate::default() };
@@ -148,7 +148,7 @@ async fn a_restore_keeps_the_changed_settings_of_an_import_of_release_0_2_0() {
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the restored retention_s differs")]
 async fn a_restore_replaces_the_default_retention_of_an_attached_import() {
-    let (backups, cluster, import) = interrupt_restore(FormatLevel::V2, ".delta").await;
+    let (backups, cluster, import) = interrupt_restore(FormatLevel::V3, ".delta").await;
     remove_restored_settings(&cluster, &import).await;
     assert_eq!(import.get_status().await.unwrap().retention_s, None);
     assert_eq!(backups.restore_all(&cluster, "next").await.failures, []);

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream;
+use pagestore_legacy_objects::downgrade_databases;
 use pagestore_manifest::{Manifest, get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::Environment;
 use pagestore_recovery::Outcome;
@@ -60,7 +61,7 @@ async fn the_manifest_of_a_new_branch_or_undeleted_database_is_rebuilt() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_flush_of_several_files_is_rebuilt_before_the_finalization() {
+async fn a_flush_of_several_files_of_version_1_is_rebuilt() {
     let mut snapshot = Snapshot::create_with_one_flush(FormatLevel::V1, 16).await;
     // The flush is older than any copy, as if the previous release had written it.
     snapshot.objects.retain(|key, _| !key.ends_with(".manifest"));
@@ -73,23 +74,22 @@ async fn a_flush_of_several_files_is_rebuilt_before_the_finalization() {
 
 #[tokio::test(start_paused = true)]
 async fn a_rebuilt_manifest_keeps_the_retention_the_holds_and_the_oldest_lsn() {
-    // At level 2, an owner of the previous release may have raised the retention without a copy.
-    for (level, expected_retention_s) in [(FormatLevel::LATEST, Some(900)), (FormatLevel::V2, None)]
-    {
-        let cluster = Cluster::new();
-        let environment = Environment::simulated(&cluster.network, "creator");
-        create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
-        let cluster = cluster.start_nodes(1).await;
-        let counter = cluster.create_counter("orders", 0).await;
-        let (id, database) = (counter.id, &counter.database);
-        add_flushed_commit(database).await;
-        database.set_retention(Some(900)).await.unwrap();
-        assert_eq!(rebuild_manifest(&cluster, id).await.retention_s, expected_retention_s);
-        database.hold_version(7, Lsn(2), Duration::from_secs(600)).await.unwrap();
-        assert_eq!(rebuild_manifest(&cluster, id).await.version_holds[0].lsn, Lsn(2));
-        database.expire_versions(Lsn(2)).await.unwrap();
-        assert_eq!(rebuild_manifest(&cluster, id).await.oldest_lsn, Lsn(2));
-    }
+    let cluster = Cluster::start(1).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    let (id, database) = (counter.id, &counter.database);
+    add_flushed_commit(database).await;
+    database.set_retention(Some(900)).await.unwrap();
+    assert_eq!(rebuild_manifest(&cluster, id).await.retention_s, Some(900));
+    database.hold_version(7, Lsn(2), Duration::from_secs(600)).await.unwrap();
+    assert_eq!(rebuild_manifest(&cluster, id).await.version_holds[0].lsn, Lsn(2));
+    database.expire_versions(Lsn(2)).await.unwrap();
+    assert_eq!(rebuild_manifest(&cluster, id).await.oldest_lsn, Lsn(2));
+
+    // At level 2, an owner may have raised the retention without a copy.
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    downgrade_databases(&mut snapshot.objects, FormatLevel::V2);
+    assert_eq!(rebuild_manifest(&snapshot.create_cluster(), id).await.retention_s, None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -200,7 +200,9 @@ async fn a_layer_of_an_earlier_generation_does_not_replace_a_logged_commit() {
 async fn check_recovery_with_refused_commit(level: FormatLevel) {
     let cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "creator");
-    create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+    create_cluster_at_level(&cluster.bucket, &environment, level.max(FormatLevel::V3))
+        .await
+        .unwrap();
     let cluster = cluster.start_nodes(2).await;
     let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
     database.flush().await.unwrap();
@@ -223,6 +225,7 @@ async fn check_recovery_with_refused_commit(level: FormatLevel) {
     snapshot.capture_state(&cluster);
     snapshot.objects.retain(|key, _| !key.ends_with("manifest"));
     snapshot.objects.insert(key.clone(), forked_cluster.store.get_object(&key).unwrap());
+    downgrade_databases(&mut snapshot.objects, level);
     snapshot.run_recovery(false).await.unwrap();
     let mut cluster = snapshot.create_cluster();
     snapshot.start_nodes(&mut cluster).await.unwrap();

@@ -179,7 +179,7 @@ impl Case<'_> {
 
 fn sweep_objects(kinds: &[&str]) {
     let mut failures = Vec::new();
-    for level in [FormatLevel::V1, FormatLevel::V2] {
+    for level in [FormatLevel::V1, FormatLevel::LATEST] {
         let (intact, history) = run_paused(Snapshot::create(level));
         for &kind in kinds {
             let objects: Vec<_> =
@@ -225,7 +225,7 @@ fn damaged_log_gives_the_right_answer_or_a_clear_error() {
 
 #[test]
 fn damaged_cache_file_gives_the_right_answer() {
-    for level in [FormatLevel::V1, FormatLevel::V2] {
+    for level in [FormatLevel::V1, FormatLevel::LATEST] {
         let (intact, _) = run_paused(Snapshot::create(level));
         for (disk_index, disk) in intact.disks.iter().enumerate() {
             let mut files = BTreeMap::new();
@@ -256,14 +256,14 @@ fn damaged_cache_file_gives_the_right_answer() {
 
 #[test]
 fn recovery_of_an_intact_cluster_finds_nothing() {
-    let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::V2));
+    let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::LATEST));
     assert_eq!(run_paused(snapshot.run_recovery(false)).unwrap(), []);
     check_all_right(run_paused(snapshot.run_cluster()), "after a recovery").unwrap();
 }
 
 #[test]
 fn a_database_without_any_object_is_not_rebuilt_as_empty_but_can_be_deleted() {
-    let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::V2));
+    let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::LATEST));
     snapshot.objects.retain(|key, _| !key.starts_with("databases/"));
     let findings = run_paused(snapshot.run_recovery(false)).unwrap();
     assert!(findings.iter().map(|finding| finding.outcome).eq([Outcome::NotRecovered; 4]));
@@ -279,7 +279,7 @@ fn a_database_without_any_object_is_not_rebuilt_as_empty_but_can_be_deleted() {
 
 #[test]
 fn recovery_without_any_log_keeps_everything_that_was_flushed() {
-    let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::V2));
+    let (mut snapshot, _) = run_paused(Snapshot::create(FormatLevel::LATEST));
     snapshot.objects.retain(|key, _| !key.starts_with("logs/"));
     let findings = run_paused(snapshot.run_recovery(false)).unwrap();
     let names = findings.iter().filter_map(|finding| finding.database_name.as_ref());
@@ -292,7 +292,8 @@ fn recovery_without_any_log_keeps_everything_that_was_flushed() {
 
 #[test]
 fn recovery_without_any_log_keeps_an_unlisted_flush_only_if_it_is_provably_complete() {
-    for (level, moved_count, expected_lsn) in [(FormatLevel::V1, 4, 2), (FormatLevel::V2, 0, 3)] {
+    for (level, moved_count, expected_lsn) in [(FormatLevel::V1, 4, 2), (FormatLevel::LATEST, 0, 3)]
+    {
         let (mut snapshot, history) = run_paused(Snapshot::create(level));
         // The manifests are those of LSN 2, and the deltas of LSN 3 have been uploaded.
         snapshot.objects = history[3].clone();
@@ -310,7 +311,7 @@ fn recovery_without_any_log_keeps_an_unlisted_flush_only_if_it_is_provably_compl
 
 #[test]
 fn recovery_without_a_head_or_a_backup_takes_the_names_from_the_chunks() {
-    for level in [FormatLevel::V1, FormatLevel::V2] {
+    for level in [FormatLevel::V1, FormatLevel::LATEST] {
         let (mut snapshot, _) = run_paused(Snapshot::create(level));
         snapshot
             .objects
@@ -337,9 +338,9 @@ fn recovery_without_a_head_or_a_backup_takes_the_names_from_the_chunks() {
 #[test]
 fn recovery_without_a_manifest_or_a_log_accepts_only_a_provably_complete_flush() {
     for (level, page_count, expected) in [
-        (FormatLevel::V2, 16, Outcome::NotRecovered),
+        (FormatLevel::LATEST, 16, Outcome::NotRecovered),
         (FormatLevel::V1, 16, Outcome::NotRecovered),
-        (FormatLevel::V2, 2, Outcome::PossibleLoss),
+        (FormatLevel::LATEST, 2, Outcome::PossibleLoss),
     ] {
         let mut snapshot = run_paused(Snapshot::create_with_one_flush(level, page_count));
         let deltas = snapshot.objects.iter().filter(|(key, _)| key.ends_with(".delta"));

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use pagestore_client::Database;
+use pagestore_legacy_objects::downgrade_databases;
 use pagestore_manifest::get_manifest_key;
 use pagestore_platform::Environment;
 use pagestore_protocol::control::{CreateOptions, ServerRequest};
 use pagestore_recovery::Outcome;
-use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{Lsn, Operation, PageSize, RecordBatchBuilder, envelope::FormatLevel};
 use tokio::time::sleep;
 
@@ -18,10 +18,9 @@ const PAGE_COUNT: u64 = 12;
 const LAST_PAGE: u64 = PAGE_COUNT - 1;
 
 /// Returns a database at LSN 2 whose images have split it into partitions. Each commit is one delta.
-async fn create_partitioned_database(level: FormatLevel) -> (Cluster, Database) {
+async fn create_partitioned_database() -> (Cluster, Database) {
     let mut cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "creator");
-    create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
     cluster.start_controller(CONTROLLER).await;
     cluster.start_server_with(0, |options| {
         options.settings.storage.compaction.target_layer_bytes = 4096;
@@ -49,23 +48,28 @@ async fn create_partitioned_database(level: FormatLevel) -> (Cluster, Database) 
 
 /// Waits until the log has dropped the flushed commits, and returns a crashed copy of `cluster`
 /// without any manifest or manifest copy.
-async fn capture_without_manifests(cluster: &Cluster) -> Snapshot {
+async fn capture_without_manifests(cluster: &Cluster, level: FormatLevel) -> Snapshot {
     sleep(CLEANUP_DURATION).await;
     let mut snapshot = Snapshot::default();
     snapshot.capture_state(cluster);
     snapshot.objects.retain(|key, _| !key.ends_with("manifest"));
+    downgrade_databases(&mut snapshot.objects, level);
     snapshot
 }
 
 #[tokio::test(start_paused = true)]
 async fn several_partitions_are_rebuilt_without_a_manifest_copy() {
-    let (cluster, database) = create_partitioned_database(FormatLevel::LATEST).await;
+    let (cluster, database) = create_partitioned_database().await;
     add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
     database.flush().await.unwrap();
     // This deletes the first flushes, so that the history starts at the images.
     database.expire_versions(Lsn(3)).await.unwrap();
     cluster.call_server(0, database.get_id(), ServerRequest::Compact).await.unwrap();
-    let findings = capture_without_manifests(&cluster).await.run_recovery(false).await.unwrap();
+    let findings = capture_without_manifests(&cluster, FormatLevel::LATEST)
+        .await
+        .run_recovery(false)
+        .await
+        .unwrap();
     assert_eq!(findings.len(), 1, "{findings:?}");
     assert_eq!(
         findings[0].recovered_lsn,
@@ -76,12 +80,12 @@ async fn several_partitions_are_rebuilt_without_a_manifest_copy() {
 
 #[tokio::test(start_paused = true)]
 async fn version_1_layers_without_their_second_partition_serve_no_outdated_page() {
-    let (cluster, database) = create_partitioned_database(FormatLevel::V1).await;
+    let (cluster, database) = create_partitioned_database().await;
     let id = database.get_id();
     add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
     database.flush().await.unwrap();
     let expected = database.read_page(LAST_PAGE, Lsn(3)).await.unwrap();
-    let mut snapshot = capture_without_manifests(&cluster).await;
+    let mut snapshot = capture_without_manifests(&cluster, FormatLevel::V1).await;
     for layer in cluster.get_manifest(id).await.layers.iter().filter(|layer| layer.first_page > 0) {
         snapshot.objects.remove(&layer.get_key(id)).unwrap();
     }
@@ -120,10 +124,10 @@ async fn recover_and_compare(mut snapshot: Snapshot, original: &Database) -> boo
 #[tokio::test(start_paused = true)]
 async fn no_set_of_lost_layers_gives_a_wrong_page() {
     for level in [FormatLevel::V1, FormatLevel::V2, FormatLevel::LATEST] {
-        let (cluster, database) = create_partitioned_database(level).await;
+        let (cluster, database) = create_partitioned_database().await;
         add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
         database.flush().await.unwrap();
-        let intact = capture_without_manifests(&cluster).await;
+        let intact = capture_without_manifests(&cluster, level).await;
         let keys = Vec::from_iter(intact.objects.keys().filter(|key| key.contains("/layers/")));
         assert!((5..=8).contains(&keys.len()), "{keys:?}");
         let mut recovered_count = 0;
@@ -142,13 +146,13 @@ async fn no_set_of_lost_layers_gives_a_wrong_page() {
 #[tokio::test(start_paused = true)]
 async fn images_and_later_flushes_are_rebuilt_unless_one_of_their_files_is_lost() {
     for level in [FormatLevel::V2, FormatLevel::LATEST] {
-        let (cluster, database) = create_partitioned_database(level).await;
+        let (cluster, database) = create_partitioned_database().await;
         let id = database.get_id();
         database.expire_versions(Lsn(2)).await.unwrap();
         cluster.call_server(0, id, ServerRequest::Compact).await.unwrap();
         add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
         database.flush().await.unwrap();
-        let intact = capture_without_manifests(&cluster).await;
+        let intact = capture_without_manifests(&cluster, level).await;
         let layers = cluster.get_manifest(id).await.layers;
         assert!(layers.iter().all(|layer| layer.start_lsn == Lsn(2)), "{layers:?}");
         assert!(recover_and_compare(intact.clone(), &database).await, "{level:?}");
@@ -163,7 +167,7 @@ async fn images_and_later_flushes_are_rebuilt_unless_one_of_their_files_is_lost(
 
 #[tokio::test(start_paused = true)]
 async fn a_database_of_an_earlier_release_gets_a_manifest_copy_without_an_attach() {
-    let (mut cluster, database) = create_partitioned_database(FormatLevel::V1).await;
+    let (mut cluster, database) = create_partitioned_database().await;
     let id = database.get_id();
     add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
     cluster.crash_controller(CONTROLLER);
@@ -171,6 +175,7 @@ async fn a_database_of_an_earlier_release_gets_a_manifest_copy_without_an_attach
     let mut snapshot = Snapshot::default();
     snapshot.capture_state(&cluster);
     snapshot.objects.retain(|key, _| !key.ends_with(".manifest"));
+    downgrade_databases(&mut snapshot.objects, FormatLevel::V1);
     let mut cluster = snapshot.create_cluster();
     let manifest = cluster.get_manifest(id).await;
     snapshot.start_nodes(&mut cluster).await.unwrap();

@@ -144,11 +144,11 @@ async fn a_catalog_that_lacks_a_default_retention_does_not_repeat_its_version() 
     }
 }
 
-/// Loses the manifests and the catalog at format level 2, `recovery_count` times without a commit between.
-async fn check_unstored_retention_versions(recovery_count: usize) {
+/// Loses the manifests and the catalog, `recovery_count` times without a commit between.
+async fn check_lost_retention_versions(recovery_count: usize) {
     let cluster = Cluster::with_parts(SimulatedNetwork::new(20), MemoryStore::new());
     let environment = Environment::simulated(&cluster.network, "creator");
-    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V2).await.unwrap();
+    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V3).await.unwrap();
     let mut cluster = cluster.start_nodes(1).await;
     let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
     database.detach().await.unwrap();
@@ -178,13 +178,13 @@ async fn check_unstored_retention_versions(recovery_count: usize) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_recovery_at_format_level_2_repeats_no_retention_version() {
-    check_unstored_retention_versions(1).await;
+async fn a_recovery_repeats_no_retention_version() {
+    check_lost_retention_versions(1).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_second_recovery_at_format_level_2_repeats_no_retention_version() {
-    check_unstored_retention_versions(2).await;
+async fn a_second_recovery_repeats_no_retention_version() {
+    check_lost_retention_versions(2).await;
 }
 
 async fn open_epoch(cluster: &Cluster, id: DatabaseId) -> WriterEpoch {

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use pagestore_bucket::MemoryStore;
 use pagestore_client::Database;
+use pagestore_legacy_objects::downgrade_databases;
 use pagestore_platform::{Environment, MemoryDisk, SimulatedNetwork};
 use pagestore_protocol::control::{CreateOptions, ServerRequest};
 use pagestore_recovery::{ClusterRecovery, Finding, RecoveryError};
@@ -86,7 +87,9 @@ impl Snapshot {
         let mut snapshot = Self::default();
         let mut cluster = snapshot.create_cluster();
         let environment = Environment::simulated(&cluster.network, "creator");
-        create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+        create_cluster_at_level(&cluster.bucket, &environment, level.max(FormatLevel::V3))
+            .await
+            .unwrap();
         snapshot.start_nodes(&mut cluster).await.unwrap();
         let mut history = vec![copy_objects(&cluster.store)];
         let mut databases = Vec::new();
@@ -121,6 +124,9 @@ impl Snapshot {
         cluster.kill_server(0).await;
         cluster.terminate_server(1).await;
         snapshot.capture_state(&cluster);
+        for objects in history.iter_mut().chain([&mut snapshot.objects]) {
+            downgrade_databases(objects, level);
+        }
         (snapshot, history)
     }
 
@@ -130,7 +136,9 @@ impl Snapshot {
         let mut snapshot = Self::default();
         let mut cluster = snapshot.create_cluster();
         let environment = Environment::simulated(&cluster.network, "creator");
-        create_cluster_at_level(&cluster.bucket, &environment, level).await.unwrap();
+        create_cluster_at_level(&cluster.bucket, &environment, level.max(FormatLevel::V3))
+            .await
+            .unwrap();
         cluster.start_controller(CONTROLLER).await;
         cluster.start_server_with(0, |options| {
             options.settings.storage.compaction.target_layer_bytes = 4096;
@@ -150,6 +158,7 @@ impl Snapshot {
         database.commit(epoch, commit).await.unwrap();
         cluster.call_server(0, id, ServerRequest::Flush).await.unwrap();
         snapshot.capture_state(&cluster);
+        downgrade_databases(&mut snapshot.objects, level);
         snapshot
     }
 

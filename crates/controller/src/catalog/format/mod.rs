@@ -1,16 +1,19 @@
-//! The stored form of the catalog. Variants and fields are encoded by position: any change to
-//! a released type needs a new format version, and a new variant goes last.
+//! The stored form of the catalog.
+
+mod legacy;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+#[cfg(test)]
+pub(super) use legacy::convert_to_version_1;
 use pagestore_manifest::RecoverableDeletion;
 use pagestore_types::{
     ApiError, ClusterId, DatabaseDefaults, DatabaseId, DatabaseName, ErrorCode, LogId, PageSize,
     ServerId, Timestamp, VersionQuery, Zone,
-    envelope::{FormatError, FormatLevel, StoredFormat, decode_body},
+    envelope::{FormatError, FormatLevel, StoredFormat},
+    implement_tagged_format,
 };
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
 use super::NamingRequest;
 
@@ -34,24 +37,11 @@ pub(crate) struct Head {
     pub leader: Option<LeaderIdentity>,
     pub chunks: Vec<ChunkReference>,
     pub tail: Vec<Change>,
-    /// That of the catalog. It selects the format version, so an older controller cannot read it.
+    /// That of the catalog. It selects the encoder, so an older controller cannot read it.
     pub required_level: FormatLevel,
 }
 
 impl Head {
-    /// Uses format version 2 below level 3, and version 1 if there is no `cluster_id`.
-    pub fn encode_compatibly(&self) -> Bytes {
-        if self.required_level >= FormatLevel::V3 {
-            return self.encode();
-        }
-        let Self { cluster_id, version, term, leader, chunks, tail, .. } = self.clone();
-        if cluster_id.is_some() {
-            return HeadV2 { cluster_id, version, term, leader, chunks, tail }.encode();
-        }
-        let chunks = chunks.iter().map(|reference| reference.name).collect();
-        HeadV1 { version, term, leader, chunks, tail }.encode()
-    }
-
     pub fn get_backup_key(&self) -> String {
         format!("{BACKUP_HEAD_PREFIX}{:016x}", self.version)
     }
@@ -62,55 +52,7 @@ pub(crate) fn parse_backup_version(key: &str) -> Option<u64> {
     u64::from_str_radix(key.strip_prefix(BACKUP_HEAD_PREFIX)?, 16).ok()
 }
 
-impl StoredFormat for Head {
-    const MAGIC: [u8; 4] = *b"PSCH";
-    const FORMAT_VERSION: u32 = 3;
-
-    fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
-        let convert_v1 = |HeadV1 { version, term, leader, chunks, tail }| {
-            let chunks = chunks.into_iter().map(|name| ChunkReference { name, checksum: None });
-            Self { version, term, leader, chunks: chunks.collect(), tail, ..Self::default() }
-        };
-        let convert_v2 = |HeadV2 { cluster_id, version, term, leader, chunks, tail }| {
-            let required_level = FormatLevel::V2;
-            Self { cluster_id, version, term, leader, chunks, tail, required_level }
-        };
-        match version {
-            HeadV1::FORMAT_VERSION => Some(decode_body(body).map(convert_v1)),
-            HeadV2::FORMAT_VERSION => Some(decode_body(body).map(convert_v2)),
-            _ => None,
-        }
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct HeadV2 {
-    cluster_id: Option<ClusterId>,
-    version: u64,
-    term: u64,
-    leader: Option<LeaderIdentity>,
-    chunks: Vec<ChunkReference>,
-    tail: Vec<Change>,
-}
-
-impl StoredFormat for HeadV2 {
-    const MAGIC: [u8; 4] = Head::MAGIC;
-    const FORMAT_VERSION: u32 = 2;
-}
-
-#[derive(Serialize, Deserialize)]
-struct HeadV1 {
-    version: u64,
-    term: u64,
-    leader: Option<LeaderIdentity>,
-    chunks: Vec<ChunkName>,
-    tail: Vec<Change>,
-}
-
-impl StoredFormat for HeadV1 {
-    const MAGIC: [u8; 4] = Head::MAGIC;
-    const FORMAT_VERSION: u32 = 1;
-}
+implement_tagged_format!(Head, b"PSCH", version: 4, level: required_level);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct LeaderIdentity {
@@ -172,38 +114,16 @@ pub(crate) struct ChunkIdentity {
 /// An immutable list of changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Chunk {
+    /// Selects the encoder.
+    pub format_level: FormatLevel,
     /// `None` in format version 1.
     pub identity: Option<ChunkIdentity>,
     pub changes: Vec<Change>,
 }
 
-impl Chunk {
-    /// Uses format version 1 if there is no `identity`.
-    pub fn encode_compatibly(self) -> Bytes {
-        if self.identity.is_some() { self.encode() } else { ChunkV1(self.changes).encode() }
-    }
-}
-
-impl StoredFormat for Chunk {
-    const MAGIC: [u8; 4] = *b"PSCC";
-    const FORMAT_VERSION: u32 = 2;
-
-    fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
-        let convert = |ChunkV1(changes)| Self { identity: None, changes };
-        (version == ChunkV1::FORMAT_VERSION).then(|| decode_body(body).map(convert))
-    }
-}
-
-#[derive(Serialize, Deserialize)]
-struct ChunkV1(Vec<Change>);
-
-impl StoredFormat for ChunkV1 {
-    const MAGIC: [u8; 4] = Chunk::MAGIC;
-    const FORMAT_VERSION: u32 = 1;
-}
+implement_tagged_format!(Chunk, b"PSCC", version: 3, level: format_level);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(remote = "Self")]
 pub(crate) enum Change {
     PutDatabase(Arc<DatabaseRecord>),
     /// The tombstone is durable: unbinds the name, or ends the grace period, and schedules the purge.
@@ -213,33 +133,30 @@ pub(crate) enum Change {
     RemoveServer(ServerId),
     PutEndedLog(LogId, EndedLogState),
     SetRebalancePaused(bool),
-    /// Since format version 2. Excludes every node that does not support this level.
+    /// Excludes every node that does not support this level.
     RequireFormatLevel(FormatLevel),
-    /// Since format version 2. Sets whether a new server still has to get its share of the databases.
+    /// Sets whether a new server still has to get its share of the databases.
     SetServerFilling(ServerId, bool),
-    /// How a `PutDatabase` is stored if its record has nonzero counters. It never exists in memory.
-    PutDatabaseWithCounters(Arc<DatabaseRecord>, DatabaseCounters),
     /// The recoverable tombstone is durable: unbinds the name and starts the grace period.
     PutDeletedDatabase(Arc<DeletedRecord>),
     /// Removes a branch or an undeleted database that cannot be created, and states the error.
     AbandonCreation(DatabaseId, ErrorCode, String),
     SetDefaults(DatabaseDefaults),
-    /// Since format level 3. The request has bound its name to this database.
+    /// The request has bound its name to this database.
     PutNamingRequest(NamingRequest, DatabaseId),
-    /// Since format level 3. The first database, whose purge is pending, has been undeleted as the second.
+    /// The first database, whose purge is pending, has been undeleted as the second.
     PutUndeletedId(DatabaseId, DatabaseId),
-    /// Since format level 3.
     SetServerZone(ServerId, Option<Zone>),
-    /// Since format level 3. When a database was rebalanced; `None` once that no longer matters.
+    /// When a database was rebalanced; `None` once that no longer matters.
     SetRebalanceTime(DatabaseId, Option<Timestamp>),
-    /// Since format level 3. The name that an unfinished update of the database has reserved.
+    /// The name that an unfinished update of the database has reserved.
     SetReservedName(DatabaseId, Option<DatabaseName>),
-    /// Since format level 3. It rises with every call that sets the default retention.
+    /// It rises with every call that sets the default retention.
     SetDefaultRetentionVersion(u64),
-    /// Since format level 3. The digest of a call with an idempotency key that has succeeded, and the
+    /// The digest of a call with an idempotency key that has succeeded, and the
     /// database that it has returned.
     PutCompletedCall(#[serde(serialize_with = "serialize_digest")] u128, Option<DatabaseId>),
-    /// Since format level 3. The digest of a call with a `request_id` or an idempotency key, and its error.
+    /// The digest of a call with a `request_id` or an idempotency key, and its error.
     PutRefusedCall(#[serde(serialize_with = "serialize_digest")] u128, ErrorCode, String),
 }
 
@@ -251,69 +168,7 @@ fn serialize_digest<S: Serializer>(digest: &u128, serializer: S) -> Result<S::Ok
     }
 }
 
-/// No database has this id.
-const RESERVATION_ID: DatabaseId = DatabaseId(0);
-
-impl Change {
-    /// Returns the form of a `SetReservedName` that a catalog of `level` can store. At level 2 that is an
-    /// `AbandonCreation` of no database, which has no effect in release 0.2.0. Level 1 has no renames.
-    pub fn encode_reservation(
-        level: FormatLevel,
-        id: DatabaseId,
-        name: Option<DatabaseName>,
-    ) -> Option<Self> {
-        if level >= FormatLevel::V3 {
-            return Some(Self::SetReservedName(id, name));
-        }
-        let message = format!("{id} {}", name.as_ref().map_or("", DatabaseName::as_str));
-        (level == FormatLevel::V2).then_some(Self::AbandonCreation(
-            RESERVATION_ID,
-            ErrorCode::Unavailable,
-            message,
-        ))
-    }
-
-    /// The inverse of [`Self::encode_reservation`]. Any other change is returned as it is.
-    pub fn decode_reservation(self) -> Self {
-        if let Self::AbandonCreation(RESERVATION_ID, _, message) = &self
-            && let Some((id, name)) = message.split_once(' ')
-            && let Ok(id) = id.parse()
-        {
-            return Self::SetReservedName(id, name.parse().ok());
-        }
-        self
-    }
-}
-
-impl Serialize for Change {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self {
-            Self::PutDatabase(record) if record.counters != DatabaseCounters::default() => {
-                Self::serialize(
-                    &Self::PutDatabaseWithCounters(record.clone(), record.counters),
-                    serializer,
-                )
-            }
-            _ => Self::serialize(self, serializer),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Change {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(match Self::deserialize(deserializer)? {
-            Self::PutDatabaseWithCounters(record, counters) => {
-                Self::PutDatabase(Arc::new(DatabaseRecord {
-                    counters,
-                    ..Arc::unwrap_or_clone(record)
-                }))
-            }
-            change => change,
-        })
-    }
-}
-
-/// Copies of the manifest's counters. They are zero until the cluster is finalized.
+/// Copies of the manifest's counters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct DatabaseCounters {
     pub name_version: u64,
@@ -344,7 +199,6 @@ pub(crate) struct DatabaseRecord {
     pub is_importing: bool,
     /// Identifies the import, or the request, that has created the database.
     pub import_key: Option<String>,
-    #[serde(skip)]
     pub counters: DatabaseCounters,
 }
 

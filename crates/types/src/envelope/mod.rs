@@ -1,8 +1,11 @@
-//! The framing of stored metadata: magic (4 bytes), format version (u32), postcard body, and a
-//! CRC-32C (u32) of everything before it. Integers are little-endian.
+//! The framing of stored metadata: magic (4 bytes), format version (u32), body, and a CRC-32C (u32) of
+//! everything before it. Integers are little-endian. The body is postcard, unless the format is tagged.
+
+mod tagged;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use tagged::{LegacyFormat, decode_tagged_body, encode_tagged_envelope};
 
 use crate::compute_checksum;
 
@@ -20,8 +23,10 @@ impl FormatLevel {
     pub const V3: Self = Self(3);
     /// Manifests and the catalog have tagged fields.
     pub const V4: Self = Self(4);
+    /// The lowest level that this build writes. A cluster below it is migrated when it starts.
+    pub const MIN_WRITABLE: Self = Self::V3;
     /// The highest level that this build reads and writes.
-    pub const LATEST: Self = Self::V3;
+    pub const LATEST: Self = Self::V4;
 
     /// Returns whether the latest formats may be written. Until then, a rollback to release 0.3.0 is possible.
     pub fn is_finalized(self) -> bool {
@@ -39,7 +44,7 @@ impl Default for FormatLevel {
 /// A value that is stored in an envelope.
 pub trait StoredFormat: Serialize + DeserializeOwned {
     const MAGIC: [u8; 4];
-    /// Must increase with any change to the serialized fields, since postcard has no field names.
+    /// Must increase with any change to the fields of a postcard body, which has no field names.
     const FORMAT_VERSION: u32;
 
     fn encode(&self) -> Bytes {
@@ -58,11 +63,15 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
         }
         let version = u32::from_le_bytes(*version);
         if version == Self::FORMAT_VERSION {
-            return decode_body(body);
+            return Self::decode_current_version(body);
         }
         Self::decode_earlier_version(version, body).unwrap_or_else(|| {
             Err(FormatError::UnsupportedVersion { version, supported: Self::FORMAT_VERSION })
         })
+    }
+
+    fn decode_current_version(body: &[u8]) -> Result<Self, FormatError> {
+        decode_body(body)
     }
 
     /// Converts the `body` of a released `version`. Returns `None` if there is no such version.
@@ -73,7 +82,10 @@ pub trait StoredFormat: Serialize + DeserializeOwned {
 
 pub fn encode_envelope(magic: [u8; 4], version: u32, body: &impl Serialize) -> Bytes {
     let header = [magic, version.to_le_bytes()].concat();
-    let mut encoded = postcard::to_extend(body, header).expect("stored types are serializable");
+    append_checksum(postcard::to_extend(body, header).expect("stored types are serializable"))
+}
+
+fn append_checksum(mut encoded: Vec<u8>) -> Bytes {
     encoded.extend_from_slice(&compute_checksum(&encoded).to_le_bytes());
     encoded.into()
 }
@@ -94,8 +106,17 @@ pub enum FormatError {
     ChecksumMismatch,
     #[error("format version {version} is not supported; this release reads version {supported}")]
     UnsupportedVersion { version: u32, supported: u32 },
+    #[error("format level {} is not supported; this release reads level {}", level.0, FormatLevel::LATEST.0)]
+    UnsupportedLevel { level: FormatLevel },
     #[error("malformed content: {0}")]
     Malformed(String),
+}
+
+impl FormatError {
+    /// Returns whether the bytes are intact, but need a newer release.
+    pub fn is_unsupported(&self) -> bool {
+        matches!(self, Self::UnsupportedVersion { .. } | Self::UnsupportedLevel { .. })
+    }
 }
 
 #[cfg(test)]
