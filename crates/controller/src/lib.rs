@@ -51,7 +51,8 @@ mod tokens;
 mod usage;
 
 pub use catalog::{
-    CatalogError, CatalogRecovery, CatalogRepair, ManifestSummary, describe_catalog_object,
+    CatalogError, CatalogRecovery, CatalogRepair, CounterFloors, ManifestSummary,
+    describe_catalog_object,
 };
 pub use config::{ControllerConfig, ControllerOptions};
 pub use node::{

@@ -28,10 +28,9 @@ pub fn compute_epoch_bound(generation: Generation, now: Timestamp) -> WriterEpoc
     WriterEpoch(now.min(MAX_EPOCH_TIME).0 + generation.0.saturating_sub(1) * MAX_EPOCH_GAP)
 }
 
-/// Returns a generation whose successor has a [`compute_epoch_bound`] above the epochs that one
-/// attachment can have opened after `epoch`.
-pub fn compute_min_generation(epoch: WriterEpoch, now: Timestamp) -> Generation {
-    Generation(epoch.0.saturating_sub(now.min(MAX_EPOCH_TIME).0).div_ceil(MAX_EPOCH_GAP) + 1)
+/// Returns an upper bound of the epochs that one attachment can have opened after `last_epoch`.
+pub fn skip_attachment_epochs(last_epoch: WriterEpoch, now: Timestamp) -> WriterEpoch {
+    WriterEpoch(last_epoch.0.max(now.min(MAX_EPOCH_TIME).0) + 2 * MAX_EPOCH_GAP)
 }
 
 /// Returns whether no writer has opened an epoch or committed in the database `id`, which has `epochs`

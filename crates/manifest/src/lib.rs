@@ -10,12 +10,13 @@ mod format;
 mod keys;
 mod layer_list;
 mod manifest;
+mod recovery_bounds;
 mod references;
 mod store;
 
 pub use branch::{
-    MAX_BRANCH_COUNT, MIN_UNDELETE_HOLD_S, NewDatabase, compute_epoch_bound,
-    compute_min_generation, generate_first_epoch, has_had_no_writer,
+    MAX_BRANCH_COUNT, MIN_UNDELETE_HOLD_S, NewDatabase, compute_epoch_bound, generate_first_epoch,
+    has_had_no_writer, skip_attachment_epochs,
 };
 pub use copy::{
     ManifestCopy, find_latest_copy_version, get_copy_key, may_precede_restore, parse_copy_version,
@@ -25,6 +26,7 @@ pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, L
 pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{DurabilityMark, Manifest, Ownership, RecoverableDeletion, VersionHold};
+pub use recovery_bounds::{EPOCH_BLOCK_LENGTH, RecoveryBound, record_epoch_bound};
 pub use references::{BranchReferences, list_inherited_layers};
 pub use store::{
     CasOutcome, ManifestError, StoredManifest, create_derived_manifest, create_manifest,

@@ -15,6 +15,7 @@ use crate::{
     branch_index::BranchIndex,
     database::{DatabaseRecovery, DatabaseRepair},
     logs::LogIndex,
+    lost_counters::LostCounters,
 };
 
 pub(crate) const DATABASE_CONCURRENCY: usize = 64;
@@ -39,6 +40,7 @@ impl ManifestIndex {
             Some(_) => {}
             None => _ = self.unproven_ids.insert(id),
         }
+        let is_current = repair.manifest.is_some();
         let Some(manifest) = repair.manifest.or(repair.outdated_manifest) else { return };
         // It may have replaced a tombstone, so it is no evidence against the catalog.
         if !manifest.is_purged() && catalog.excludes_database(id) && !catalog.is_purge_pending(id)
@@ -52,7 +54,7 @@ impl ManifestIndex {
             page_size: manifest.page_size,
             deletion: manifest.deletion,
             name_version: manifest.name_version,
-            token_generation: manifest.settings.token_generation,
+            token_generation: is_current.then_some(manifest.settings.token_generation),
             is_restored: manifest.generation >= RESTORED_GENERATION,
         };
         self.summaries.insert(id, summary);
@@ -120,6 +122,7 @@ impl ClusterRecovery {
         let (cluster_id, mut findings) = self.restore_markers(cluster_id, has_databases).await?;
         let mut catalog =
             CatalogRecovery::load(self.bucket.clone(), cluster_id, has_databases).await?;
+        let counters = &LostCounters::load(&self.bucket, self.environment.get_wall_time()).await?;
         let mut logs = self.seal_logs(catalog.list_logs()).await?;
         ids.extend(catalog.list_databases().into_iter().chain(logs.iter_database_ids()));
 
@@ -130,19 +133,20 @@ impl ClusterRecovery {
         self.add_logs(&mut logs, lost_log_ids).await?;
         self.check_catalog_is_current(&logs, &mut catalog, &branches).await?;
         let manifests =
-            self.repair_manifests(ids, &logs, &catalog, branches, &mut findings).await?;
+            self.repair_manifests(ids, &logs, &catalog, branches, counters, &mut findings).await?;
         self.ensure_stopped(&logs, &catalog).await?;
         findings.extend(self.salvage_logs(&logs, &catalog, &manifests).await?);
 
         let generate_log_id = || LogId(self.environment.generate_u64());
-        let now = self.environment.get_wall_time();
-        if let Some(repair) = catalog.rebuild(&manifests.summaries, now, generate_log_id) {
+        let floors = counters.compute_floors();
+        if let Some(repair) = catalog.rebuild(&manifests.summaries, floors, generate_log_id) {
             self.create_sealed_logs(&logs, catalog.list_logs()).await?;
             for key in catalog.list_replaced_keys() {
                 self.keep_copy(&key).await?;
             }
             let catalog_findings = describe_catalog_repair(&repair);
             self.store_findings(&catalog_findings).await?;
+            counters.record_time(&self.bucket).await?;
             catalog.store().await?;
             findings.extend(catalog_findings);
         }
@@ -199,6 +203,7 @@ impl ClusterRecovery {
         logs: &LogIndex,
         catalog: &CatalogRecovery,
         mut branches: BranchIndex,
+        counters: &LostCounters,
         findings: &mut Vec<Finding>,
     ) -> Result<ManifestIndex, RecoveryError> {
         let check_database = async |id| {
@@ -224,7 +229,7 @@ impl ClusterRecovery {
             let branches = &branches;
             let repair = async |id| {
                 let database = DatabaseRecovery { cluster: self, logs, catalog, branches, id };
-                database.repair_manifest().await.map(|repair| (id, repair))
+                database.repair_manifest(counters).await.map(|repair| (id, repair))
             };
             let mut results = stream::iter(selected_ids).map(repair).buffered(DATABASE_CONCURRENCY);
             while let Some((id, mut repair)) = results.try_next().await? {

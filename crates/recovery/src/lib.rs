@@ -18,6 +18,7 @@ mod flush_chain;
 mod image_base;
 mod layer_selection;
 mod logs;
+mod lost_counters;
 mod markers;
 mod report;
 mod stored_findings;

@@ -10,6 +10,7 @@ use pagestore_client::{DatabaseInfo, DatabaseState, DatabaseUpdate, RestoredSett
 use pagestore_manifest::{
     LayerCatalog, LayerDescriptor, LayerEdit, LayerList, LayerOrigin, Manifest, Ownership,
     RESTORED_GENERATION, generate_first_epoch, may_precede_restore, read_existing_manifest,
+    record_epoch_bound,
 };
 use pagestore_types::{
     ApiError, BranchPoint, DatabaseId, DatabaseName, Generation, RetentionCondition,
@@ -223,6 +224,8 @@ impl Restorer {
             }));
         }
         let mut manifest = self.create_member_manifest(member, family);
+        let now = self.store.environment.get_wall_time();
+        record_epoch_bound(&self.cluster.bucket, manifest.get_writer_epoch(), now).await?;
         // The content of a list depends on the origin, so its name does too.
         let name_seed = DatabaseId(id.0 ^ family.origin_id.map_or(0, |origin_id| origin_id.0));
         let mut sequence = edit.added.len();

@@ -9,7 +9,7 @@ use std::{
 
 use futures::TryStreamExt;
 use pagestore_log_protocol::LogServerRecord;
-use pagestore_manifest::{generate_first_epoch, read_manifest};
+use pagestore_manifest::{generate_first_epoch, read_manifest, skip_attachment_epochs};
 use pagestore_types::{
     DatabaseId, Generation, LogId, LogMember, Lsn, ServerId, WriterEpoch, WriterEpochStart,
     WriterToken,
@@ -222,7 +222,11 @@ impl DamagedLog {
                 let environment = &recovery.environment;
                 let (now, random) = (environment.get_wall_time(), environment.generate_u64());
                 let payload = LogPayload::WriterEpoch(WriterEpochStart {
-                    epoch: generate_first_epoch(chain.writer_epoch, now, random),
+                    epoch: generate_first_epoch(
+                        skip_attachment_epochs(chain.writer_epoch, now),
+                        now,
+                        random,
+                    ),
                     start_lsn: recovered_lsn,
                     token: WriterToken(environment.generate_u128()),
                 });

@@ -44,7 +44,7 @@ use lease::{LEASE_DURATION, LeaseStart};
 pub(crate) use naming_requests::NamingRequest;
 use pagestore_types::{ApiError, DatabaseId, LogId};
 use parking_lot::Mutex;
-pub use recovery::{CatalogRecovery, CatalogRepair, ManifestSummary};
+pub use recovery::{CatalogRecovery, CatalogRepair, CounterFloors, ManifestSummary};
 pub(crate) use state::CatalogState;
 pub(crate) use store::CatalogStore;
 use tokio::{

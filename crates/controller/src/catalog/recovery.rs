@@ -8,8 +8,7 @@ use std::{
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
 use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion};
 use pagestore_types::{
-    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, RetentionCondition, ServerAddress,
-    Timestamp,
+    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress,
     envelope::{FormatLevel, StoredFormat},
 };
 use tokio::time::sleep;
@@ -38,9 +37,17 @@ pub struct ManifestSummary {
     pub page_size: PageSize,
     pub deletion: Option<RecoverableDeletion>,
     pub name_version: u64,
-    pub token_generation: u64,
+    /// `None` if the manifest is outdated.
+    pub token_generation: Option<u64>,
     /// A restore from a backup has stored all its layers.
     pub is_restored: bool,
+}
+
+/// Values above all that a counter has had. They replace one whose last value may be lost.
+#[derive(Clone, Copy)]
+pub struct CounterFloors {
+    pub retention_version: u64,
+    pub token_generation: u64,
 }
 
 /// The result of rebuilding a damaged catalog.
@@ -265,12 +272,19 @@ impl CatalogRecovery {
     }
 
     /// Raises the counters of a rebuilt `manifest` to those of the last rename and token revocation.
-    pub fn raise_counters(&self, manifest: &mut Manifest) {
+    /// If that revocation may be lost too, it revokes every token, and returns true.
+    pub fn raise_counters(&self, manifest: &mut Manifest, floors: CounterFloors) -> bool {
         if let Some(record) = self.state.databases.get(&manifest.database_id) {
             let (counters, settings) = (record.counters, &mut manifest.settings);
             manifest.name_version = manifest.name_version.max(counters.name_version);
             settings.token_generation = settings.token_generation.max(counters.token_generation);
         }
+        let may_be_outdated = !(self.is_complete && self.is_head_current);
+        if may_be_outdated {
+            let generation = &mut manifest.settings.token_generation;
+            *generation = floors.token_generation.max(*generation);
+        }
+        may_be_outdated
     }
 
     /// Returns whether no later release than 0.1.0 has been required. Such a catalog may have no backup.
@@ -296,7 +310,7 @@ impl CatalogRecovery {
     pub fn rebuild(
         &mut self,
         manifests: &BTreeMap<DatabaseId, ManifestSummary>,
-        now: Timestamp,
+        floors: CounterFloors,
         mut generate_log_id: impl FnMut() -> LogId,
     ) -> Option<CatalogRepair> {
         let (damaged_key, reason) = self.damage.clone()?;
@@ -334,8 +348,8 @@ impl CatalogRecovery {
         self.state.apply(Change::RequireFormatLevel(self.reader.bucket.get_format_level()));
         // The last version is lost, or was counted in memory.
         if !is_complete || old_state.required_level < FormatLevel::MIN_WRITABLE {
-            let version = RetentionCondition::compute_recovered_version(now);
-            self.state.default_retention_version = old_state.default_retention_version.max(version);
+            self.state.default_retention_version =
+                old_state.default_retention_version.max(floors.retention_version);
         }
 
         let listed_ids = old_state.databases.keys().filter(|id| !deleted.contains_key(id));
@@ -354,12 +368,13 @@ impl CatalogRecovery {
                     DatabaseRecord::new(id, name, page_size, owner.id.clone())
                 }
             };
-            if let Some(manifest) = manifest {
-                let counters = &mut record.counters;
-                counters.name_version = counters.name_version.max(manifest.name_version);
-                counters.token_generation =
-                    counters.token_generation.max(manifest.token_generation);
-            }
+            let counters = &mut record.counters;
+            counters.name_version =
+                counters.name_version.max(manifest.map_or(0, |it| it.name_version));
+            let token_generation = (manifest.and_then(|it| it.token_generation))
+                .or(may_be_outdated.then_some(floors.token_generation));
+            counters.token_generation =
+                counters.token_generation.max(token_generation.unwrap_or(0));
             record.name = names.remove(&id).unwrap_or_else(|| {
                 renamed_databases.push((id, known_record.map(|record| record.name.clone())));
                 record.is_protected = true;

@@ -13,16 +13,18 @@ use pagestore_controller::CatalogRecovery;
 use pagestore_layers::{rebuild_descriptor, validate_descriptors};
 use pagestore_manifest::{
     LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, Ownership, RESTORED_GENERATION,
-    StoredManifest, get_layer_prefix, get_manifest_key, parse_copy_version, store_copy,
+    StoredManifest, generate_first_epoch, get_layer_prefix, get_manifest_key, parse_copy_version,
+    record_epoch_bound, store_copy,
 };
 use pagestore_types::{
-    DatabaseId, Lsn, PageSize,
+    DatabaseId, Generation, Lsn, PageSize, WriterEpoch, WriterEpochStart, WriterToken,
     envelope::{FormatError, StoredFormat},
 };
+use rebuild::RebuiltManifest;
 
 use crate::{
     ClusterRecovery, Finding, Outcome, RecoveryError, branch_index::BranchIndex,
-    layer_selection::StoredLayer, logs::LogIndex,
+    layer_selection::StoredLayer, logs::LogIndex, lost_counters::LostCounters,
 };
 
 /// Why a check or a rebuild has stopped.
@@ -98,7 +100,10 @@ pub(crate) struct DatabaseRecovery<'a> {
 }
 
 impl DatabaseRecovery<'_> {
-    pub async fn repair_manifest(&self) -> Result<DatabaseRepair, RecoveryError> {
+    pub async fn repair_manifest(
+        &self,
+        counters: &LostCounters,
+    ) -> Result<DatabaseRepair, RecoveryError> {
         let key = get_manifest_key(self.id);
         let mut check = self.check_manifest().await?;
         let mut object_version = None;
@@ -115,19 +120,20 @@ impl DatabaseRecovery<'_> {
             (problem, _) => problem.unwrap_or_default(),
         };
         let current = check.stored.map(|stored| stored.manifest);
-        let (manifest, outcome, detail, lsn) = match self.build_replacement(current.as_ref()).await
-        {
-            Ok(replacement) => replacement,
-            Err(failure) => {
-                let detail = format!("the manifest cannot be rebuilt: {}", failure.into_damage()?);
-                self.record_unlisted_database().await?;
-                let finding = Finding::new(Outcome::NotRecovered, key, problem, detail);
-                let (manifest, outdated_manifest) =
-                    if check.is_outdated { (None, current) } else { (current, None) };
-                let finding = Some(finding.with_database(self.id, None));
-                return Ok(DatabaseRepair { manifest, outdated_manifest, finding });
-            }
-        };
+        let (manifest, outcome, detail, lsn) =
+            match self.build_replacement(current.as_ref(), counters).await {
+                Ok(replacement) => replacement,
+                Err(failure) => {
+                    let detail =
+                        format!("the manifest cannot be rebuilt: {}", failure.into_damage()?);
+                    self.record_unlisted_database().await?;
+                    let finding = Finding::new(Outcome::NotRecovered, key, problem, detail);
+                    let (manifest, outdated_manifest) =
+                        if check.is_outdated { (None, current) } else { (current, None) };
+                    let finding = Some(finding.with_database(self.id, None));
+                    return Ok(DatabaseRepair { manifest, outdated_manifest, finding });
+                }
+            };
         let finding = Finding::new(outcome, key, problem, detail).with_database(self.id, lsn);
         self.store_manifest(object_version, manifest, Some(finding)).await
     }
@@ -136,20 +142,48 @@ impl DatabaseRecovery<'_> {
     async fn build_replacement(
         &self,
         current: Option<&Manifest>,
+        counters: &LostCounters,
     ) -> Result<(Manifest, Outcome, String, Option<Lsn>), Failure> {
         if let Some(tombstone) = self.rebuild_purged_tombstone(current).await? {
             let detail = "the tombstone of the purged database is written again";
             return Ok((tombstone, Outcome::Repaired, detail.to_owned(), None));
         }
-        let (mut manifest, lsn) = self.restore_deletion(self.rebuild_manifest(current).await?)?;
-        self.catalog.raise_counters(&mut manifest);
-        let detail = format!(
+        let RebuiltManifest { manifest, last_lsn, known_epoch, has_current_retention } =
+            self.rebuild_manifest(current).await?;
+        let (mut manifest, lsn) = self.restore_deletion((manifest, last_lsn))?;
+        let floors = counters.compute_floors();
+        counters.record_time(&self.cluster.bucket).await?;
+        if !has_current_retention {
+            manifest.retention_version = manifest.retention_version.max(floors.retention_version);
+        }
+        self.start_epoch(&mut manifest, counters.skip_lost_epochs(known_epoch), lsn).await?;
+        let mut detail = format!(
             "the manifest is rebuilt with LSNs {} to {lsn}, which is the last commit unless a layer \
-             is lost or a log is damaged too; check the retention, limits and version holds, and if the \
-             catalog is damaged too, repeat any revocation of tokens",
+             is lost or a log is damaged too; check the retention, limits and version holds",
             manifest.oldest_lsn
         );
+        if self.catalog.raise_counters(&mut manifest, floors) {
+            detail += "; all its tokens are revoked, because the catalog may lack a revocation too";
+        }
         Ok((manifest, Outcome::PossibleLoss, detail, Some(lsn)))
+    }
+
+    /// Gives a rebuilt `manifest` one epoch above `min_epoch`, which belongs to no writer. It starts at
+    /// `last_lsn`, the end of the logged commits, and the replay skips their lower epochs.
+    async fn start_epoch(
+        &self,
+        manifest: &mut Manifest,
+        min_epoch: WriterEpoch,
+        last_lsn: Lsn,
+    ) -> Result<(), RecoveryError> {
+        let environment = &self.cluster.environment;
+        let now = environment.get_wall_time();
+        let epoch = generate_first_epoch(min_epoch, now, environment.generate_u64());
+        // As in a branch, the database id as the token means that there has been no writer.
+        let was_attached = manifest.generation > Generation::ZERO;
+        let token = WriterToken(if was_attached { environment.generate_u128() } else { self.id.0 });
+        manifest.writer_epochs = vec![WriterEpochStart { epoch, start_lsn: last_lsn, token }];
+        Ok(record_epoch_bound(&self.cluster.bucket, epoch, now).await?)
     }
 
     /// A restore may have ended between `manifest` and its copy, and a rebuilt catalog publishes it.

@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use pagestore_manifest::{
-    LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, compute_min_generation,
+    LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, compute_epoch_bound,
     may_precede_restore, read_manifest_copy,
 };
-use pagestore_types::{Generation, Lsn, PageSize, RetentionCondition, ServerAddress};
+use pagestore_types::{Generation, Lsn, PageSize, ServerAddress, WriterEpoch};
 
 use super::{
     DatabaseRecovery, Failure, find_copy_version, is_provisional, is_restored, is_superseded,
@@ -22,20 +22,30 @@ use crate::{
 /// recovery needs it, because it finds the salvaged log intact.
 const LOG_DAMAGE_PREFIX: &str = "log-damage/";
 
+pub(super) struct RebuiltManifest {
+    /// It has no writer epoch.
+    pub manifest: Manifest,
+    /// The durable LSN that an attach of it reaches.
+    pub last_lsn: Lsn,
+    /// The highest epoch that the remaining objects account for.
+    pub known_epoch: WriterEpoch,
+    /// The retention and its version are provably the last ones.
+    pub has_current_retention: bool,
+}
+
 impl DatabaseRecovery<'_> {
     /// Returns whether the database's own objects are provably its whole history.
     pub async fn is_independent(&self) -> Result<bool, RecoveryError> {
         match self.rebuild_manifest(None).await {
-            Ok((manifest, _)) => Ok(manifest.origin_id.is_none()),
+            Ok(rebuilt) => Ok(rebuilt.manifest.origin_id.is_none()),
             Err(failure) => failure.into_damage().map(|_| false),
         }
     }
 
-    /// Returns a manifest, and the durable LSN that an attach of it reaches.
     pub(super) async fn rebuild_manifest(
         &self,
         current: Option<&Manifest>,
-    ) -> Result<(Manifest, Lsn), Failure> {
+    ) -> Result<RebuiltManifest, Failure> {
         if current.is_some_and(|manifest| manifest.ownership == Ownership::Deleted) {
             return Err(Failure::Damage("the database is deleted".into()));
         }
@@ -102,11 +112,6 @@ impl DatabaseRecovery<'_> {
             // An outdated retention could expire history.
             manifest.retention_s = latest.retention_s.filter(|_| has_current_retention);
         }
-        let now = self.cluster.environment.get_wall_time();
-        if !has_current_retention {
-            manifest.retention_version =
-                manifest.retention_version.max(RetentionCondition::compute_recovered_version(now));
-        }
         // A copy is stored with each branch.
         manifest.branch_ids.extend(match copy.is_some() {
             true => branches.list_branch_ids(self.id),
@@ -132,21 +137,17 @@ impl DatabaseRecovery<'_> {
                 .chain(stream.map(|(generation, _)| generation))
                 .chain(current.map(|manifest| manifest.generation))
                 .fold(manifest.generation, Generation::max);
-            // The generation bounds the lost epochs, which can continue those of another database.
-            if let Some(latest) = latest.filter(|_| manifest.generation > Generation::ZERO) {
-                let min_generation = compute_min_generation(latest.get_writer_epoch(), now);
-                if min_generation.0 < RESTORED_GENERATION.0 / 2 {
-                    manifest.generation = manifest.generation.max(min_generation);
-                }
-            }
         }
+        let now = self.cluster.environment.get_wall_time();
+        let known_epoch = compute_epoch_bound(manifest.generation.next(), now)
+            .max(latest.map_or(WriterEpoch::ZERO, Manifest::get_writer_epoch));
         // The next owner deletes them, and only a lost copy would show that they are a whole commit.
         for key in self.list_unlisted_objects(&manifest).await?.keys() {
             if is_provisional(key) {
                 self.cluster.keep_copy(key).await?;
             }
         }
-        Ok((manifest, last_lsn))
+        Ok(RebuiltManifest { manifest, last_lsn, known_epoch, has_current_retention })
     }
 
     async fn rebuild_layers(

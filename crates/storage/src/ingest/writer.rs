@@ -145,7 +145,7 @@ impl Attachment {
         let last_epoch = get_last_epoch(&admission.writer_epochs);
         let epoch = match std::mem::replace(&mut admission.has_opened_writer, true) {
             true => last_epoch.next(),
-            // A rebuilt manifest lacks the epochs of the earlier attachments.
+            // A manifest that release 0.2.0 or 0.3.0 has rebuilt lacks the earlier epochs.
             false if last_epoch == WriterEpoch::ZERO => {
                 let now = self.store.process.environment.get_cluster_time().earliest;
                 self.generate_first_epoch(compute_epoch_bound(self.get_generation(), now))

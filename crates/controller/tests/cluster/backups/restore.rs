@@ -407,3 +407,19 @@ async fn the_epoch_rises_after_the_rebuild_of_a_branch_of_a_restored_and_rebuilt
     let (_, new_epoch) = open_epoch(&cluster, "branch").await;
     assert!(new_epoch > epoch, "the epoch has fallen from {epoch} to {new_epoch}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_epoch_rises_after_the_rebuild_of_a_database_that_was_rebuilt_before_its_backup() {
+    use crate::damage::settings::check_epoch_after_loss_of_all_manifests;
+    let mut cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    for _ in 0..2 {
+        let backups = Backups::new();
+        backups.create_backup(&cluster).await;
+        let target = start_other_cluster(MemoryStore::new()).await;
+        assert_eq!(backups.restore_all(&target, "fast").await.failures, []);
+        let id = open_database(&target, "orders").await.get_id();
+        cluster =
+            check_epoch_after_loss_of_all_manifests(&mut Default::default(), &target, id).await;
+    }
+}

@@ -12,7 +12,7 @@ mod markers;
 mod mixed_cluster;
 mod pairs;
 mod partitions;
-mod settings;
+pub mod settings;
 pub mod snapshot;
 
 use std::{

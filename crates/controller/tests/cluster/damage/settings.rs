@@ -6,7 +6,10 @@ use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
 use pagestore_client::LimitsUpdate;
 use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::{Environment, SimulatedNetwork};
-use pagestore_protocol::control::{DatabaseUpdate, DefaultsUpdate};
+use pagestore_protocol::{
+    Access,
+    control::{DatabaseUpdate, DefaultsUpdate},
+};
 use pagestore_recovery::Outcome;
 use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{DatabaseId, Lsn, WriterEpoch, envelope::FormatLevel};
@@ -192,19 +195,19 @@ async fn open_epoch(cluster: &Cluster, id: DatabaseId) -> WriterEpoch {
     database.open_writer().await.unwrap().get_epoch()
 }
 
-/// Each attachment puts the epochs further ahead of the time.
-async fn create_database_with_many_attachments(cluster: &Cluster) -> DatabaseId {
-    let id = cluster.create_counter("orders", 0).await.id;
+/// Each attachment puts the epochs further ahead of the time. Returns the last one.
+async fn open_epochs_in_many_attachments(cluster: &Cluster, id: DatabaseId) -> WriterEpoch {
     for index in 0..20 {
         cluster.client.move_database(id, get_server_id(index % 2)).await.unwrap();
         open_epoch(cluster, id).await;
     }
-    id
+    open_epoch(cluster, id).await
 }
 
 async fn check_epoch_after_rebuild(is_branch: bool, has_unflushed_commit: bool) {
     let cluster = Cluster::start(2).await;
-    let mut id = create_database_with_many_attachments(&cluster).await;
+    let mut id = cluster.create_counter("orders", 0).await.id;
+    open_epochs_in_many_attachments(&cluster, id).await;
     if is_branch {
         id = cluster.client.create_branch(id, parse_name("branch"), None).await.unwrap().id;
     }
@@ -236,23 +239,106 @@ async fn the_epoch_rises_after_the_rebuild_of_the_manifest_of_a_branch() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the epoch has fallen")]
 async fn the_epoch_rises_after_the_rebuild_of_a_branch_with_an_unflushed_commit() {
     check_epoch_after_rebuild(true, true).await;
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the epoch has fallen")]
-async fn the_epoch_rises_after_the_loss_of_a_manifest_and_its_copies() {
-    let cluster = Cluster::start(2).await;
-    let id = create_database_with_many_attachments(&cluster).await;
-    let epoch = open_epoch(&cluster, id).await;
+/// Checks the epoch after attachments that leave no object, and returns the recovered cluster.
+pub async fn check_epoch_after_loss_of_all_manifests(
+    snapshot: &mut Snapshot,
+    cluster: &Cluster,
+    id: DatabaseId,
+) -> Cluster {
+    let epoch = open_epochs_in_many_attachments(cluster, id).await;
     cluster.client.open_database(id).await.unwrap().detach().await.unwrap();
     // The entry of `epoch` is trimmed from the log.
     sleep(Duration::from_secs(120)).await;
     let mut lost_keys = cluster.store.list_keys(&format!("databases/{id}/"));
     lost_keys.retain(|key| key.ends_with("manifest"));
-    let cluster = Snapshot::default().recover_from_loss(&cluster, &lost_keys).await;
+    let cluster = snapshot.recover_from_loss(cluster, &lost_keys).await;
     let new_epoch = open_epoch(&cluster, id).await;
     assert!(new_epoch > epoch, "the epoch has fallen from {epoch} to {new_epoch}");
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_epoch_rises_after_each_loss_of_a_manifest_and_its_copies() {
+    let mut cluster = Cluster::start(2).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let mut snapshot = Snapshot::default();
+    for _ in 0..3 {
+        cluster = check_epoch_after_loss_of_all_manifests(&mut snapshot, &cluster, id).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_epoch_rises_after_the_loss_of_the_log_that_has_it() {
+    let cluster = Cluster::start(1).await;
+    let mut epochs = Vec::new();
+    // The gap before a first epoch is random, so a single database could pass by chance.
+    for index in 0..32 {
+        let id = cluster.create_counter(&format!("orders-{index}"), 0).await.id;
+        open_epoch(&cluster, id).await;
+        cluster.client.open_database(id).await.unwrap().detach().await.unwrap();
+        epochs.push((id, open_epoch(&cluster, id).await));
+    }
+    let cluster =
+        Snapshot::default().recover_from_loss(&cluster, &cluster.store.list_keys("logs/")).await;
+    for (id, epoch) in epochs {
+        assert!(open_epoch(&cluster, id).await > epoch);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_revokes_every_token_exactly_if_a_revocation_may_be_lost() {
+    for (is_catalog_outdated, are_layers_missing_at_first) in
+        [(false, false), (true, false), (true, true)]
+    {
+        let cluster = Cluster::start(1).await;
+        let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+        let issue_token = async |cluster: &Cluster| {
+            cluster
+                .client
+                .issue_token(id, Access::Read, Duration::from_secs(3600))
+                .await
+                .unwrap()
+                .token
+        };
+        let (mut earlier, mut snapshot) = (Snapshot::default(), Snapshot::default());
+        sleep(Duration::from_secs(2)).await;
+        earlier.capture_state(&cluster);
+        let mut tokens = Vec::new();
+        for _ in 0..2 {
+            tokens.push(issue_token(&cluster).await);
+            cluster.client.revoke_tokens(id).await.unwrap();
+        }
+        tokens.push(issue_token(&cluster).await);
+        database.detach().await.unwrap();
+        sleep(Duration::from_secs(120)).await;
+        snapshot.capture_state(&cluster);
+        snapshot.objects.retain(|key, _| !key.ends_with("manifest"));
+        if is_catalog_outdated {
+            snapshot.objects.retain(|key, _| !key.starts_with("catalog"));
+            earlier.objects.retain(|key, _| key.starts_with("catalog-backup/"));
+            snapshot.objects.extend(earlier.objects);
+        }
+        if are_layers_missing_at_first {
+            let layers =
+                Vec::from_iter(snapshot.objects.extract_if(.., |key, _| key.ends_with(".delta")));
+            let findings = snapshot.run_recovery(false).await.unwrap();
+            assert_eq!(findings[0].outcome, Outcome::NotRecovered);
+            snapshot.objects.extend(layers);
+        }
+        snapshot.run_recovery(false).await.unwrap();
+        let mut cluster = snapshot.create_cluster();
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        tokens.push(issue_token(&cluster).await);
+        let info = cluster.client.get_database(id).await.unwrap();
+        for (token, is_valid) in tokens.iter().zip([false, false, !is_catalog_outdated, true]) {
+            let client = create_client(&cluster.network, token.expose());
+            assert_eq!(client.get_database(id).await.is_ok(), is_valid);
+            let database = client.open_database_from_info(info.clone());
+            assert_eq!(database.read_page(0, Lsn(1)).await.is_ok(), is_valid);
+        }
+    }
 }
