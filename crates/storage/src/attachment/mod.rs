@@ -22,9 +22,7 @@ use std::sync::{
 use arc_swap::ArcSwap;
 use pagestore_layer_store::LayerStore;
 use pagestore_lifecycle::TaskScope;
-use pagestore_types::{
-    ApiError, DatabaseId, PageSize, UsageCounters,
-};
+use pagestore_types::{ApiError, DatabaseId, PageSize, UsageCounters};
 use parking_lot::Mutex;
 
 use self::shutdown::Shutdown;

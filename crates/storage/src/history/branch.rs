@@ -116,7 +116,7 @@ impl Attachment {
 
     /// Makes clients stop trusting a name that they have looked up at a lower `name_version`.
     pub async fn raise_name_version(self: &Arc<Self>, name_version: u64) -> Result<()> {
-        self.ensure_active()?;
+        self.view.ensure_active()?;
         self.update_settings(move |manifest| {
             manifest.name_version = manifest.name_version.max(name_version);
             Ok(())
@@ -126,7 +126,6 @@ impl Attachment {
         let copy = async move { attachment.store_current_copy(Priority::Foreground).await };
         self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
     }
-
 
     async fn select_branch_commit(&self, query: VersionQuery) -> Result<CommitInfo> {
         if let VersionQuery::Lsn(lsn) = query

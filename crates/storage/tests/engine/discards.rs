@@ -4,7 +4,6 @@ use std::{ops::Range, time::Duration};
 
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::envelope::FormatLevel;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 use crate::support::{PAGE_BYTES, start_cluster};

@@ -386,7 +386,6 @@ async fn a_database_that_replaces_layers_faster_than_they_are_copied_is_backed_u
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the epoch has fallen")]
 async fn the_epoch_rises_after_the_rebuild_of_a_branch_of_a_restored_and_rebuilt_database() {
     let open_epoch = async |cluster: &Cluster, name: &str| {
         let database = open_database(cluster, name).await;
