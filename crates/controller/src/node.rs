@@ -20,9 +20,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     ControllerConfig,
-    catalog::{
-        Candidate, Catalog, CatalogError, qualify_listen_address, read_host_id, run_announcements,
-    },
+    catalog::{Candidate, Catalog, CatalogError, qualify_listen_address, read_host_id},
     leader::Leader,
     metrics::Metrics,
     routes::LookupPermits,
@@ -103,7 +101,6 @@ pub struct Controller {
     stop: CancellationToken,
     terms: AbortOnDropHandle<Result<(), CatalogError>>,
     _acceptor: AbortOnDropHandle<()>,
-    _announcements: AbortOnDropHandle<()>,
     _sentinels: AbortOnDropHandle<()>,
 }
 
@@ -156,14 +153,6 @@ pub async fn start(
         catalog: LocalCatalog(node.clone()),
     });
     let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let announcing_node = node.clone();
-    let announcements = run_announcements(
-        (node.bucket.clone(), cluster_id),
-        environment.clone(),
-        authenticator.clone(),
-        format!("{host_name} {local_address}"),
-        move || announcing_node.get_leader().is_ok(),
-    );
     let acceptor = Acceptor {
         environment,
         authenticator,
@@ -191,7 +180,6 @@ pub async fn start(
         node,
         stop,
         terms: AbortOnDropHandle::new(tokio::spawn(terms)),
-        _announcements: AbortOnDropHandle::new(tokio::spawn(announcements)),
         _acceptor: AbortOnDropHandle::new(accept_runtime.spawn(accept)),
         _sentinels: AbortOnDropHandle::new(sentinels),
     })
@@ -251,7 +239,7 @@ impl Node {
                 // A standby needs this too, because a refusal would prevent its takeover.
                 if matches!(principal, Principal::Admin)
                     && !heartbeat.has_unconfirmed_store
-                    && heartbeat.store_read_stall_ms.unwrap_or(0) < MAX_CONFIRMING_STALL_MS
+                    && heartbeat.health.store_read_stall_ms < MAX_CONFIRMING_STALL_MS
                 {
                     StoreIdentity::from_bucket(&self.bucket).confirm_stores();
                 }

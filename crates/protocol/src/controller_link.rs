@@ -12,9 +12,9 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
+use pagestore_types::{ApiError, ErrorCode, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -34,10 +34,6 @@ struct Controller {
     /// Exists while a call, its idle period or a node keeps it open.
     endpoint: Mutex<Weak<Endpoint>>,
     was_unreachable: AtomicBool,
-    /// The process that has accepted the latest connection.
-    process_id: Mutex<Option<ProcessId>>,
-    /// Whether it has answered the latest request, even with an error.
-    has_answered: AtomicBool,
     /// Held by the attempt that runs in the background.
     reconnect_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -55,9 +51,6 @@ impl Controller {
     async fn open_connection(&self, connector: &Connector) -> Result<Connection, ApiError> {
         let start_time = Instant::now();
         let result = self.get_endpoint().open_connection(connector, None).await;
-        if let Ok(connection) = &result {
-            *self.process_id.lock() = connection.get_peer_id();
-        }
         // A prompt failure delays no call, so each call reports it.
         let is_unavailable =
             result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable);
@@ -210,21 +203,6 @@ impl ControllerLink {
         self.controllers.len()
     }
 
-    /// Returns whether every controller has answered the latest request that it was sent.
-    pub fn have_all_answered(&self) -> bool {
-        self.controllers.iter().all(|controller| controller.has_answered.load(Relaxed))
-    }
-
-    /// Returns whether `process_id` is that of a configured controller.
-    pub fn has_controller(&self, process_id: ProcessId) -> bool {
-        self.controllers.iter().any(|controller| *controller.process_id.lock() == Some(process_id))
-    }
-
-    /// Connects a node to every controller that accepts it, since the first handshake needs the store.
-    pub async fn open_connections(&self) {
-        join_all(self.controllers.iter().map(|it| it.open_connection(&self.connector))).await;
-    }
-
     /// Tries each controller once, starting with the one that answered last. Each has its own
     /// `attempt_timeout`, and any error leads to the next one.
     pub async fn call<T: DeserializeOwned>(
@@ -292,7 +270,6 @@ impl ControllerLink {
     ) -> Result<Response, ApiError> {
         let controller = &self.controllers[index];
         let endpoint = controller.get_endpoint();
-        controller.has_answered.store(false, Relaxed);
         let attempt = async {
             let connection =
                 if self.controllers.len() > 1 && controller.was_unreachable.load(Relaxed) {
@@ -301,8 +278,6 @@ impl ControllerLink {
                     controller.open_connection(&self.connector).await?
                 };
             let result = connection.send(request, deadline).await;
-            let has_answered = !connection.is_closed() && Instant::now() < deadline;
-            controller.has_answered.store(has_answered, Relaxed);
             if matches!(result, Ok(_) | Err(ApiError { owner: Some(_), .. })) {
                 *self.connector.controller_id.lock() = connection.get_peer_id();
                 self.store_locations.add_locations(connection.get_store_locations());

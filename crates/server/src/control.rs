@@ -44,10 +44,7 @@ pub(crate) fn start_administrative_operation(
     let (operation, consumer) = (request.get_name(), Consumer::new(WorkClass::Commit, database_id));
     let resource = &server.resources.control_operations;
     let permit = resource.try_acquire(consumer, 1).ok_or_else(|| resource.record_refusal())?;
-    let is_audited = !matches!(
-        request,
-        ServerRequest::AnnounceController { .. } | ServerRequest::GetSigningKeyId
-    );
+    let is_audited = !matches!(request, ServerRequest::GetSigningKeyId);
     let target_lsn = match request {
         ServerRequest::AnnounceRewind { target_lsn } => Some(target_lsn.0),
         _ => None,
@@ -241,6 +238,10 @@ async fn execute_request(
             };
             let attachment = get_attachment().await?;
             let changes = attachment.read_changes(query).await?;
+            if may_lag {
+                // The log has not confirmed this reply, and the lease may have expired during its wait.
+                server.lease.check_lease(Instant::now())?;
+            }
             if after_epoch.is_none() {
                 Box::pin(refuse_sqlite_header_change(&attachment, &changes)).await?;
             }
@@ -349,14 +350,6 @@ async fn execute_request(
                 None => get_attachment().await?,
             };
             Ok(describe_database(&server, &attachment))
-        }
-        ServerRequest::AnnounceController { process_id, address, is_on_copy } => {
-            let lease = &server.ownership_lease;
-            match is_on_copy {
-                true => lease.set_foreign(process_id, true),
-                false => lease.record_controller(process_id, address, &server.authenticator).await,
-            }
-            encode_result(Ok(lease.get_catalog_version()))
         }
         ServerRequest::GetSigningKeyId => {
             encode_result(Ok(server.authenticator.get_signing_key_id()))

@@ -31,7 +31,6 @@ use crate::{
     failpoint_control::FailpointControl,
     membership::{
         DefaultLimits, LoadReport, LoadSampler, LocationCheck, Membership, OwnershipLease,
-        SuspensionMonitor,
     },
     metrics::{MetricSources, RequestMetrics, encode_metrics},
     reactor::{count_primary_reactors, start_reactors},
@@ -121,14 +120,20 @@ impl Server {
             });
         }
         let link = create_link();
-        let membership =
-            Arc::new(Membership::new(address.clone(), zone, log.clone(), log_bucket, link));
+        let lease = OwnershipLease::new(environment.clone(), log.clone(), !controllers.is_empty());
+        let membership = Arc::new(Membership::new(
+            address.clone(),
+            zone,
+            log.clone(),
+            log_bucket,
+            link,
+            lease.clone(),
+        ));
         let scheduler = engine.get_scheduler().clone();
         executors.iter().for_each(|executor| executor.register_with(&scheduler));
         let mut tasks = JoinSet::new();
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let (report_sender, reports) = watch::channel(LoadReport::default());
-        let suspension_monitor = SuspensionMonitor::new(environment.clone());
         let state = Arc::new(ServerState {
             load_reports: reports.clone(),
             completed_calls: Default::default(),
@@ -138,13 +143,12 @@ impl Server {
                 ..ConnectionLimits::default()
             },
             resources: FrontEndResources::new(&scheduler, &settings, disk_time.clone()),
-            ownership_lease: OwnershipLease::new(membership.has_controllers()),
-            suspension_monitor: suspension_monitor.clone(),
+            lease: lease.clone(),
             failpoint_control: FailpointControl::new(failpoints),
             reservations: Reservations::new(
                 environment.clone(),
                 authenticator.clone(),
-                suspension_monitor,
+                lease.clone(),
                 &settings.storage,
             ),
             authenticator: authenticator.clone(),
@@ -172,10 +176,8 @@ impl Server {
         };
         tasks.spawn_on(load_sampler.publish_reports(report_sender), state.foreground.get_runtime());
         tasks.spawn_on(lend_unused_descriptors(state.clone()), state.foreground.get_runtime());
-        let lease = &state.ownership_lease;
-        tasks.spawn(state.suspension_monitor.clone().watch_clock(log.clone(), lease.clone()));
+        tasks.spawn(lease.watch_clock());
         if membership.has_controllers() {
-            tasks.spawn(lease.clone().run_renewals(log.clone()));
             let (location, task_location) = (location.clone(), location.clone());
             let limits = DefaultLimits::new(state.engine.clone(), foreground_bucket, &address.id);
             let task_limits = limits.clone();
@@ -200,7 +202,6 @@ impl Server {
             tasks.spawn(membership.clone().send_heartbeats(
                 state.environment.clone(),
                 reports,
-                lease.clone(),
                 handle_acceptance,
                 move |default_limits| limits.set_limits(default_limits),
             ));

@@ -16,7 +16,7 @@ use crate::{
     ServerSettings,
     admission::FrontEndResources,
     failpoint_control::FailpointControl,
-    membership::{LoadReport, OwnershipLease, SuspensionMonitor},
+    membership::{LoadReport, OwnershipLease},
     metrics::RequestMetrics,
     reactor::Reactor,
     reservations::Reservations,
@@ -44,8 +44,7 @@ pub(crate) struct ServerState {
     pub token_revocations: watch::Sender<()>,
     pub reactors: Vec<Reactor>,
     pub request_metrics: RequestMetrics,
-    pub ownership_lease: Arc<OwnershipLease>,
-    pub suspension_monitor: Arc<SuspensionMonitor>,
+    pub lease: Arc<OwnershipLease>,
 }
 
 impl ServerState {

@@ -8,7 +8,6 @@
 //! - A transaction returns, with success or an error, only after a CAS that started after it ran.
 //!   Its result is therefore linearizable, even while two controllers are active.
 
-mod announcement;
 mod audit;
 mod backup;
 mod deleted;
@@ -32,7 +31,6 @@ use std::{
     time::Duration,
 };
 
-pub(crate) use announcement::run_announcements;
 pub(crate) use election::{Candidate, qualify_listen_address, read_host_id};
 pub use error::CatalogError;
 pub use format::describe_catalog_object;

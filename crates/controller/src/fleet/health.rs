@@ -109,7 +109,7 @@ impl HealthMonitor {
         self.cached_view.take_if(|_| is_first);
         let history = self.histories.entry(heartbeat.server.id).or_default();
         history.zone = heartbeat.zone;
-        if heartbeat.write_sizes.accepted_bytes >= history.refused_bytes {
+        if heartbeat.health.write_sizes.accepted_bytes >= history.refused_bytes {
             history.refused_bytes = 0;
         }
         if let Some(mut databases) = heartbeat.busiest_databases {
@@ -119,10 +119,9 @@ impl HealthMonitor {
         }
     }
 
-    /// `is_verified` tells whether the handshake has proved that the process uses this store.
-    pub fn record_link_success(&mut self, log_id: LogId, is_verified: bool, latency: Duration) {
+    pub fn record_link_success(&mut self, log_id: LogId, latency: Duration) {
         let observation = self.observe_process(log_id);
-        observation.is_verified |= is_verified;
+        observation.is_verified = true;
         observation.slowness.ping_latency = Some(latency);
         if !observation.is_reachable() {
             observation.link = LinkState::Reachable;

@@ -1,7 +1,7 @@
 //! The controller's connections to page servers, one per server process.
 //!
-//! Invariant: a connection is keyed by log id, and is never to a process that has identified itself
-//! as another one.
+//! Invariant: a connection is keyed by log id, and is only to the process that has presented that id
+//! in its handshake, which proves that it uses this store.
 
 use std::{collections::BTreeMap, io::ErrorKind, time::Duration};
 
@@ -53,27 +53,26 @@ impl ServerLinks {
         let (address, expected_id) = (server.address.clone(), ProcessId::from(server.log_id));
         let attempt = async move {
             let link = Connection::connect_as_node(&environment, &address, &authenticator).await?;
-            match link.get_peer_id() {
-                Some(peer_id) if peer_id != expected_id => Err(ApiError::unavailable(format!(
-                    "the process at {address} is {peer_id}; expected {expected_id}"
-                ))),
-                _ => Ok(link),
+            if link.get_peer_id() != Some(expected_id) {
+                return Err(ApiError::unavailable(format!(
+                    "the process at {address} is not {expected_id}"
+                )));
             }
+            Ok(link)
         };
         let attempt = attempt.boxed().shared();
         attempts.insert(server.log_id, attempt.clone());
         attempt
     }
 
-    /// Returns the connection once the process has answered at its advertised address.
-    pub async fn ping_server(&self, server: &ServerRecord) -> Result<Connection, LinkFailure> {
+    /// Succeeds once the process has answered at its advertised address.
+    pub async fn ping_server(&self, server: &ServerRecord) -> Result<(), LinkFailure> {
         let ping = async {
             let connection = self.connect(server).await?;
-            connection.send(&Request::Ping, Instant::now() + PING_TIMEOUT).await?;
-            Ok(connection)
+            connection.send(&Request::Ping, Instant::now() + PING_TIMEOUT).await
         };
         let error: ApiError = match ping.await {
-            Ok(connection) => return Ok(connection),
+            Ok(_) => return Ok(()),
             Err(error) => error,
         };
         let result = timeout(REFUSAL_TIMEOUT, self.environment.network.connect(&server.address));

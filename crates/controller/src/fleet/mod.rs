@@ -163,9 +163,6 @@ impl Fleet {
     ) -> Result<Response, ApiError> {
         let call = async {
             let connection = self.links.connect(server).await?;
-            if connection.get_peer_id().is_none() {
-                self.check_verified(server)?;
-            }
             let catalog = &self.term.catalog;
             let (is_move, is_setting) = match &request {
                 Request::Server { request, .. } => (

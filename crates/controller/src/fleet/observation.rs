@@ -59,13 +59,12 @@ pub(super) struct Observation {
     pub exit_evidence: ExitEvidence,
     pub slowness: Slowness,
     pub client_reports: ClientReports,
-    /// The databases with traffic. For release 0.1.0, it is an upper bound.
+    /// The databases with traffic.
     pub active_database_count: usize,
     /// When the process last had many databases to attach. It is busy and its caches are cold then.
     pub takeover_time: Option<Duration>,
     pub stall: Duration,
-    /// `None` for a server before release 0.3.0.
-    read_stall: Option<Duration>,
+    read_stall: Duration,
     /// Since when it has been unable to read a part of the store while another server reads all of it.
     pub store_isolation_time: Option<Duration>,
     pub log_write_time: Duration,
@@ -100,7 +99,7 @@ impl Observation {
             active_database_count: 0,
             takeover_time: None,
             stall: Duration::ZERO,
-            read_stall: None,
+            read_stall: Duration::ZERO,
             store_isolation_time: None,
             log_write_time: Duration::ZERO,
             write_sizes: WriteSizes::default(),
@@ -116,18 +115,18 @@ impl Observation {
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat, now: Duration) {
         self.format_levels = Some((heartbeat.supported_format_level, heartbeat.format_level));
         self.heartbeat_time = now;
-        self.stored_sequence = Some(heartbeat.stored_heartbeat_sequence);
-        self.stall = Duration::from_millis(heartbeat.storage_stall_ms);
-        self.read_stall = heartbeat.store_read_stall_ms.map(Duration::from_millis);
-        self.log_write_time = now.saturating_sub(Duration::from_millis(heartbeat.log_write_age_ms));
-        self.write_sizes = heartbeat.write_sizes;
+        let health = &heartbeat.health;
+        self.stored_sequence = Some(health.stored_heartbeat_sequence);
+        self.stall = Duration::from_millis(health.storage_stall_ms);
+        self.read_stall = Duration::from_millis(health.store_read_stall_ms);
+        self.log_write_time = now.saturating_sub(Duration::from_millis(health.log_write_age_ms));
+        self.write_sizes = health.write_sizes;
         if heartbeat.shortages.is_empty() {
             self.headroom_time = now;
         }
         self.record_liveness(heartbeat.load, now);
         self.slowness.record_heartbeat(heartbeat);
-        let max_active_count = usize::from(self.has_traffic()) * self.load.attached_database_count;
-        self.active_database_count = heartbeat.active_database_count.unwrap_or(max_active_count);
+        self.active_database_count = heartbeat.active_database_count;
     }
 
     /// The first sequence that is seen proves nothing, because its age is unknown.
@@ -218,11 +217,11 @@ impl Observation {
 
     /// Its own transfers can delay the probes as much, and would on any other server.
     pub fn has_read_stall(&self, now: Duration) -> bool {
-        self.read_stall >= Some(MIN_READ_STALL) && !self.slowness.is_saturated_by_transfers(now)
+        self.read_stall >= MIN_READ_STALL && !self.slowness.is_saturated_by_transfers(now)
     }
 
     pub fn reads_whole_store(&self, now: Duration) -> bool {
-        self.read_stall.is_some_and(|stall| stall < MAX_HEALTHY_READ_STALL) && !self.is_overdue(now)
+        self.read_stall < MAX_HEALTHY_READ_STALL && !self.is_overdue(now)
     }
 
     pub fn has_fault(&self, now: Duration, failure_timeout: Duration) -> bool {

@@ -27,9 +27,8 @@ impl Fleet {
         let result = self.links.ping_server(server).await;
         let mut health = self.health.lock();
         match result {
-            Ok(connection) => {
-                let is_verified = connection.get_peer_id().is_some();
-                health.record_link_success(server.log_id, is_verified, start_time.elapsed());
+            Ok(()) => {
+                health.record_link_success(server.log_id, start_time.elapsed());
                 Ok(())
             }
             Err(failure) => {

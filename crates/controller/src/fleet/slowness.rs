@@ -47,7 +47,7 @@ pub(super) struct Slowness {
 impl Slowness {
     pub fn record_heartbeat(&mut self, heartbeat: &Heartbeat) {
         self.heartbeat_round_trip = heartbeat.round_trip_ms.map(Duration::from_millis);
-        self.store_latency = heartbeat.store_probe_latency_ms.map(Duration::from_millis);
+        self.store_latency = heartbeat.health.store_probe_latency_ms.map(Duration::from_millis);
         self.store_bytes_per_s = heartbeat.load.store_bytes_per_s;
     }
 

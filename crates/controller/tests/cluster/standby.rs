@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_client::{DeletionMode, DeletionResult};
 use pagestore_protocol::control::{ControllerRequest, CreateOptions, DatabaseInfo, DatabaseUpdate};
@@ -11,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     databases::{MOVE_FAILPOINTS, request_move},
+    drain::start_log_server,
     harness::*,
 };
 
@@ -232,10 +234,34 @@ async fn a_standby_that_the_servers_accept_replaces_a_leader_with_another_admin_
 }
 
 #[tokio::test(start_paused = true)]
-async fn cached_pages_stay_readable_throughout_a_long_outage_of_the_store() {
+async fn cached_pages_stay_readable_for_30_seconds_of_a_store_outage_without_log_servers() {
     let cluster = start_with_standby(1).await;
     let counter = cluster.create_counter("orders", 0).await;
+    let processes = cluster.list_processes().await;
     cluster.store.set_outage(true);
+    sleep(Duration::from_secs(29)).await;
+    counter.check_value().await.unwrap();
+    // The leader accepts heartbeats until its own lease ends.
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(get_error_code(counter.check_value().await), Some(ErrorCode::Unavailable));
+    cluster.store.set_outage(false);
+    counter.check_value().await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(cluster.list_processes().await, processes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn cached_pages_stay_readable_throughout_a_store_outage_with_log_servers() {
+    let mut cluster = Cluster::start(1).await;
+    let hosts = ["log-server-0", "log-server-1", "log-server-2"];
+    let _log_servers = join_all(hosts.map(|host| start_log_server(&cluster, host))).await;
+    sleep(Duration::from_secs(30)).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    cluster.store.set_outage(true);
+    sleep(Duration::from_secs(100)).await;
+    counter.check_value().await.unwrap();
+    cluster.crash_controller(CONTROLLER);
+    cluster.network.isolate_host(hosts[0]);
     sleep(Duration::from_secs(100)).await;
     counter.check_value().await.unwrap();
 }
@@ -318,87 +344,8 @@ async fn reads_end_on_a_server_without_the_store_once_a_replacement_controller_s
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the server still serves reads")]
 async fn reads_end_on_a_server_that_a_replacement_controller_has_never_reached() {
     check_reads_end_after_replacement(true).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_controller_that_has_ended_stops_no_reads_in_a_later_outage_of_the_store() {
-    let (mut cluster, counter) = start_server_with_one_controller().await;
-    cluster.start_controller(STANDBY).await;
-    sleep(Duration::from_secs(5)).await;
-    cluster.crash_controller(STANDBY);
-    sleep(Duration::from_secs(60)).await;
-    for _ in 0..2 {
-        cluster.restart_controller().await;
-        sleep(Duration::from_secs(1)).await;
-    }
-    cluster.store.set_outage(true);
-    sleep(Duration::from_secs(100)).await;
-    counter.check_value().await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn restarts_of_a_configured_standby_stop_no_reads_in_an_outage_of_the_store() {
-    let mut cluster = start_with_standby(1).await;
-    let counter = cluster.create_counter("orders", 0).await;
-    for _ in 0..3 {
-        cluster.crash_controller(STANDBY);
-        cluster.start_controller(STANDBY).await;
-        sleep(Duration::from_millis(300)).await;
-    }
-    sleep(Duration::from_secs(6)).await;
-    cluster.store.set_outage(true);
-    sleep(Duration::from_secs(100)).await;
-    counter.check_value().await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_standby_that_ends_before_the_server_connects_to_it_stops_no_reads() {
-    let mut cluster = start_with_standby(1).await;
-    let counter = cluster.create_counter("orders", 0).await;
-    cluster.crash_controller(STANDBY);
-    // The server gets the announcement, and the process ends before the server's connection arrives.
-    cluster.network.set_latency_ms(100..=100);
-    cluster.start_controller(STANDBY).await;
-    sleep(Duration::from_millis(600)).await;
-    cluster.crash_controller(STANDBY);
-    cluster.network.set_latency_ms(1..=1);
-    cluster.start_controller(STANDBY).await;
-    sleep(Duration::from_secs(6)).await;
-    cluster.store.set_outage(true);
-    sleep(Duration::from_secs(100)).await;
-    counter.check_value().await.expect("the reads have ended");
-}
-
-async fn check_reads_beside_copy(is_started_in_outage: bool, copy_age: Duration) {
-    let (original, counter) = start_server_with_one_controller().await;
-    let store = pagestore_bucket::MemoryStore::new();
-    for key in original.store.list_keys("") {
-        store.set_object(&key, original.store.get_object(&key).unwrap());
-    }
-    let mut copy = Cluster::with_parts(original.network.clone(), store);
-    sleep(copy_age).await;
-    original.store.set_outage(is_started_in_outage);
-    for host in [STANDBY, "controller-2"] {
-        copy.start_controller(host).await;
-    }
-    sleep(Duration::from_secs(10)).await;
-    original.store.set_outage(true);
-    sleep(Duration::from_secs(100)).await;
-    counter.check_value().await.expect("the reads have ended");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_standby_on_a_copy_stops_no_reads_in_an_outage_of_the_store() {
-    check_reads_beside_copy(false, Duration::ZERO).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the reads have ended")]
-async fn a_standby_that_starts_on_a_copy_during_an_outage_stops_no_reads() {
-    check_reads_beside_copy(true, Duration::ZERO).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -416,9 +363,4 @@ async fn a_leader_whose_machine_was_suspended_has_no_lease() {
     cluster.store.set_disconnected(CONTROLLER, false);
     sleep(Duration::from_secs(2)).await;
     lookup().await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_standby_that_starts_on_an_older_copy_during_an_outage_stops_no_reads() {
-    check_reads_beside_copy(true, Duration::from_secs(2)).await;
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagestore_commit_log::{CommitLog, LogConfig};
 use pagestore_platform::Environment;
-use pagestore_protocol::control::{ControllerRequest, Heartbeat, HeartbeatReply};
+use pagestore_protocol::control::{ControllerRequest, HealthReport, Heartbeat, HeartbeatReply};
 use pagestore_types::ServerAddress;
 use tokio::time::sleep;
 
@@ -25,7 +25,7 @@ async fn create_heartbeat(
     );
     ControllerRequest::Heartbeat(Heartbeat {
         has_unconfirmed_store,
-        store_read_stall_ms: Some(stall_ms),
+        health: HealthReport { store_read_stall_ms: stall_ms, ..HealthReport::default() },
         ..Heartbeat::new(server, log.await.unwrap().get_id())
     })
 }

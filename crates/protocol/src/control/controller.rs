@@ -417,28 +417,14 @@ pub struct OperationInfo {
 pub struct Heartbeat {
     pub server: ServerAddress,
     pub log_id: LogId,
-    /// How long the commit log has had pending work without any successful object store request.
-    pub storage_stall_ms: u64,
-    /// The longest time for which reads from one endpoint of one bucket have had no success.
-    #[serde(default)]
-    pub store_read_stall_ms: Option<u64>,
-    /// The time since the last successful write to the storage of the commit log.
-    #[serde(default)]
-    pub log_write_age_ms: u64,
-    #[serde(default, skip_serializing_if = "WriteSizes::is_empty")]
-    pub write_sizes: WriteSizes,
-    /// The sequence of the latest [`StoredHeartbeat`](super::StoredHeartbeat) whose write has begun.
-    #[serde(default)]
-    pub stored_heartbeat_sequence: u64,
-    /// The duration of the latest read of a key that all servers probe.
-    #[serde(default)]
-    pub store_probe_latency_ms: Option<u64>,
+    #[serde(flatten)]
+    pub health: HealthReport,
     /// The duration of the previous heartbeat, if a controller accepted it.
     #[serde(default)]
     pub round_trip_ms: Option<u64>,
     /// The databases that had a read or a commit during the last second.
     #[serde(default)]
-    pub active_database_count: Option<usize>,
+    pub active_database_count: usize,
     #[serde(default)]
     pub zone: Option<Zone>,
     /// The highest level whose formats the server reads.
@@ -457,6 +443,24 @@ pub struct Heartbeat {
     /// The busiest databases by reads, by ingest and by stored bytes, at most
     /// [`Self::MAX_DATABASE_COUNT`]. `None` keeps the previous list.
     pub busiest_databases: Option<Vec<(DatabaseId, LoadRates)>>,
+}
+
+/// What a server has measured of its access to object storage and its commit log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct HealthReport {
+    /// How long the commit log has had pending work without any successful object store request.
+    pub storage_stall_ms: u64,
+    /// The longest time for which reads from one endpoint of one bucket have had no success.
+    pub store_read_stall_ms: u64,
+    /// The time since the last successful write to the storage of the commit log.
+    pub log_write_age_ms: u64,
+    #[serde(default, skip_serializing_if = "WriteSizes::is_empty")]
+    pub write_sizes: WriteSizes,
+    /// The sequence of the latest [`StoredHeartbeat`](super::StoredHeartbeat) whose write has begun.
+    pub stored_heartbeat_sequence: u64,
+    /// The duration of the latest read of a key that all servers probe.
+    pub store_probe_latency_ms: Option<u64>,
 }
 
 /// Shows whether the object store is full for all servers or for one. 0 means no such write.
@@ -484,14 +488,9 @@ impl Heartbeat {
         Self {
             server,
             log_id,
-            storage_stall_ms: 0,
-            store_read_stall_ms: Some(0),
-            log_write_age_ms: 0,
-            write_sizes: WriteSizes::default(),
-            stored_heartbeat_sequence: 0,
-            store_probe_latency_ms: None,
+            health: HealthReport::default(),
             round_trip_ms: None,
-            active_database_count: Some(0),
+            active_database_count: 0,
             zone: None,
             supported_format_level: FormatLevel::LATEST,
             format_level: FormatLevel::V1,

@@ -2,9 +2,8 @@
 
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
-    ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ProcessId, ReservationOutcome,
-    RetentionCondition, ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch,
-    WriterToken,
+    ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ReservationOutcome, RetentionCondition,
+    ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch, WriterToken,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -167,17 +166,6 @@ pub enum ServerRequest {
     AnnounceRewind {
         target_lsn: Lsn,
     },
-    /// States that a controller may take over, and ignores the database of the frame. Result: the
-    /// `catalog_version` of the last heartbeat reply.
-    AnnounceController {
-        process_id: ProcessId,
-        /// The host name and the listen address, which one process has at a time.
-        #[serde(default)]
-        address: Option<String>,
-        /// The sender has read an earlier head after that result, so it runs on a copy of the store.
-        #[serde(default)]
-        is_on_copy: bool,
-    },
     /// Ignores the database of the frame. Result: the id of the admin token that the server presents.
     GetSigningKeyId,
     /// Requires a server with `enable_failpoints`. Result: how often the failpoint was reached.
@@ -323,7 +311,6 @@ impl ServerRequest {
             Self::ReserveCommit { .. } => "reserve_commit",
             Self::AdoptReservation { .. } => "adopt_reservation",
             Self::AnnounceRewind { .. } => "announce_rewind",
-            Self::AnnounceController { .. } => "announce_controller",
             Self::GetSigningKeyId => "get_signing_key_id",
             Self::Failpoint(_) => "failpoint",
         }

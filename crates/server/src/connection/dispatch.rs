@@ -37,7 +37,7 @@ impl Connection {
             let permission = request.get_required_permission();
             self.principal.authorize(permission, &self.server.environment)?;
             if matches!(permission, Permission::Database(_, Access::Read)) {
-                self.server.ownership_lease.check_lease(self.turn.start_time)?;
+                self.server.lease.check_lease(self.turn.start_time)?;
             }
             self.dispatch_request(frame.request_id, request)
         });

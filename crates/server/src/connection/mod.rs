@@ -355,7 +355,7 @@ impl Connection {
     fn poll_output(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ApiError>> {
         let queued_bytes = self.output.get_queued_bytes();
         if queued_bytes > 0 {
-            ready!(self.output_gate.poll_open(&self.server.suspension_monitor, context));
+            ready!(self.output_gate.poll_open(&self.server.lease, context));
         }
         let state = self.output.poll_flush(context, &mut self.stream);
         if self.output.get_queued_bytes() < queued_bytes {

@@ -201,7 +201,7 @@ impl Connection {
     /// Repeats the checks of the arrival, because a client decides how long its reads stay queued.
     fn authorize_read(&self, read: &DurableRead) -> Result<(), ApiError> {
         check_token(&self.principal, &self.server.environment, &read.attachment)?;
-        self.server.ownership_lease.check_lease(self.turn.start_time)
+        self.server.lease.check_lease(self.turn.start_time)
     }
 
     pub(super) fn send_pages(&mut self, read: &DurableRead, pages: &[Bytes]) {

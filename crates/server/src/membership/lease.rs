@@ -1,22 +1,31 @@
-//! Bounds the time for which a server that is cut off serves reads.
+//! The lease that lets a server answer from memory, without asking whether it still owns a database.
 //!
-//! Its databases can fail over and be deleted, and their tokens be revoked, without it noticing. So it
-//! serves reads only while an accepted heartbeat or a check of its log has recently confirmed it, or
-//! every controller has answered that it is not active, and no other has announced itself. No commit and no report of a durable LSN
-//! depends on this lease.
+//! While a server is partitioned or suspended, its databases can fail over and be deleted, and their
+//! tokens be revoked. No commit and no report of a durable LSN depends on the lease.
+//!
+//! Invariants:
+//! - Only a proof of ownership renews it: a heartbeat that the active controller has accepted, or a check
+//!   of the commit log. The absence of a leader proves nothing, because one may run behind a partition.
+//! - Once it has expired, reads are refused.
+//! - After a gap between two ticks, all responses wait for a check of the log that began after the gap.
+//!   If that check times out, they continue while the lease lasts.
+//! - A connection compares the tick deadline with a time that it took after reading the requests. So no
+//!   request that arrived during a gap is answered before that check, whichever thread resumes first.
+//! - The monotonic clock stops while the machine is suspended, so a gap in the wall clock counts too.
 
 use std::{
-    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
+use futures::{FutureExt, future::BoxFuture};
 use pagestore_commit_log::CommitLog;
-use pagestore_protocol::{Authenticator, ControllerLink};
-use pagestore_types::{ApiError, ErrorCode, ProcessId};
+use pagestore_platform::Environment;
+use pagestore_types::{ApiError, Timestamp};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -25,126 +34,70 @@ use tokio::{
 
 /// Counts from the start of the request that has confirmed the process.
 const LEASE_DURATION: Duration = Duration::from_secs(30);
-/// The log is checked once heartbeats have not renewed the lease for this long.
-const RENEWAL_AGE: Duration = Duration::from_secs(10);
-const RENEWAL_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// A standby announces itself several times within this period.
-const ANNOUNCEMENT_VALIDITY: Duration = Duration::from_secs(60);
-/// The sender of an announcement waits twice as long for the reply.
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(1);
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// No failover is faster than this.
+const MAX_GAP: Duration = Duration::from_millis(500);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) struct OwnershipLease {
+    environment: Environment,
+    log: CommitLog,
     start_time: Instant,
     /// The lease lasts until this long after `start_time`.
-    deadline_ms: AtomicU64,
-    /// From the last accepted heartbeat.
-    catalog_version: AtomicU64,
-    /// The controllers that may not be among the configured ones.
-    unlisted_controllers: Mutex<BTreeMap<ProcessId, Announcement>>,
-    pub announcement_signal: Notify,
+    expiry_ms: AtomicU64,
+    /// Responses may be sent until this long after `start_time`.
+    tick_deadline_ms: AtomicU64,
+    /// The same deadline on the wall clock.
+    wall_deadline_us: AtomicU64,
+    deadline_signal: Notify,
+    /// The sum of the periods between a deadline and its extension. It is locked while `tick_deadline_ms` changes.
+    suspended_duration: Mutex<Duration>,
 }
 
-struct Announcement {
+#[derive(Clone, Copy)]
+struct Tick {
     time: Instant,
-    address: Option<String>,
-    /// The controller runs on another store, such as a copy, so it cannot take over.
-    is_foreign: bool,
+    wall_time: Timestamp,
 }
 
 impl OwnershipLease {
-    /// Without a controller nothing fails over, and the lease has no end.
-    pub fn new(has_controllers: bool) -> Arc<Self> {
-        let deadline_ms =
-            if has_controllers { LEASE_DURATION.as_millis() as u64 } else { u64::MAX };
+    /// Without a controller nothing fails over, and the lease does not expire.
+    pub fn new(environment: Environment, log: CommitLog, has_controllers: bool) -> Arc<Self> {
+        let expiry_ms = if has_controllers { LEASE_DURATION.as_millis() as u64 } else { u64::MAX };
         Arc::new(Self {
+            environment,
+            log,
             start_time: Instant::now(),
-            deadline_ms: deadline_ms.into(),
-            catalog_version: 0.into(),
-            unlisted_controllers: Mutex::default(),
-            announcement_signal: Notify::new(),
+            expiry_ms: expiry_ms.into(),
+            tick_deadline_ms: 0.into(),
+            wall_deadline_us: 0.into(),
+            deadline_signal: Notify::new(),
+            suspended_duration: Mutex::default(),
         })
     }
 
     /// Records the success of a confirmation that began at `request_time`.
     pub fn renew_lease(&self, request_time: Instant) {
-        let deadline = request_time + LEASE_DURATION - self.start_time;
-        self.deadline_ms.fetch_max(deadline.as_millis() as u64, Relaxed);
+        let expiry = request_time + LEASE_DURATION - self.start_time;
+        self.expiry_ms.fetch_max(expiry.as_millis() as u64, Relaxed);
     }
 
-    /// While the store is unreachable, the last result of the controller's verification stays.
-    pub async fn record_controller(
-        &self,
-        process_id: ProcessId,
-        address: Option<String>,
-        authenticator: &Authenticator,
-    ) {
-        let time = Instant::now();
-        let announcement = Announcement { time, address, is_foreign: false };
-        self.unlisted_controllers.lock().entry(process_id).or_insert(announcement).time = time;
-        self.announcement_signal.notify_one();
-        let verification = authenticator.verify_peer(Some(process_id));
-        let is_foreign = match timeout(VERIFICATION_TIMEOUT, verification).await {
-            Ok(Ok(())) => false,
-            Ok(Err(error)) if error.code == ErrorCode::PermissionDenied => true,
-            _ => return,
-        };
-        self.set_foreign(process_id, is_foreign);
-    }
-
-    pub fn get_catalog_version(&self) -> u64 {
-        self.catalog_version.load(Relaxed)
-    }
-
-    pub fn set_foreign(&self, process_id: ProcessId, is_foreign: bool) {
-        if let Some(announcement) = self.unlisted_controllers.lock().get_mut(&process_id) {
-            announcement.is_foreign = is_foreign;
-        }
-    }
-
-    /// Also removes the earlier processes at their addresses, which have ended.
-    pub fn remove_configured_controllers(&self, link: &ControllerLink) {
-        let mut controllers = self.unlisted_controllers.lock();
-        let configured =
-            controllers.extract_if(.., |&process_id, _| link.has_controller(process_id));
-        for (_, Announcement { time, address, .. }) in Vec::from_iter(configured) {
-            controllers
-                .retain(|_, it| address.is_none() || it.address != address || it.time > time);
-        }
-    }
-
-    /// Records that a controller has accepted the heartbeat of `request_time`.
-    pub fn record_accepted_heartbeat(&self, request_time: Instant, catalog_version: u64) {
-        self.renew_lease(request_time);
-        self.catalog_version.store(catalog_version, Relaxed);
-        self.unlisted_controllers.lock().retain(|_, it| it.time.elapsed() < ANNOUNCEMENT_VALIDITY);
-    }
-
-    /// Renews a valid lease if no controller can be active, as in an outage of the store. Nothing fails
-    /// over then.
-    pub fn record_unaccepted_heartbeat(&self, request_time: Instant, link: &ControllerLink) {
-        if link.have_all_answered()
-            && self
-                .unlisted_controllers
-                .lock()
-                .iter()
-                .all(|(&id, it)| it.is_foreign || link.has_controller(id))
-            && self.is_valid_at(request_time)
-        {
-            self.renew_lease(request_time);
-        }
+    /// Returns whether the log has confirmed its owner. A check that finds a seal fences the log.
+    pub async fn renew_from_log(&self) -> bool {
+        let request_time = Instant::now();
+        self.log.confirm_ownership().await.inspect(|()| self.renew_lease(request_time)).is_ok()
     }
 
     /// Accounts for a `duration` that the monotonic clock has not counted.
-    pub fn shorten_lease(&self, duration: Duration) {
-        _ = self.deadline_ms.fetch_update(Relaxed, Relaxed, |deadline_ms| {
-            (deadline_ms < u64::MAX)
-                .then(|| deadline_ms.saturating_sub(duration.as_millis() as u64))
+    fn shorten_lease(&self, duration: Duration) {
+        _ = self.expiry_ms.fetch_update(Relaxed, Relaxed, |expiry_ms| {
+            Some(expiry_ms.saturating_sub(duration.as_millis() as u64))
         });
     }
 
     #[inline]
-    pub fn is_valid_at(&self, time: Instant) -> bool {
-        time - self.start_time < Duration::from_millis(self.deadline_ms.load(Relaxed))
+    fn is_valid_at(&self, time: Instant) -> bool {
+        time - self.start_time < Duration::from_millis(self.expiry_ms.load(Relaxed))
     }
 
     #[inline]
@@ -157,20 +110,105 @@ impl OwnershipLease {
         )))
     }
 
-    pub async fn renew_from_log(&self, log: &CommitLog) {
-        let request_time = Instant::now();
-        if log.confirm_ownership().await.is_ok() {
-            self.renew_lease(request_time);
+    fn read_clocks(&self) -> Tick {
+        Tick { time: Instant::now(), wall_time: self.environment.get_wall_time() }
+    }
+
+    /// Calls `handle_tick` with each tick, and returns at the first that is late.
+    async fn wait_for_gap(&self, mut last_tick: Tick, mut handle_tick: impl FnMut(Tick)) {
+        loop {
+            handle_tick(last_tick);
+            sleep(TICK_INTERVAL).await;
+            let tick = self.read_clocks();
+            let gap = tick.time - last_tick.time;
+            let wall_gap =
+                Duration::from_micros(tick.wall_time.0.saturating_sub(last_tick.wall_time.0));
+            if gap.max(wall_gap) >= MAX_GAP {
+                return self.shorten_lease(wall_gap.saturating_sub(gap));
+            }
+            last_tick = tick;
         }
     }
 
-    /// Never returns.
-    pub async fn run_renewals(self: Arc<Self>, log: CommitLog) {
+    /// Returns if the log was sealed during a suspension. No response is sent from then on.
+    pub async fn watch_clock(self: Arc<Self>) {
+        let mut last_tick = self.read_clocks();
         loop {
-            sleep(RENEWAL_CHECK_INTERVAL).await;
-            if !self.is_valid_at(Instant::now() + (LEASE_DURATION - RENEWAL_AGE)) {
-                self.renew_from_log(&log).await;
+            self.wait_for_gap(last_tick, |tick| self.extend_deadline(tick)).await;
+            tracing::warn!("the process was suspended, so responses wait for a check of the log");
+            loop {
+                let confirm = async {
+                    _ = timeout(CONFIRMATION_TIMEOUT, self.renew_from_log()).await;
+                    // The waiting responses may have been made before the lease was shortened.
+                    while !self.is_valid_at(Instant::now()) && !self.log.is_fenced() {
+                        sleep(TICK_INTERVAL).await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    () = self.wait_for_gap(self.read_clocks(), |tick| last_tick = tick) => {}
+                    () = confirm => break,
+                }
+            }
+            if self.log.is_fenced() {
+                return;
             }
         }
+    }
+
+    /// Returns the total time in which the process has been unable to respond, a current gap included.
+    pub fn measure_suspended_duration(&self) -> Duration {
+        let suspended_duration = self.suspended_duration.lock();
+        *suspended_duration + self.measure_time_past_deadline(Instant::now())
+    }
+
+    fn measure_time_past_deadline(&self, time: Instant) -> Duration {
+        let deadline = self.start_time + Duration::from_millis(self.tick_deadline_ms.load(Relaxed));
+        time.saturating_duration_since(deadline)
+    }
+
+    fn extend_deadline(&self, Tick { time, wall_time }: Tick) {
+        let (deadline, mut suspended_duration) = (time + MAX_GAP, self.suspended_duration.lock());
+        *suspended_duration += self.measure_time_past_deadline(deadline.min(Instant::now()));
+        self.tick_deadline_ms.store((deadline - self.start_time).as_millis() as u64, Relaxed);
+        drop(suspended_duration);
+        self.wall_deadline_us.store(wall_time.saturating_add(MAX_GAP).0, Relaxed);
+        self.deadline_signal.notify_waiters();
+    }
+
+    #[inline]
+    fn may_respond(&self) -> bool {
+        self.start_time.elapsed() < Duration::from_millis(self.tick_deadline_ms.load(Relaxed))
+            && self.environment.get_wall_time().0 < self.wall_deadline_us.load(Relaxed)
+    }
+
+    async fn wait_for_deadline(self: Arc<Self>) {
+        let signal = self.deadline_signal.notified();
+        if !self.may_respond() {
+            signal.await;
+        }
+    }
+}
+
+/// The wait of one connection.
+#[derive(Default)]
+pub(crate) struct OutputGate(Option<BoxFuture<'static, ()>>);
+
+impl OutputGate {
+    #[inline]
+    pub fn poll_open(
+        &mut self,
+        lease: &Arc<OwnershipLease>,
+        context: &mut Context<'_>,
+    ) -> Poll<()> {
+        while !lease.may_respond() {
+            ready!(
+                self.0
+                    .get_or_insert_with(|| lease.clone().wait_for_deadline().boxed())
+                    .poll_unpin(context)
+            );
+            self.0 = None;
+        }
+        Poll::Ready(())
     }
 }

@@ -9,12 +9,9 @@
 //!   nor a stuck database makes a live server look dead.
 
 mod default_limits;
+mod health;
 mod lease;
-mod load;
 mod store_location;
-mod store_monitor;
-mod store_reachability;
-mod suspension;
 
 use std::{
     sync::{
@@ -38,26 +35,22 @@ use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, sleep_until, timeout},
 };
-use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
+use tokio_util::sync::CancellationToken;
 
-use self::store_monitor::StoreMonitor;
+use self::health::HealthMonitor;
 pub(crate) use self::{
     default_limits::DefaultLimits,
-    lease::OwnershipLease,
-    load::{LoadReport, LoadSampler},
+    health::{LoadReport, LoadSampler},
+    lease::{OutputGate, OwnershipLease},
     store_location::LocationCheck,
-    suspension::{OutputGate, SuspensionMonitor},
 };
 
 /// Applies until a controller states its own interval.
 const INITIAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-const CONNECTION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Heartbeats are also written to the store while a reply is this much overdue.
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(150);
 const MIN_MARKER_WRITE_INTERVAL: Duration = Duration::from_secs(5);
-/// How many probes of the store are sent at once after a slow one.
-const REPEATED_PROBE_COUNT: usize = 4;
 /// After a full stop, a node that refuses a store as an older copy stops the cluster if it starts within
 /// this time. It covers the reboot of a slow machine.
 const STORE_CONFIRMATION_PERIOD: Duration = Duration::from_secs(600);
@@ -78,8 +71,8 @@ pub(crate) struct Membership {
     log: CommitLog,
     bucket: Bucket,
     link: ControllerLink,
-    store_monitor: StoreMonitor,
-    store_reachability: store_reachability::StoreReachability,
+    lease: Arc<OwnershipLease>,
+    health: HealthMonitor,
     registration: watch::Sender<Registration>,
     refusal_signal: Notify,
     pub takeover_memory_bytes: watch::Sender<u64>,
@@ -95,6 +88,7 @@ impl Membership {
         log: CommitLog,
         bucket: Bucket,
         link: ControllerLink,
+        lease: Arc<OwnershipLease>,
     ) -> Self {
         let registration = match link.count_controllers() {
             0 => Registration::Accepted,
@@ -104,11 +98,11 @@ impl Membership {
         Self {
             address,
             zone,
-            store_reachability: store_reachability::StoreReachability::new(&bucket),
-            store_monitor: StoreMonitor::new(log.clone(), bucket.clone(), write_start_time),
+            health: HealthMonitor::new(log.clone(), bucket.clone(), write_start_time),
             log,
             bucket,
             link,
+            lease,
             registration: watch::Sender::new(registration),
             refusal_signal: Notify::new(),
             takeover_memory_bytes: watch::Sender::default(),
@@ -171,18 +165,12 @@ impl Membership {
                 sleep(MIN_MARKER_WRITE_INTERVAL).await;
             }
         };
-        let monitor = &self.store_monitor;
-        let store_heartbeats = monitor.store_heartbeats(reports);
+        let identity = StoreIdentity::from_bucket(&self.bucket);
         tokio::join!(
             biased;
-            monitor.run_ownership_checks(),
-            monitor.run_latency_probes(),
-            StoreIdentity::from_bucket(&self.bucket).monitor_refusals(Some(STORE_CONFIRMATION_PERIOD)),
-            self.store_reachability.run_probes(),
-            store_heartbeats,
-            monitor.probe_all_stores(&marker),
-            monitor.probe_free_space(&environment),
-            monitor.probe_layer_writes(&environment),
+            self.health.run_probes(&environment, &marker, &self.lease, reports),
+            identity.clone().maintain_write_sequences(),
+            identity.monitor_refusals(Some(STORE_CONFIRMATION_PERIOD)),
             restore_marker
         );
     }
@@ -193,13 +181,10 @@ impl Membership {
         self: Arc<Self>,
         environment: Environment,
         mut reports: watch::Receiver<LoadReport>,
-        lease: Arc<OwnershipLease>,
         handle_acceptance: impl Fn(),
         set_default_limits: impl Fn(DatabaseLimits),
     ) {
         let _fence_guard = self.fenced.clone().drop_guard();
-        let _connections =
-            AbortOnDropHandle::new(tokio::spawn(self.clone().keep_connections_open(lease.clone())));
         let mut interval = INITIAL_HEARTBEAT_INTERVAL;
         let (mut was_accepted, mut round_trip) = (None, None);
         while !self.fenced.is_cancelled() {
@@ -215,7 +200,7 @@ impl Membership {
             match result {
                 Ok(reply) if reply.is_fenced => return self.fenced.cancel(),
                 Ok(reply) => {
-                    lease.record_accepted_heartbeat(start_time, reply.catalog_version);
+                    self.lease.renew_lease(start_time);
                     interval = Duration::from_millis(reply.interval_ms);
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);
@@ -230,7 +215,7 @@ impl Membership {
                             ClockReading { time, arrival_time, uncertainty },
                         );
                     }
-                    self.store_monitor.set_cluster_write_sizes(reply.write_sizes);
+                    self.health.refusals.set_cluster_write_sizes(reply.write_sizes);
                     if !reply.needs_write_probe {
                         write_start_time += interval + MAX_REPLY_DELAY;
                     }
@@ -241,28 +226,15 @@ impl Membership {
                     }
                 }
                 Err(CallFailure { error, refusal }) => {
-                    self.store_monitor.set_cluster_write_sizes(Default::default());
+                    self.health.refusals.set_cluster_write_sizes(Default::default());
                     if has_changed {
                         tracing::warn!(%error, "no controller accepts heartbeats");
-                    }
-                    if refusal.is_none() {
-                        lease.record_unaccepted_heartbeat(start_time, &self.link);
                     }
                     self.record_failed_heartbeat(refusal);
                 }
             }
-            self.store_monitor.set_write_start_time(write_start_time);
+            self.health.set_write_start_time(write_start_time);
             sleep_until(start_time + interval).await;
-        }
-    }
-
-    /// Lets a standby controller answer heartbeats during an outage of the store. It never returns.
-    async fn keep_connections_open(self: Arc<Self>, lease: Arc<OwnershipLease>) {
-        loop {
-            // Only a running controller can be recognized as a configured one.
-            _ = timeout(CONNECTION_CHECK_INTERVAL, lease.announcement_signal.notified()).await;
-            self.link.open_connections().await;
-            lease.remove_configured_controllers(&self.link);
         }
     }
 
@@ -290,26 +262,19 @@ impl Membership {
         reports: &mut watch::Receiver<LoadReport>,
         round_trip: Option<Duration>,
     ) -> Heartbeat {
-        let convert_to_ms = |duration: Duration| duration.as_millis() as u64;
-        let log_health = self.store_monitor.measure_health();
         let report = reports.borrow_and_update();
         Heartbeat {
             server: self.address.clone(),
             zone: self.zone.clone(),
             log_id: self.log.get_id(),
-            storage_stall_ms: convert_to_ms(log_health.stall),
-            store_read_stall_ms: Some(convert_to_ms(self.store_reachability.measure_stall())),
-            log_write_age_ms: convert_to_ms(log_health.write_age),
-            write_sizes: self.store_monitor.get_write_sizes(),
-            store_probe_latency_ms: self.store_monitor.get_probe_latency().map(convert_to_ms),
-            round_trip_ms: round_trip.map(convert_to_ms),
-            active_database_count: Some(report.active_database_count),
-            stored_heartbeat_sequence: self.store_monitor.get_sequence(),
+            health: self.health.create_report(),
+            round_trip_ms: round_trip.map(|duration| duration.as_millis() as u64),
+            active_database_count: report.active_database_count,
             supported_format_level: FormatLevel::LATEST,
             format_level: self.bucket.get_format_level(),
             has_unconfirmed_store: StoreIdentity::from_bucket(&self.bucket).has_unconfirmed_store(),
             load: ServerLoad {
-                store_bytes_per_s: self.store_monitor.measure_transfer_rate(),
+                store_bytes_per_s: self.health.latency.measure_transfer_rate(),
                 ..report.load
             },
             shortages: report.shortages.clone(),

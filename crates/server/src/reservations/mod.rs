@@ -42,8 +42,7 @@ use tokio::{
 
 use self::queue::{Holder, Queue, Waiter};
 use crate::{
-    membership::SuspensionMonitor, settings::get_wait_timeout,
-    token_lifetime::limit_to_token_lifetime,
+    membership::OwnershipLease, settings::get_wait_timeout, token_lifetime::limit_to_token_lifetime,
 };
 
 const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(60);
@@ -58,7 +57,7 @@ pub(crate) struct Reservations {
     is_closing: AtomicBool,
     environment: Environment,
     authenticator: Authenticator,
-    suspension_monitor: Arc<SuspensionMonitor>,
+    lease: Arc<OwnershipLease>,
     max_commit_bytes: u64,
     max_streamed_commit_bytes: u64,
 }
@@ -86,7 +85,7 @@ impl Reservations {
     pub fn new(
         environment: Environment,
         authenticator: Authenticator,
-        suspension_monitor: Arc<SuspensionMonitor>,
+        lease: Arc<OwnershipLease>,
         config: &StorageConfig,
     ) -> Self {
         let &StorageConfig { max_commit_bytes, max_streamed_commit_bytes, .. } = config;
@@ -95,7 +94,7 @@ impl Reservations {
             is_closing: AtomicBool::new(false),
             environment,
             authenticator,
-            suspension_monitor,
+            lease,
             max_commit_bytes,
             max_streamed_commit_bytes,
         }
@@ -103,7 +102,7 @@ impl Reservations {
 
     fn update_queue<T>(&self, database_id: DatabaseId, update: impl FnOnce(&mut Queue) -> T) -> T {
         let mut queues = self.queues.lock();
-        let suspended_duration = self.suspension_monitor.measure_suspended_duration();
+        let suspended_duration = self.lease.measure_suspended_duration();
         if queues.len() == queues.capacity() {
             queues.retain(|_, queue| {
                 queue.exclude_suspensions(suspended_duration);
@@ -351,11 +350,11 @@ impl Reservations {
                     self.hand_over(database_id, holder, remaining_duration, &successor.address);
                 timeout(HANDOVER_TIMEOUT, handover)
             };
-            let suspended_duration = self.suspension_monitor.measure_suspended_duration();
+            let suspended_duration = self.lease.measure_suspended_duration();
             let mut result = hand_over().await;
             // A timeout during a suspension of this process is no failure of the destination.
             if !matches!(result, Ok(Ok(())))
-                && self.suspension_monitor.measure_suspended_duration() > suspended_duration
+                && self.lease.measure_suspended_duration() > suspended_duration
             {
                 result = hand_over().await;
             }

@@ -295,3 +295,20 @@ async fn queued_reads_end_with_the_confirmation_of_their_server() {
     }
     assert!(served_count <= 2, "{served_count} reads were served");
 }
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_changes_is_refused_if_the_lease_expires_meanwhile() {
+    let cluster = Cluster::new();
+    let controller = cluster.start_controller().await;
+    let (_node, id, mut client) = start_owner(&cluster).await;
+    drop(controller);
+    cluster.store.set_disconnected("server-0", true);
+    let create_request = |timeout_ms| {
+        let request = serde_json::json!({
+            "type": "read_changes", "after_lsn": 1, "after_epoch": null, "timeout_ms": timeout_ms, "may_lag": true,
+        });
+        create_control(id, serde_json::from_value(request).unwrap())
+    };
+    client.call(create_request(10_000)).await.unwrap();
+    assert_error(client.call(create_request(60_000)).await, ErrorCode::Unavailable, "confirmed");
+}

@@ -1,0 +1,171 @@
+//! Finds out whether the store refuses large writes of this server alone.
+//!
+//! While it refuses a log's writes as if it were full, the other servers try writes of that size. So they
+//! do while it refuses this server's layers, and also its own probes of that size.
+
+use std::time::Duration;
+
+use pagestore_bucket::Bucket;
+use pagestore_platform::Environment;
+use pagestore_protocol::control::WriteSizes;
+use parking_lot::Mutex;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep_until},
+};
+
+/// A write that the store refuses for lack of space is sent again within this time.
+const FULL_STORE_PERIOD: Duration = Duration::from_secs(5);
+const SPACE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const LAYER_PROBE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_SPACE_PROBE_AGE: Duration = Duration::from_secs(2);
+/// Segments and packs are smaller.
+const MAX_SPACE_PROBE_BYTES: u64 = 16 << 20;
+
+pub(crate) struct WriteRefusals {
+    bucket: Bucket,
+    /// From the last reply of a controller.
+    cluster_write_sizes: watch::Sender<WriteSizes>,
+    /// The end and the size of the last probe of free space, if that has succeeded.
+    accepted_probe: Mutex<Option<(Instant, u64)>>,
+    /// While the store refuses both layers and probes of their size: since when, when the last
+    /// refused probe began, and that size.
+    refused_layer_probe: Mutex<Option<(Instant, Instant, u64)>>,
+}
+
+impl WriteRefusals {
+    pub fn new(bucket: Bucket) -> Self {
+        let (cluster_write_sizes, accepted_probe, refused_layer_probe) = Default::default();
+        Self { bucket, cluster_write_sizes, accepted_probe, refused_layer_probe }
+    }
+
+    pub fn set_cluster_write_sizes(&self, sizes: WriteSizes) {
+        self.cluster_write_sizes.send_if_modified(|it| std::mem::replace(it, sizes) != sizes);
+    }
+
+    pub fn get_write_sizes(&self) -> WriteSizes {
+        let probe = self.accepted_probe.lock().filter(|(time, _)| {
+            time.elapsed() < MAX_SPACE_PROBE_AGE && !self.bucket.was_full_within(FULL_STORE_PERIOD)
+        });
+        let layer_bytes = self.refused_layer_probe.lock().map_or(0, |(.., bytes)| bytes);
+        let refused_bytes = self.bucket.get_refused_log_write_bytes().max(layer_bytes);
+        WriteSizes { refused_bytes, accepted_bytes: probe.map_or(0, |(_, bytes)| bytes) }
+    }
+
+    /// Returns for how long another server has stored a probe that this one is refused. The time
+    /// since the last refused probe does not count, because the refusal may have ended.
+    pub fn measure_layer_stall(&self) -> Duration {
+        let accepted_bytes = self.cluster_write_sizes.borrow().accepted_bytes;
+        let Some((start_time, probe_time, byte_count)) = &mut *self.refused_layer_probe.lock()
+        else {
+            return Duration::ZERO;
+        };
+        if accepted_bytes < *byte_count {
+            *start_time = Instant::now();
+        }
+        probe_time.saturating_duration_since(*start_time)
+    }
+
+    /// Returns whether the store reports a full disk, and other servers do not store what the log is refused.
+    pub fn is_store_full(&self) -> bool {
+        let accepted_bytes = self.cluster_write_sizes.borrow().accepted_bytes;
+        let is_refused_alone =
+            (1..=accepted_bytes).contains(&self.bucket.get_refused_log_write_bytes());
+        self.bucket.was_full_within(FULL_STORE_PERIOD) && !is_refused_alone
+    }
+
+    /// Tries writes of the size that another server is refused. A refusal here pauses that, so a
+    /// full store gets few of them. It never returns.
+    pub async fn probe_free_space(&self, environment: &Environment) {
+        let mut receiver = self.cluster_write_sizes.subscribe();
+        loop {
+            let sizes =
+                receiver.wait_for(|it| (1..=MAX_SPACE_PROBE_BYTES).contains(&it.refused_bytes));
+            let byte_count = sizes.await.expect("self holds the sender").refused_bytes;
+            let is_accepted = !self.bucket.was_full_within(FULL_STORE_PERIOD)
+                && self.bucket.probe_free_space(environment, byte_count as usize).await;
+            *self.accepted_probe.lock() = is_accepted.then(|| (Instant::now(), byte_count));
+            sleep_until(Instant::now() + SPACE_PROBE_INTERVAL).await;
+        }
+    }
+
+    /// While the store refuses the objects of a database, tests whether it also refuses one that belongs to
+    /// none. Otherwise the next owner would be refused too. It never returns.
+    pub async fn probe_layer_writes(&self, environment: &Environment) {
+        loop {
+            sleep_until(Instant::now() + LAYER_PROBE_INTERVAL).await;
+            // A refused layer grows with each commit, and a larger probe would restart the stall.
+            let max_bytes =
+                self.refused_layer_probe.lock().map_or(MAX_SPACE_PROBE_BYTES, |(.., bytes)| bytes);
+            let bytes = self.bucket.get_refused_database_write_bytes().min(max_bytes);
+            let probe_time = Instant::now();
+            let is_refused =
+                bytes > 0 && !self.bucket.probe_free_space(environment, bytes as usize).await;
+            let mut probe = self.refused_layer_probe.lock();
+            let start_time = probe.map_or_else(Instant::now, |(time, ..)| time);
+            *probe = is_refused.then_some((start_time, probe_time, bytes));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
+    use pagestore_platform::SimulatedNetwork;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_probe_after_a_refusal_of_all_servers_is_no_stall() {
+        let store = MemoryStore::new();
+        let monitor = WriteRefusals::new(store.connect());
+        let environment = Environment::simulated(&SimulatedNetwork::new(0), "server");
+        let filter = RequestFilter::new(RequestKind::Put, "/layers/");
+        let refusal = store.intercept_requests(filter.clone(), Interception::RefuseAbove(0));
+        monitor.bucket.put("databases/1/layers/1.delta", "layer").await.unwrap_err();
+        let check_stall = async {
+            sleep_until(Instant::now() + LAYER_PROBE_INTERVAL * 3 / 2).await;
+            let sizes = monitor.get_write_sizes();
+            assert!(sizes.refused_bytes > 0);
+            assert_eq!(monitor.measure_layer_stall(), Duration::ZERO);
+            drop(refusal);
+            let _stall = store.intercept_requests(filter, Interception::Stall);
+            monitor.set_cluster_write_sizes(WriteSizes { accepted_bytes: u64::MAX, ..sizes });
+            sleep_until(Instant::now() + LAYER_PROBE_INTERVAL * 2).await;
+            assert_eq!(monitor.measure_layer_stall(), Duration::ZERO);
+        };
+        tokio::select! {
+            biased;
+            () = check_stall => {}
+            () = monitor.probe_layer_writes(&environment) => {}
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_layer_that_grows_does_not_restart_the_stall() {
+        let store = MemoryStore::new();
+        let monitor = WriteRefusals::new(store.connect());
+        let environment = Environment::simulated(&SimulatedNetwork::new(0), "server");
+        let filter = RequestFilter::new(RequestKind::Put, "/layers/");
+        let _refusal = store.intercept_requests(filter, Interception::RefuseAbove(0));
+        let check_stall = async {
+            let mut stall = Duration::ZERO;
+            for byte_count in 1..=40 {
+                let layer = vec![0; byte_count];
+                monitor.bucket.put("databases/1/layers/1.delta", layer).await.unwrap_err();
+                // Like a heartbeat, after which another server stores a probe of the reported size.
+                stall = monitor.measure_layer_stall();
+                let sizes = monitor.get_write_sizes();
+                let accepted_bytes = sizes.refused_bytes;
+                monitor.set_cluster_write_sizes(WriteSizes { accepted_bytes, ..sizes });
+                tokio::time::sleep(Duration::from_millis(250)).await;
+            }
+            assert!(stall >= 2 * LAYER_PROBE_INTERVAL, "stall is {stall:?}");
+        };
+        tokio::select! {
+            biased;
+            () = check_stall => {}
+            () = monitor.probe_layer_writes(&environment) => {}
+        }
+    }
+}
