@@ -179,6 +179,7 @@ async def run_schedule(host: Host, schedule: list[Phase]) -> None:
     await asyncio.sleep(1)
     host.start_controller(0)
     host.start_servers(range(SERVER_COUNT))
+    await call_leader(host, {"type": "initialize_cluster"})
     await call_leader(host, {"type": "get_cluster"})
     host.start_controller(1)
     if host.index in host.layout.client_hosts:

@@ -2,6 +2,7 @@
 
 mod branches;
 mod deletion;
+mod store;
 
 use std::{fmt, sync::Arc, time::Duration};
 

@@ -46,6 +46,7 @@ mod requests;
 mod routes;
 mod servers;
 mod setting;
+mod startup;
 mod term;
 mod tokens;
 mod usage;

@@ -6,15 +6,15 @@ use axum::Router;
 use futures::FutureExt;
 use pagestore_bucket::{Bucket, ConfigError};
 use pagestore_commit_log::LogRecovery;
-use pagestore_node::{Acceptor, AuthenticatedConnection, ProcessMarker, create_monitoring_router};
+use pagestore_node::{Acceptor, AuthenticatedConnection, Health, create_monitoring_router};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
     Authenticator, CompletedCalls, ConnectionLimits, Principal, Request,
     control::{ControllerRequest, DatabaseInfo, DatabaseSelector},
     serve_requests,
 };
-use pagestore_store_identity::{StoreIdentity, VerificationError, wait_for_cluster};
-use pagestore_types::{ApiError, ProcessId};
+use pagestore_store_identity::{StoreIdentity, VerificationError};
+use pagestore_types::ApiError;
 use tokio::{runtime::Handle, sync::watch, time::timeout};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -24,6 +24,7 @@ use crate::{
     leader::Leader,
     metrics::Metrics,
     routes::LookupPermits,
+    startup::Startup,
     term::Term,
 };
 
@@ -89,7 +90,7 @@ pub(crate) struct Node {
     pub authenticator: Authenticator,
     pub metrics: Arc<Metrics>,
     pub completed_calls: CompletedCalls,
-    marker: Arc<ProcessMarker>,
+    pub startup: Arc<Startup>,
     runtimes: Vec<Handle>,
     /// `None` on a standby.
     leader: watch::Sender<Option<Arc<Leader>>>,
@@ -116,7 +117,7 @@ pub async fn start(
     let ControllerServices { environment, bucket, catalog_bucket, authenticator, reactors } =
         services;
     let catalog_bucket = catalog_bucket.with_format_level_of(&bucket);
-    let cluster_id = wait_for_cluster(&bucket, &environment).await?;
+    let startup = Arc::new(Startup::begin(bucket.clone(), environment.clone()).await?);
     // A client connects for each lookup, so the accept loop must not wait behind the leader's tasks.
     let accept_runtime = reactors[0].clone();
     let (network, address) = (environment.network.clone(), config.listen.clone());
@@ -124,10 +125,8 @@ pub async fn start(
     let listener = (listen.await.map_err(io::Error::from)?)
         .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
     let local_address = listener.get_local_address();
-    let process_id = ProcessId(environment.generate_u64());
-    let marker = ProcessMarker::create(bucket.clone(), &environment, cluster_id, process_id).await;
     let authenticator = authenticator
-        .with_store_binding(marker.clone())
+        .with_store_binding(startup.clone())
         .with_store_location(config.store_location.as_deref());
     let node = Arc::new(Node {
         config,
@@ -136,14 +135,14 @@ pub async fn start(
         authenticator: authenticator.clone(),
         metrics: Arc::new(Metrics::new()),
         completed_calls: CompletedCalls::default(),
-        marker,
+        startup,
         runtimes: [&reactors[..], &[Handle::current()]].concat(),
         leader: watch::Sender::new(None),
     });
 
     let (health_node, metrics_node) = (node.clone(), node.clone());
     let monitoring_router = create_monitoring_router(
-        move || health_node.get_leader().map(drop),
+        move || health_node.check_health(),
         move || metrics_node.encode_metrics(),
     );
     let router = create_router(RouterContext {
@@ -175,7 +174,7 @@ pub async fn start(
     let sentinels = tokio::spawn(async move {
         tokio::join!(biased; StoreIdentity::from_bucket(&bucket).maintain_sentinels(), StoreIdentity::from_bucket(&bucket).monitor_refusals(None));
     });
-    tracing::info!(%cluster_id, address = local_address, "controller started");
+    tracing::info!(address = local_address, "controller started");
     Ok(Controller {
         node,
         stop,
@@ -215,8 +214,13 @@ impl Controller {
 
 impl Node {
     pub fn get_leader(&self) -> Result<Arc<Leader>, ApiError> {
+        self.startup.get_marker()?;
         let leader = self.leader.borrow().clone();
         leader.ok_or_else(|| ApiError::unavailable("this controller is a standby"))
+    }
+
+    fn check_health(&self) -> Result<Health, ApiError> {
+        self.startup.describe_wait().map_or_else(|| self.get_leader().map(|_| Health::Ok), Ok)
     }
 
     fn encode_metrics(&self) -> String {
@@ -273,6 +277,7 @@ impl Node {
         address: String,
         stop: CancellationToken,
     ) -> Result<(), CatalogError> {
+        let marker = self.startup.finish().await?;
         // Without an id of the host, a restarted controller waits for the end of its own lease.
         let host_id = read_host_id().unwrap_or_else(|_| self.environment.generate_u64() as u32);
         let mut candidate = Candidate::new(bucket, self.environment.clone(), address)
@@ -285,7 +290,7 @@ impl Node {
             tracing::info!(term, database_count, "this controller is active");
             let leader = self.create_leader(Catalog::new(state, store.get_takeover_start_time()));
             self.leader.send_replace(Some(leader.clone()));
-            let result = leader.run_term(store, self.marker.clone(), &stop).await;
+            let result = leader.run_term(store, marker.clone(), &stop).await;
             self.leader.send_replace(None);
             if let Err(error) = result {
                 tracing::warn!(term, %error, "this controller is now a standby");

@@ -44,6 +44,7 @@ impl<'a> RequestRecord<'a> {
             UpdateDefaults { .. } => ("update_defaults", true),
             ListUsage { .. } => ("list_usage", false),
             FinalizeCluster => ("finalize_cluster", true),
+            InitializeCluster => ("initialize_cluster", true),
             Heartbeat(_) => ("heartbeat", false),
             PrepareShutdown { .. } => ("prepare_shutdown", true),
             LogServer(

@@ -6,7 +6,7 @@ use pagestore_protocol::{
     CallHeader, CallKey, Fence, Principal, Request, Response,
     control::{ControllerRequest, DatabaseSelector, DeletionMode},
 };
-use pagestore_types::{ApiError, ErrorCode};
+use pagestore_types::ApiError;
 use serde::Serialize;
 use tokio::time::timeout;
 
@@ -37,25 +37,6 @@ fn changes_catalog_setting(request: &ControllerRequest) -> bool {
     }
 }
 
-impl Leader {
-    /// A controller has no local state, so it cannot tell a new cluster from a wrong, empty store.
-    /// Until a server has joined, it therefore does not claim that a database is absent.
-    fn check_cluster_established(&self) -> Result<(), ApiError> {
-        let state = self.catalog.get_state();
-        if state.servers.is_empty()
-            && state.databases.is_empty()
-            && state.retired_logs.is_empty()
-            && state.trimmed_logs.is_empty()
-        {
-            return Err(ApiError::unavailable(
-                "no server has joined this controller's cluster yet; start a server, or, if the cluster \
-                 exists, correct the controller's s3_endpoints and s3_bucket",
-            ));
-        }
-        Ok(())
-    }
-}
-
 impl Node {
     pub async fn handle_request(
         &self,
@@ -70,6 +51,12 @@ impl Node {
         let Request::Controller(request) = request else {
             return Err(ApiError::invalid_argument("this node is a controller, not a page server"));
         };
+        if let ControllerRequest::InitializeCluster = *request {
+            let mut record = RequestRecord::new(&self.metrics, principal, &request);
+            let result = Box::pin(self.startup.initialize_cluster()).await;
+            record.outcome = result.as_ref().map_or_else(|error| error.code.as_str(), |_| "ok");
+            return result.map(|value| Response::encode_json(&value));
+        }
         let key = header.map(|header| CallKey::new(header.call_id, &request));
         if let Some(response) = key.and_then(|key| self.completed_calls.find_response(key)) {
             return Ok(response);
@@ -105,10 +92,7 @@ impl Node {
             let needs_backup = changes_catalog_setting(&request);
             let dispatch =
                 self.dispatch_request(leader, principal, lookup_permits, request, &fence);
-            let response = dispatch.await.or_else(|error| match error.code {
-                ErrorCode::DatabaseNotFound => leader.check_cluster_established().and(Err(error)),
-                _ => Err(error),
-            })?;
+            let response = dispatch.await?;
             if let Some(digest) = call_digest {
                 leader.record_completed_call(digest, &response).await?;
             }
@@ -149,9 +133,6 @@ impl Node {
                 GetDatabase { database, .. } => leader.routes.add_route_hint(refusal, database),
                 _ => refusal,
             })?;
-        }
-        if matches!(request, GetDatabase { .. } | ListDatabases { .. }) {
-            leader.check_cluster_established()?;
         }
         let tokens = TokenAdministration { term: &leader.term, authenticator: &self.authenticator };
         match request {
@@ -229,6 +210,7 @@ impl Node {
                 };
                 encode_result(finalization.finalize_cluster().await)
             }
+            InitializeCluster => unreachable!("it needs no leader"),
             Heartbeat(heartbeat) => encode_result(leader.fleet.handle_heartbeat(heartbeat).await),
             LogServer(request) => {
                 leader.log_servers.handle_request(request, &leader.term.catalog, fence).await

@@ -20,6 +20,7 @@ use pagestore_log_protocol::{MemberConnection, MemberRequest, MemberResponse};
 use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SystemJournalDisk};
 use pagestore_platform::Environment;
 use pagestore_protocol::Authenticator;
+use pagestore_store_identity::create_cluster;
 use pagestore_types::{ENSEMBLE_SIZE, LogId, LogMember, QUORUM_SIZE, envelope::StoredFormat};
 use tokio::{
     runtime::{Builder, Handle},
@@ -64,6 +65,7 @@ async fn start_log_server(directory: &Path, store: &MemoryStore, index: usize) -
         disk: Arc::new(SystemJournalDisk::open(&directory.join(&id)).unwrap()),
         journal_runtime: start_thread(),
     };
+    create_cluster(&store.connect(), &services.environment).await.unwrap();
     let settings = LogServerSettings::new(id.parse().unwrap(), id.parse().unwrap(), "127.0.0.1:0");
     start_thread().spawn(LogServer::start(settings, services)).await.unwrap().unwrap()
 }

@@ -21,6 +21,7 @@ use hyper_util::{
 };
 use pagestore_platform::Stream;
 use pagestore_types::ApiError;
+use serde::Serialize;
 use serde_json::json;
 
 /// Limits both the arrival of a request's headers and the idle time before it.
@@ -43,14 +44,31 @@ pub(crate) async fn serve_http<F: Future<Output = Response>>(
     }
 }
 
+/// The body of a successful `/health`.
+#[derive(Serialize)]
+#[serde(tag = "status", rename_all = "snake_case")]
+pub enum Health {
+    Ok,
+    /// A controller waits for `pagestore cluster init`, which a load balancer must let through.
+    Uninitialized {
+        reason: String,
+    },
+}
+
+impl From<()> for Health {
+    fn from((): ()) -> Self {
+        Self::Ok
+    }
+}
+
 /// Returns a router with `/health` and `/metrics`. They need no token, so neither callback may
 /// reveal anything about an individual database.
-pub fn create_monitoring_router(
-    check_health: impl Fn() -> Result<(), ApiError> + Clone + Send + Sync + 'static,
+pub fn create_monitoring_router<H: Into<Health>>(
+    check_health: impl Fn() -> Result<H, ApiError> + Clone + Send + Sync + 'static,
     encode_metrics: impl Fn() -> String + Clone + Send + Sync + 'static,
 ) -> Router {
     let get_health = async move || match check_health() {
-        Ok(()) => Json(json!({ "status": "ok" })).into_response(),
+        Ok(health) => Json(health.into()).into_response(),
         Err(error) => create_error_response(&error),
     };
     let get_metrics =

@@ -14,7 +14,7 @@ mod unauthenticated;
 
 pub use acceptor::{Acceptor, AuthenticatedConnection, close_with_error};
 pub use data_directory::{claim_directory, list_directory_entries};
-pub use http::create_monitoring_router;
+pub use http::{Health, create_monitoring_router};
 pub use log_queue::LogQueue;
 pub use process::ProcessSignals;
 pub use process_list::{has_process, move_markers_to_list};

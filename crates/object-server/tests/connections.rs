@@ -9,7 +9,7 @@ use pagestore_bucket::{Bucket, BucketConfig, BucketError, RetryPolicy};
 use pagestore_object_server::{AdminClient, AdminError};
 use pagestore_platform::Environment;
 use pagestore_store_identity::{
-    VerificationError, create_cluster_at_level, restore_markers, verify_cluster,
+    VerificationError, create_cluster, create_cluster_at_level, restore_markers,
 };
 use pagestore_types::envelope::FormatLevel;
 use support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content, wait_until};
@@ -85,7 +85,7 @@ async fn stores_logs_in_the_log_bucket() {
     let config =
         BucketConfig { s3_log_bucket: Some("fast".to_owned()), ..server.get_bucket_config() };
     let bucket = Bucket::connect(&config).unwrap();
-    verify_cluster(&bucket, &Environment::system()).await.unwrap();
+    create_cluster(&bucket, &Environment::system()).await.unwrap();
     bucket.put("logs/1/header", "content").await.unwrap();
     assert_eq!(bucket.list_directories("logs/").await.unwrap(), ["1"]);
     assert_eq!(server.connect().list("logs/").await.unwrap(), []);
@@ -107,10 +107,10 @@ async fn the_first_pairing_of_a_cluster_of_release_0_1_0_needs_a_confirmation() 
         let records = store.list("pairings/").await.unwrap();
         store.delete(&Vec::from_iter(records.into_iter().map(|record| record.key))).await.unwrap();
     }
-    let error = verify_cluster(&connect_pair(None), environment).await.unwrap_err();
+    let error = create_cluster(&connect_pair(None), environment).await.unwrap_err();
     let VerificationError::UnrecordedPairing { pairing_id } = error else { panic!("{error}") };
     for confirmed_id in [Some(pairing_id), None] {
-        verify_cluster(&connect_pair(confirmed_id), environment).await.unwrap();
+        create_cluster(&connect_pair(confirmed_id), environment).await.unwrap();
     }
 }
 
@@ -134,7 +134,7 @@ async fn a_copy_of_one_bucket_is_refused_with_the_original_of_the_other() {
         Bucket::connect(&config).unwrap()
     };
     let (main, log, environment) = ((&live, "main"), (&live, "log"), &Environment::system());
-    verify_cluster(&connect_pair(main, log, None), environment).await.unwrap();
+    create_cluster(&connect_pair(main, log, None), environment).await.unwrap();
 
     let mut last_pairing_id = None;
     for (main_copy, log_copy) in
@@ -149,7 +149,7 @@ async fn a_copy_of_one_bucket_is_refused_with_the_original_of_the_other() {
             }
         }
         for bucket in [connect_pair(main_copy, log, None), connect_pair(main, log_copy, None)] {
-            let start_error = verify_cluster(&bucket, environment).await.unwrap_err();
+            let start_error = create_cluster(&bucket, environment).await.unwrap_err();
             let recovery_error = restore_markers(&bucket, environment, None).await.unwrap_err();
             assert_eq!(start_error.to_string(), recovery_error.to_string());
             let VerificationError::UnconfirmedPairing { pairing_id, .. } = start_error else {
@@ -157,28 +157,28 @@ async fn a_copy_of_one_bucket_is_refused_with_the_original_of_the_other() {
             };
             last_pairing_id = Some(pairing_id);
         }
-        verify_cluster(&connect_pair(main_copy, log_copy, None), environment).await.unwrap();
-        verify_cluster(&connect_pair(main, log, None), environment).await.unwrap();
+        create_cluster(&connect_pair(main_copy, log_copy, None), environment).await.unwrap();
+        create_cluster(&connect_pair(main, log, None), environment).await.unwrap();
     }
 
     // A confirmation applies to one pairing, and is needed once.
     let other_pair = connect_pair((&remote, "main"), log, last_pairing_id.clone());
-    verify_cluster(&other_pair, environment).await.unwrap_err();
+    create_cluster(&other_pair, environment).await.unwrap_err();
     for pairing_id in [last_pairing_id, None] {
         let bucket = connect_pair(main, (&remote, "log"), pairing_id);
-        verify_cluster(&bucket, environment).await.unwrap();
+        create_cluster(&bucket, environment).await.unwrap();
     }
 
     // After a move of either bucket, its former location is an outdated copy.
     let expect_refusal =
-        async |main, log| match verify_cluster(&connect_pair(main, log, None), environment).await {
+        async |main, log| match create_cluster(&connect_pair(main, log, None), environment).await {
             Err(VerificationError::UnconfirmedPairing { pairing_id, .. }) => pairing_id,
             result => panic!("expected UnconfirmedPairing: {result:?}"),
         };
     expect_refusal(main, log).await;
     let (moved_main, moved_log) = ((&live, "main-copy"), (&remote, "log"));
     for pairing_id in [Some(expect_refusal(moved_main, moved_log).await), None] {
-        verify_cluster(&connect_pair(moved_main, moved_log, pairing_id), environment)
+        create_cluster(&connect_pair(moved_main, moved_log, pairing_id), environment)
             .await
             .unwrap();
         expect_refusal(main, moved_log).await;
@@ -190,10 +190,10 @@ async fn a_copy_of_one_bucket_is_refused_with_the_original_of_the_other() {
         let pairing_id = expect_refusal(location, moved_log).await;
         let bucket = connect_pair(location, moved_log, Some(pairing_id));
         for _ in 0..2 {
-            verify_cluster(&bucket, environment).await.unwrap();
+            create_cluster(&bucket, environment).await.unwrap();
         }
         if let Some(outdated_bucket) = previous_bucket.replace(bucket) {
-            let error = verify_cluster(&outdated_bucket, environment).await.unwrap_err();
+            let error = create_cluster(&outdated_bucket, environment).await.unwrap_err();
             assert!(matches!(error, VerificationError::UnconfirmedPairing { .. }), "{error}");
         }
     }

@@ -12,7 +12,7 @@ use pagestore_bucket::{
     Bucket, BucketConfig, BucketError, ListedObject, MemoryStore, WriteOutcome,
 };
 use pagestore_platform::Environment;
-use pagestore_store_identity::verify_cluster;
+use pagestore_store_identity::create_cluster;
 use support::{TestServer, expect_written, generate_content};
 
 /// Runs each check with a bucket and a key prefix that no other check uses.
@@ -168,7 +168,7 @@ async fn preserves_special_characters_in_keys(bucket: &Bucket, prefix: &str) {
 
 async fn passes_the_startup_check(bucket: &Bucket, _prefix: &str) {
     let environment = Environment::system();
-    let results = join_all((0..4).map(|_| verify_cluster(bucket, &environment))).await;
-    let expected = verify_cluster(bucket, &environment).await.unwrap();
+    let results = join_all((0..4).map(|_| create_cluster(bucket, &environment))).await;
+    let expected = create_cluster(bucket, &environment).await.unwrap();
     assert!(results.into_iter().all(|result| result.unwrap() == expected));
 }

@@ -2,7 +2,7 @@
 
 use pagestore_bucket::{BucketError, StoreDefect, StorePosition};
 use pagestore_types::{
-    ClusterId,
+    ApiError, ClusterId,
     envelope::{FormatError, FormatLevel},
 };
 
@@ -13,6 +13,11 @@ use crate::keys::CLUSTER_KEY;
 pub enum VerificationError {
     #[error(transparent)]
     Bucket(#[from] BucketError),
+    #[error(
+        "the bucket has no cluster; create one with `pagestore cluster init` or, if the cluster exists, \
+         check s3_endpoints and s3_bucket, and that the store's disk is mounted"
+    )]
+    NoCluster,
     #[error("object {CLUSTER_KEY:?} in {position} is invalid: {source}")]
     InvalidMarker { position: StorePosition, source: FormatError },
     #[error("{position} ignores the {header} header, so it cannot protect data from two writers")]
@@ -68,3 +73,12 @@ pub enum VerificationError {
 }
 
 pub(crate) type Result<T> = std::result::Result<T, VerificationError>;
+
+impl From<VerificationError> for ApiError {
+    fn from(error: VerificationError) -> Self {
+        match error {
+            VerificationError::Bucket(error) => error.into(),
+            error => Self::invalid_argument(error.to_string()),
+        }
+    }
+}

@@ -15,7 +15,10 @@ mod sentinel;
 mod sentinel_file;
 mod store_check;
 
-pub use cluster::{create_cluster_at_level, rejoin_cluster, verify_cluster, wait_for_cluster};
+pub use cluster::{
+    create_cluster, create_cluster_at_level, rejoin_cluster, verify_cluster, wait_for_cluster,
+    wait_for_store,
+};
 pub use error::VerificationError;
 pub use identity::{StoreIdentity, bind_to_cluster};
 pub use keys::CLUSTER_KEY;

@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from harness import BINARY, Cluster, wait_until
+from harness import BINARY, Cluster, initialize_empty_store, wait_until
 from protocol import DatabaseClient
 
 MEMORY_LIMIT_MIB = 1024
@@ -72,6 +72,8 @@ class Deployment:
                 return probe.connect_ex(("127.0.0.1", port)) == 0
 
         wait_until(lambda: process.poll() is not None or is_listening(), 30, f"listener of {node_id}")
+        if arguments[0] == "controller":
+            initialize_empty_store(port, self.token)
 
     def start_object_server(self, node_id: str = "objects") -> None:
         self.start_node(node_id, ["object-server", "--data-dir", node_id, "--access-key-id", "check"])

@@ -1,6 +1,7 @@
 """Black-box harness, with a reference replay that shares no code with the product."""
 
 import base64
+import contextlib
 import http.client
 import json
 import os
@@ -36,6 +37,16 @@ def is_running(pid: int) -> bool:
         return not is_zombie or len(list(Path(f"/proc/{pid}/task").iterdir())) > 1
     except OSError:
         return False
+
+
+def initialize_empty_store(port: int, token: str) -> None:
+    """Sends `cluster init` if the node at `port` is a controller that waits for it. Earlier releases create the cluster themselves."""
+    connection = http.client.HTTPConnection("127.0.0.1", port, timeout=60)
+    with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+        connection.request("GET", "/health")
+        if b'"uninitialized"' in connection.getresponse().read():
+            connection.request("POST", "/v1/cluster/init", headers={"Authorization": f"Bearer {token}"})
+            connection.getresponse().read()
 
 
 def wait_until(condition: Callable[[], Any], timeout_s: float, description: str) -> float:

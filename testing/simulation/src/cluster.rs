@@ -8,6 +8,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use axum::Router;
 use pagestore_bucket::Bucket;
+use pagestore_client::{Client, ClientConfig};
 use pagestore_controller::{ControllerConfig, ControllerServices};
 use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::{Environment, MemoryDisk};
@@ -165,6 +166,7 @@ impl Cluster {
             (0..count).map(start_host).collect()
         };
         let scenario = &context.scenario;
+        spawn_local(initialize_cluster(context.clone()));
         Rc::new(Self {
             servers: start_hosts(Role::Server, "server", scenario.server_count),
             controllers: start_hosts(Role::Controller, "controller", scenario.controller_count),
@@ -174,6 +176,18 @@ impl Cluster {
 
     pub fn iter_hosts(&self) -> impl Iterator<Item = &Rc<Host>> {
         self.servers.iter().chain(&self.controllers).chain(&self.log_servers)
+    }
+}
+
+/// Repeats `pagestore cluster init` until it succeeds.
+async fn initialize_cluster(context: Rc<Context>) {
+    let config = ClientConfig {
+        environment: Environment::simulated(&context.network, "installer"),
+        ..ClientConfig::new(&list_controller_addresses(&context).join(","), ADMIN_TOKEN)
+    };
+    let client = Client::new(config).expect("the configuration is valid");
+    while client.initialize_cluster().await.is_err() {
+        sleep(RESTART_DELAY).await;
     }
 }
 

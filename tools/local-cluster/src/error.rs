@@ -11,6 +11,12 @@ pub enum ClusterError {
     File { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("another cluster is running in {}", .0.display())]
     DirectoryInUse(PathBuf),
+    #[error(
+        "the object store is empty, but {} belongs to an existing cluster; restore the objects, or \
+         use a new data directory",
+        .0.display()
+    )]
+    MissingObjects(PathBuf),
     #[error("port {port} is unavailable: {cause}")]
     PortUnavailable { port: u16, cause: io::Error },
     #[error("cannot create a certificate: {0}")]

@@ -11,6 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use reqwest::StatusCode;
 use rustix::process::Signal;
+use serde_json::Value;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -89,14 +90,19 @@ impl Node {
         }
     }
 
-    /// Waits until `/health` succeeds.
+    /// Waits until `/health` succeeds, and names nothing that the node waits for.
     pub async fn wait_until_healthy(&self) -> Result<(), ClusterError> {
-        self.wait_until_ready(|| async { self.get_health().await == Some(StatusCode::OK) }).await
+        self.wait_until_ready(|| async {
+            self.get_health()
+                .await
+                .is_some_and(|(status, body)| status == StatusCode::OK && body["reason"].is_null())
+        })
+        .await
     }
 
-    async fn get_health(&self) -> Option<StatusCode> {
-        let response = self.http_client.get(self.get_url() + self.health_path).send().await;
-        response.ok().map(|response| response.status())
+    pub(crate) async fn get_health(&self) -> Option<(StatusCode, Value)> {
+        let response = self.http_client.get(self.get_url() + self.health_path).send().await.ok()?;
+        Some((response.status(), response.json().await.unwrap_or_default()))
     }
 
     /// Starts a process without waiting for it. The previous process must have exited.

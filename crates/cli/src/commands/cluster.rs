@@ -13,6 +13,7 @@ use super::{
     NodeOptions,
     controller::ControllerArguments,
     limits::{DefaultsOptions, update_defaults},
+    store::{InitOptions, initialize_cluster},
 };
 use crate::{
     connection::ConnectionOptions,
@@ -21,6 +22,8 @@ use crate::{
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
+    /// Create a cluster in the empty bucket of a running controller. Repeating it changes nothing
+    Init(InitOptions),
     /// Show or change the retention of new databases, and the limits of all that have none of their own
     Defaults(DefaultsOptions),
     /// End a rolling upgrade: new formats are written, and a rollback is no longer possible
@@ -69,6 +72,7 @@ struct RecoveryReport {
 impl ClusterCommand {
     pub fn is_json_requested(&self) -> bool {
         match self {
+            Self::Init(options) => options.output.json,
             Self::Defaults(options) => options.output.json,
             Self::Finalize(options) => options.output.json,
             Self::Recover(options) => options.output.json,
@@ -77,6 +81,7 @@ impl ClusterCommand {
 
     pub async fn run(self) -> Result<ExitCode> {
         match self {
+            Self::Init(options) => initialize_cluster(options).await.map(|()| ExitCode::SUCCESS),
             Self::Defaults(options) => update_defaults(options).await.map(|()| ExitCode::SUCCESS),
             Self::Finalize(options) => finalize_cluster(options).await.map(|()| ExitCode::SUCCESS),
             Self::Recover(options) => recover_cluster(*options).await,

@@ -13,6 +13,7 @@ mod generate;
 mod inspect;
 mod limits;
 mod node;
+mod store;
 mod transfer;
 mod versions;
 

@@ -70,6 +70,7 @@ async fn a_server_does_not_follow_its_store_into_a_new_cluster() {
     object_server.erase_disk().unwrap();
     object_server.start().await.unwrap();
     controller.start().await.unwrap();
+    cluster.run_command("cluster init").await;
     assert!(server.start().await.is_err());
     assert!(server.read_log_tail().contains("was last used with cluster"));
     server.erase_disk().unwrap();

@@ -15,6 +15,7 @@ mod http_api;
 mod operator_options;
 mod recovery;
 mod status_page;
+mod store_identity;
 mod streamed_commits;
 mod support;
 mod thread_limit;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use pagestore_bucket::{Interception, MemoryFaults, MemoryStore, RequestFilter, RequestKind};
 use pagestore_platform::{Environment, SimulatedNetwork};
-use pagestore_store_identity::wait_for_cluster;
+use pagestore_store_identity::create_cluster;
 use pagestore_types::{
     ErrorCode, LogId, PageSize,
     envelope::{FormatLevel, StoredFormat},
@@ -22,7 +22,7 @@ type CommitTask = AbortOnDropHandle<Result<(), CatalogError>>;
 
 async fn create_candidate(store: &MemoryStore, address: &str) -> Candidate {
     let environment = Environment::simulated(&SimulatedNetwork::new(0), address);
-    wait_for_cluster(&store.connect(), &environment).await.unwrap();
+    create_cluster(&store.connect(), &environment).await.unwrap();
     Candidate::new(store.connect_as(address), environment, address.into())
 }
 

@@ -324,8 +324,10 @@ async fn a_controller_on_an_empty_store_denies_no_database_and_names_the_cause()
     let cluster = Cluster::start(1).await;
     let mut counter = cluster.create_counter("orders", 0).await;
     let mut empty = Cluster::with_parts(cluster.network.clone(), MemoryStore::new());
+    empty.initializes_store = false;
     empty.start_controller(STANDBY).await;
-    empty.get_controller(STANDBY).wait_until_active().await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(empty.store.list_keys(""), [""; 0]);
     let lookup = ControllerRequest::create_lookup(counter.id);
     let error = empty.call_controller::<DatabaseInfo>(STANDBY, lookup).await.unwrap_err();
     assert!(error.is_retryable() && error.message.contains("s3_endpoints"), "{error}");

@@ -22,6 +22,7 @@ use pagestore_protocol::{
     control::{ControllerRequest, CreateOptions, ServerInfo, ServerRequest, ServerState},
 };
 use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
+use pagestore_store_identity::{CLUSTER_KEY, create_cluster};
 use pagestore_types::{
     ApiError, Commit, DatabaseId, DatabaseName, ErrorCode, LogId, Lsn, Operation, PageSize,
     RecordBatchBuilder, ServerId, WriterEpoch, WriterToken,
@@ -71,6 +72,15 @@ pub fn wait_until(mut condition: impl AsyncFnMut() -> bool) -> impl Future<Outpu
     }
 }
 
+/// Stands in for `pagestore cluster init`.
+pub async fn initialize_empty_store(store: &MemoryStore, environment: &Environment) {
+    if store.list_keys("").iter().all(|key| key.starts_with("probes/") || key == CLUSTER_KEY) {
+        while create_cluster(&store.connect(), environment).await.is_err() {
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
 struct ServerProcess {
     terminate: CancellationToken,
     /// Each restart connects to the store under a new name.
@@ -96,6 +106,8 @@ pub struct Cluster {
     pub client: Client,
     pub is_rebalance_enabled: bool,
     pub store_location: &'static str,
+    /// Whether the start of a controller creates a cluster in an empty store.
+    pub initializes_store: bool,
     controllers: BTreeMap<&'static str, (Controller, Environment)>,
     routers: BTreeMap<&'static str, Router>,
     servers: BTreeMap<usize, ServerProcess>,
@@ -115,6 +127,7 @@ impl Cluster {
             store,
             is_rebalance_enabled: false,
             store_location: "store",
+            initializes_store: true,
             controllers: BTreeMap::new(),
             routers: BTreeMap::new(),
             servers: BTreeMap::new(),
@@ -159,6 +172,9 @@ impl Cluster {
         authenticator: Authenticator,
     ) -> Result<(), ControllerError> {
         let environment = Environment::simulated(&self.network, host);
+        if self.initializes_store {
+            initialize_empty_store(&self.store, &environment).await;
+        }
         let config = ControllerConfig {
             rebalance: self.is_rebalance_enabled,
             store_location: Some(self.store_location.into()),
@@ -470,6 +486,7 @@ async fn run_server(
                 background: Handle::current().into(),
             },
         };
+        initialize_empty_store(&store, &services.environment).await;
         let server = Server::start(settings.clone(), services).await.unwrap();
         if terminate.run_until_cancelled(server.wait_until_fenced()).await.is_none() {
             server.shut_down().await;

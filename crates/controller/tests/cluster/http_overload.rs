@@ -115,6 +115,7 @@ async fn an_admin_call_can_connect_to_its_own_controller_beyond_max_connections(
     let environment = Environment::simulated(&cluster.network, CONTROLLER);
     let address = format!("{CONTROLLER}:1");
     let config = ControllerConfig { max_connections: 2, ..ControllerConfig::new(address.clone()) };
+    crate::harness::initialize_empty_store(&cluster.store, &environment).await;
     let services = ControllerServices {
         reactors: vec![tokio::runtime::Handle::current()],
         environment: environment.clone(),

@@ -41,6 +41,7 @@ async fn send_heartbeat(cluster: &Cluster, has_unconfirmed_store: bool, stall_ms
 async fn a_confirmation_survives_a_rolling_restart_but_no_full_stop() {
     let is_confirmed = async |cluster: &Cluster| send_heartbeat(cluster, true, 0).await;
     let mut cluster = Cluster::start(1).await;
+    send_heartbeat(&cluster, false, 0).await;
     cluster.restart_controller().await;
     sleep(Duration::from_secs(10)).await;
     assert!(is_confirmed(&cluster).await);

@@ -6,6 +6,7 @@ mod databases;
 mod deletion;
 mod log_servers;
 mod servers;
+mod store;
 mod tokens;
 mod usage;
 mod versions;
@@ -70,6 +71,7 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(log_servers::activate_log_server))
         .routes(routes!(servers::get_cluster, servers::update_cluster))
         .routes(routes!(servers::finalize_cluster))
+        .routes(routes!(store::initialize_cluster))
         .routes(routes!(usage::get_defaults, usage::update_defaults))
         .routes(routes!(usage::list_usage))
         .routes(routes!(backups::list_backups, backups::create_backup, backups::delete_old_backups))

@@ -11,6 +11,7 @@ use pagestore_log_server::{
 };
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::Authenticator;
+use pagestore_store_identity::create_cluster;
 use pagestore_types::{LogId, LogMember, envelope::StoredFormat};
 use tokio::{runtime::Handle, time::sleep};
 
@@ -65,6 +66,7 @@ async fn start_server(
         disk: disk.clone(),
         journal_runtime: Handle::current(),
     };
+    create_cluster(&store.connect(), &services.environment).await?;
     LogServer::start(settings.clone(), services).await
 }
 

@@ -9,7 +9,7 @@ use std::{
 use pagestore_bucket::{Bucket, BucketError, RetryPolicy};
 use pagestore_object_server::ObjectServer;
 use pagestore_platform::Environment;
-use pagestore_store_identity::{CLUSTER_KEY, StoreIdentity, VerificationError, verify_cluster};
+use pagestore_store_identity::{CLUSTER_KEY, StoreIdentity, VerificationError, create_cluster};
 use tempfile::TempDir;
 
 use crate::support::{TestServer, wait_until};
@@ -36,7 +36,7 @@ fn copy_directory(path: &Path) {
 
 async fn connect_node(server: &TestServer) -> Bucket {
     let bucket = server.connect();
-    verify_cluster(&bucket, &Environment::system()).await.unwrap();
+    create_cluster(&bucket, &Environment::system()).await.unwrap();
     bucket
 }
 
@@ -82,7 +82,7 @@ async fn older_copy_of_the_directory_is_an_outage() {
 async fn start_node(server: &TestServer, directory: &TempDir) -> Result<Bucket, VerificationError> {
     let bucket = server.connect();
     StoreIdentity::from_bucket(&bucket).set_data_directory(directory.path());
-    verify_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
+    create_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
 }
 
 /// Returns the data directory of a stopped node that has written to `server`.

@@ -15,7 +15,7 @@ use pagestore_bucket::{
 };
 use pagestore_platform::Environment;
 use pagestore_store_identity::{
-    CLUSTER_KEY, StoreIdentity, bind_to_cluster, verify_cluster, wait_for_cluster,
+    CLUSTER_KEY, StoreIdentity, bind_to_cluster, create_cluster, wait_for_cluster,
 };
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -104,7 +104,7 @@ impl ThirdPartyStore {
 
 async fn connect_node(config: &BucketConfig) -> Bucket {
     let bucket = Bucket::connect(config).unwrap();
-    verify_cluster(&bucket, &Environment::system()).await.unwrap();
+    create_cluster(&bucket, &Environment::system()).await.unwrap();
     let request_timeout = Duration::from_secs(60);
     bucket.with_retry_policy(RetryPolicy { request_timeout, retry_period: Duration::ZERO })
 }
@@ -376,7 +376,7 @@ async fn node_that_starts_on_an_older_copy_loses_no_write() {
         restart_store(&store, &bucket, &copy).await;
         let (new_node, environment) = (Bucket::connect(&config).unwrap(), Environment::system());
         let start_node = async {
-            let error = verify_cluster(&new_node, &environment).await.unwrap_err();
+            let error = create_cluster(&new_node, &environment).await.unwrap_err();
             assert!(error.to_string().contains("a running node refuses it"), "{error}");
             store.set_disk(Some(&disk));
             wait_for_cluster(&new_node, &environment).await.unwrap();
@@ -455,7 +455,7 @@ async fn first_node_without_a_file_refuses_an_older_copy() {
     let copy = copy_disk(&disk).await;
     bucket.put("later", "content").await.unwrap();
     store.set_disk(Some(&copy));
-    let result = verify_cluster(&Bucket::connect(&config).unwrap(), &Environment::system()).await;
+    let result = create_cluster(&Bucket::connect(&config).unwrap(), &Environment::system()).await;
     result.expect_err("the node accepts the older copy");
 }
 
@@ -466,7 +466,7 @@ async fn cluster_that_starts_on_an_older_copy_loses_no_write() {
     let start_node = async || {
         let bucket = Bucket::connect(&config).unwrap();
         StoreIdentity::from_bucket(&bucket).set_data_directory(directory.path());
-        verify_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
+        create_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
     };
     let bucket = start_node().await.unwrap();
     let copy = copy_disk(&disk).await;

@@ -14,7 +14,7 @@ use hyper::{
 use md5::{Digest, Md5};
 use pagestore_bucket::{Bucket, WRITE_SEQUENCE_HEADER, WriteOutcome};
 use pagestore_platform::Environment;
-use pagestore_store_identity::verify_cluster;
+use pagestore_store_identity::create_cluster;
 use pagestore_types::envelope::encode_envelope;
 
 use super::assert_startup_refused;
@@ -84,7 +84,7 @@ async fn whole_object_with_status_200_answers_a_range_that_covers_it() {
             response
         });
         let bucket = Bucket::connect(&config.await).unwrap();
-        verify_cluster(&bucket, &Environment::system()).await.unwrap();
+        create_cluster(&bucket, &Environment::system()).await.unwrap();
         bucket.put("key", "content").await.unwrap();
         for (range, expected) in [(0..7, "content"), (0..99, "content"), (3..7, "tent"), (7..9, "")]
         {
@@ -195,7 +195,7 @@ async fn check_digest_probe(
     }
     if verifies_md5 || is_loopback {
         let bucket = Bucket::connect(&config).unwrap();
-        verify_cluster(&bucket, &Environment::system()).await.unwrap();
+        create_cluster(&bucket, &Environment::system()).await.unwrap();
     } else {
         assert_startup_refused(&config, "a store that verifies a digest").await;
     }

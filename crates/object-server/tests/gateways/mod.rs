@@ -16,7 +16,7 @@ use futures::{StreamExt, stream};
 use hyper::{Method, header::HeaderValue};
 use pagestore_bucket::{Bucket, BucketConfig, RetryPolicy, WRITE_SEQUENCE_HEADER};
 use pagestore_platform::Environment;
-use pagestore_store_identity::{verify_cluster, wait_for_cluster};
+use pagestore_store_identity::{VerificationError, create_cluster, wait_for_store};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -32,7 +32,13 @@ use crate::support::{
 
 async fn assert_startup_refused(config: &BucketConfig, expected_text: &str) {
     let (bucket, environment) = (Bucket::connect(config).unwrap(), Environment::system());
-    let result = timeout(Duration::from_secs(60), wait_for_cluster(&bucket, &environment)).await;
+    let start = async {
+        match wait_for_store(&bucket, &environment).await {
+            Err(VerificationError::NoCluster) => create_cluster(&bucket, &environment).await,
+            result => result,
+        }
+    };
+    let result = timeout(Duration::from_secs(60), start).await;
     let message = result.expect(expected_text).expect_err(expected_text).to_string();
     assert!(message.contains(expected_text), "{expected_text:?} is not in: {message}");
 }
@@ -123,7 +129,7 @@ async fn truncated_listing_without_a_token_is_continued() {
     stream::iter(keys).for_each_concurrent(16, write_key).await;
     assert_eq!(bucket.list("").await.unwrap().len(), 1001);
     // The start-up check lists objects and directories in pages of one key.
-    verify_cluster(&bucket, &Environment::system()).await.unwrap();
+    create_cluster(&bucket, &Environment::system()).await.unwrap();
 }
 
 #[tokio::test]
@@ -178,7 +184,7 @@ async fn versioned_bucket_is_refused_unless_it_is_allowed() {
     let config = start_gateway(&server, add_version).await;
     assert_startup_refused(&config, "s3-allow-versioning").await;
     let bucket = Bucket::connect(&BucketConfig { s3_allow_versioning: true, ..config }).unwrap();
-    verify_cluster(&bucket, &Environment::system()).await.unwrap();
+    create_cluster(&bucket, &Environment::system()).await.unwrap();
 }
 
 #[tokio::test]
@@ -187,7 +193,7 @@ async fn startup_check_reads_the_clock_of_the_store() {
     let set_date =
         |exchange| forward_with_header(exchange, "date", "Thu, 01 Jan 1970 00:00:00 GMT");
     let bucket = Bucket::connect(&start_gateway(&server, set_date).await).unwrap();
-    verify_cluster(&bucket, &environment).await.unwrap();
+    create_cluster(&bucket, &environment).await.unwrap();
     let earliest_time = Duration::from_micros(environment.get_cluster_time().earliest.0);
     assert!(earliest_time < Duration::from_secs(3600), "{earliest_time:?}");
 }

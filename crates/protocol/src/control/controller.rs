@@ -102,6 +102,9 @@ pub enum ControllerRequest {
     ListUsage { cursor: Option<DatabaseName>, limit: Option<usize> },
     /// -> [`FinalizationResult`], once every server writes the latest formats. Idempotent.
     FinalizeCluster,
+    /// -> [`InitializationResult`](super::InitializationResult). Creates the cluster if the bucket is
+    /// empty. Any controller answers it.
+    InitializeCluster,
     /// -> [`HeartbeatReply`]. The first one registers the server.
     Heartbeat(Heartbeat),
     /// -> `()`, once the databases have moved away, or at once if no other server can take them.

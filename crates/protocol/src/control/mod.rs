@@ -7,10 +7,12 @@ mod controller;
 mod deletion;
 mod log_servers;
 mod server;
+mod store;
 mod stored_heartbeat;
 
 pub use controller::*;
 pub use deletion::*;
 pub use log_servers::*;
 pub use server::*;
+pub use store::*;
 pub use stored_heartbeat::StoredHeartbeat;

@@ -12,6 +12,7 @@ use pagestore_protocol::{
         ServerInfo, ServerRequest, ServerState,
     },
 };
+use pagestore_store_identity::create_cluster;
 use pagestore_types::{DatabaseId, ErrorCode, Lsn};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
@@ -43,6 +44,7 @@ impl Cluster {
             catalog_bucket: self.store.connect(),
             authenticator: create_authenticator(),
         };
+        create_cluster(&self.store.connect(), &services.environment).await.unwrap();
         let config = ControllerConfig::new("controller:1");
         let controller =
             pagestore_controller::start(config, services, |_| Router::new()).await.unwrap();

@@ -13,6 +13,7 @@ use pagestore_protocol::{
     Request, RequestId, Response, control::ServerRequest,
 };
 use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
+use pagestore_store_identity::create_cluster;
 use pagestore_types::{
     ApiError, Commit, DatabaseId, ErrorCode, Lsn, Operation, PageSize, RecordBatchBuilder,
     WriterEpoch, WriterEpochStart, WriterToken,
@@ -70,6 +71,7 @@ impl TestServer {
         let id = address.split_once(':').unwrap().0.parse().unwrap();
         let mut settings = ServerSettings::new(id, 1 << 30, 1 << 30);
         configure(&mut settings);
+        create_cluster(&store.connect(), &environment).await.unwrap();
         let services = ServerServices {
             listener: environment.network.listen(address).await.unwrap(),
             environment: environment.clone(),

@@ -28,21 +28,35 @@ use crate::{
 /// exists.
 const DATA_DIRECTORIES: [&str; 4] = ["catalog", "catalog-backup", "databases", "logs"];
 
-/// Returns the id of the cluster that owns `bucket`, and creates the cluster if `bucket` is new.
-/// `bucket` learns the cluster's format level.
+/// Returns the id of the cluster that owns `bucket`, which learns the cluster's format level.
 ///
-/// Fails unless the stores are those of the cluster, in the same order, and each of them enforces
-/// both kinds of conditional write and has no [`StoreDefect`].
+/// Fails unless the stores are those of a cluster, in the same order, and each of them enforces
+/// both kinds of conditional write and has no defect.
 pub async fn verify_cluster(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
+    open_cluster(bucket, environment, None).await
+}
+
+/// Like [`verify_cluster`], but it creates the cluster if `bucket` has none. An empty bucket may be the
+/// wrong one, so only an operator's command calls it.
+pub async fn create_cluster(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
     create_cluster_at_level(bucket, environment, FormatLevel::LATEST).await
 }
 
-/// Like [`verify_cluster`], but a new cluster starts at `initial_level`, as if an earlier release
+/// Like [`create_cluster`], but a new cluster starts at `initial_level`, as if an earlier release
 /// had created it.
 pub async fn create_cluster_at_level(
     bucket: &Bucket,
     environment: &Environment,
     initial_level: FormatLevel,
+) -> Result<ClusterId> {
+    open_cluster(bucket, environment, Some(initial_level)).await
+}
+
+/// Creates a cluster only with an `initial_level`.
+async fn open_cluster(
+    bucket: &Bucket,
+    environment: &Environment,
+    initial_level: Option<FormatLevel>,
 ) -> Result<ClusterId> {
     bucket.report_store_time_to(environment);
     let stores = Store::list_all(bucket, environment);
@@ -75,7 +89,7 @@ pub async fn create_cluster_at_level(
 async fn complete_cluster(
     bucket: &Bucket,
     stores: &[Store<'_>],
-    initial_level: FormatLevel,
+    initial_level: Option<FormatLevel>,
 ) -> Result<ClusterMarker> {
     let (first_store, other_stores) = stores.split_first().expect("a bucket has a store");
     // The first store is read last, because a concurrent creator writes it first.
@@ -92,15 +106,14 @@ async fn complete_cluster(
     for store in other_stores {
         is_existing_cluster |= store.read_marker().await?.is_some();
     }
-    let (first_marker, first_version) = match first_store.read_marker().await? {
-        Some(stored) => stored,
-        None if is_existing_cluster => return Err(first_store.create_missing_marker_error()),
-        None => {
-            tracing::warn!("the object store is empty, so a new cluster is created");
-            first_store
-                .create_marker(ClusterId(first_store.environment.generate_u128()), initial_level)
-                .await?
+    let (first_marker, first_version) = match (first_store.read_marker().await?, initial_level) {
+        (Some(stored), _) if stored.0.is_complete || initial_level.is_some() => stored,
+        (None, _) if is_existing_cluster => return Err(first_store.create_missing_marker_error()),
+        (None, Some(level)) => {
+            let cluster_id = ClusterId(first_store.environment.generate_u128());
+            first_store.create_marker(cluster_id, level).await?
         }
+        _ => return Err(VerificationError::NoCluster),
     };
     check_markers(stores, first_marker).await?;
     if !first_marker.is_complete {
@@ -129,11 +142,29 @@ async fn check_markers(stores: &[Store<'_>], first_marker: ClusterMarker) -> Res
     Ok(())
 }
 
+/// Like [`wait_for_store`], but it also waits for the creation of the cluster.
+pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
+    let mut backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));
+    loop {
+        match wait_for_store(bucket, environment).await {
+            Err(error @ VerificationError::NoCluster) => {
+                tracing::warn!(%error, "waiting for a cluster")
+            }
+            result => return result,
+        }
+        let first_store = &Store::list_all(bucket, environment)[0];
+        while first_store.read_marker().await.is_ok_and(|it| it.is_none_or(|it| !it.0.is_complete))
+        {
+            backoff.sleep().await;
+        }
+    }
+}
+
 /// Repeats [`verify_cluster`] for as long as the object storage is unavailable.
 ///
 /// A `bucket` that is already bound to a cluster belongs to a node that restarts itself, whose
-/// configuration is known to be right. It waits through every error, and creates no cluster.
-pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
+/// configuration is known to be right. It waits through every error.
+pub async fn wait_for_store(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
     let mut backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));
     let (known_id, identity) = (bucket.get_cluster_id(), StoreIdentity::from_bucket(bucket));
     loop {

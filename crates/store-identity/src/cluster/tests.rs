@@ -14,7 +14,7 @@ fn create_stores<const COUNT: usize>() -> [MemoryStore; COUNT] {
 
 async fn verify_stores(main: &[&MemoryStore], log: &[&MemoryStore]) -> Result<ClusterId> {
     let bucket = MemoryStore::connect_with_log_bucket(main.iter().copied(), log.iter().copied());
-    verify_cluster(&bucket, &Environment::system()).await
+    create_cluster(&bucket, &Environment::system()).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -44,6 +44,9 @@ async fn resumes_an_interrupted_creation() {
         Err(VerificationError::Bucket(_))
     ));
     failure.release();
+    let bucket = MemoryStore::connect_with_log_bucket([first, second], []);
+    let result = verify_cluster(&bucket, &Environment::system()).await;
+    assert!(matches!(result, Err(VerificationError::NoCluster)));
     verify_stores(&[first, second], &[]).await.unwrap();
 }
 
@@ -85,7 +88,7 @@ async fn every_handle_learns_the_level_at_which_the_cluster_was_created() {
         create_cluster_at_level(&store.connect(), &environment, level).await.unwrap();
         let bucket = store.connect();
         let other_bucket = store.connect().with_format_level_of(&bucket);
-        verify_cluster(&bucket, &environment).await.unwrap();
+        create_cluster(&bucket, &environment).await.unwrap();
         assert_eq!(other_bucket.get_format_level(), level);
         // Release 0.3.0 reads the level only if the envelope has version 2.
         let content = bucket.get(CLUSTER_KEY).await.unwrap().unwrap().content;
