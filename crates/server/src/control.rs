@@ -11,7 +11,7 @@ use pagestore_protocol::{
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, TokenValidity, WriterCondition};
-use pagestore_types::{ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, Lsn};
+use pagestore_types::{ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, ErrorCode, Lsn};
 use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -323,8 +323,14 @@ async fn execute_request(
         }
         ServerRequest::ReserveCommit(request) => {
             let (attachment, _permit) = get_writable_attachment().await?;
-            let mut reply =
-                server.reservations.reserve_commit(&attachment, request, principal).await?;
+            let reservation = server.reservations.reserve_commit(&attachment, request, principal);
+            let mut reply = match server.run_while_token_is_valid(principal, reservation).await {
+                Err(error) if error.code == ErrorCode::Unauthenticated => {
+                    let report = server.reservations.report_opened_epoch(&attachment, request);
+                    Box::pin(report).await?.ok_or(error)?
+                }
+                result => result?,
+            };
             reply.changes =
                 reply.changes.map(|it| hide_excluded_history(principal, request.previous_lsn, it));
             encode_with_name_version(&attachment, reply)

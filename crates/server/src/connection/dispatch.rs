@@ -125,11 +125,16 @@ impl Connection {
                 request,
                 ServerRequest::OpenWriter { .. } | ServerRequest::FinishStream { .. }
             );
+            // A reservation ends its own wait with the token, because it may have fenced a writer.
+            let waiting_principal = match request {
+                ServerRequest::ReserveCommit(_) => Principal::Admin,
+                _ => self.principal,
+            };
             let (response, heap_bytes) =
                 create_query(&self.server, self.principal, database_id, request, header);
             return match runs_to_completion {
                 true => self.respond_after_completion(request_id, heap_bytes, response),
-                false => self.respond_later(request_id, heap_bytes, response),
+                false => self.respond_later_as(waiting_principal, request_id, heap_bytes, response),
             };
         }
         let server = self.server.clone();

@@ -54,8 +54,19 @@ impl Connection {
         heap_bytes: usize,
         response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
     ) -> Result<(), ApiError> {
+        self.respond_later_as(self.principal, request_id, heap_bytes, response)
+    }
+
+    /// Like [`Self::respond_later`], but the wait ends with the token of `principal`.
+    pub(super) fn respond_later_as(
+        &mut self,
+        principal: Principal,
+        request_id: RequestId,
+        heap_bytes: usize,
+        response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
+    ) -> Result<(), ApiError> {
         let event = response.map_ok(move |response| Event::QueryResult(request_id, response));
-        self.start_wait(request_id, heap_bytes, event)
+        self.start_wait_as(principal, request_id, heap_bytes, event)
     }
 
     /// Like [`Self::respond_later`], for an operation that acquires a token permit before its effect.

@@ -32,7 +32,7 @@ use pagestore_storage::{
     Attachment, ChangeQuery, PendingEpoch, StorageConfig, StorageEngine, WriterCondition,
 };
 use pagestore_types::{
-    ApiError, DatabaseId, ErrorCode, Lsn, ReservationOutcome, ServerAddress, WriterEpoch,
+    ApiError, ChangeSet, DatabaseId, ErrorCode, Lsn, ReservationOutcome, ServerAddress, WriterEpoch,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -218,14 +218,53 @@ impl Reservations {
         if is_granted {
             *reserved_lsn.lock() = changes.lsn;
         }
-        let outcome = ReservationOutcome {
+        let outcome = self.create_outcome(is_granted, &changes);
+        Ok(ReservationReply { outcome, opened_epoch, changes: transaction.map(|_| changes) })
+    }
+
+    /// Returns the reply to a `request` that the end of its token has cancelled, or `None` if it has opened
+    /// no epoch. The reply reveals no commit of a later epoch.
+    pub async fn report_opened_epoch(
+        &self,
+        attachment: &Arc<Attachment>,
+        request: ReservationRequest,
+    ) -> Result<Option<ReservationReply>, ApiError> {
+        let Some(TransactionStart { writer_token, previous_epoch, .. }) = request.transaction
+        else {
+            return Ok(None);
+        };
+        let Some(epoch) = attachment.find_writer_epoch(writer_token) else { return Ok(None) };
+        // With a repeated token, this only waits until the epoch is durable.
+        let condition = WriterCondition { expected_epoch: Some(epoch), expected_lsn: None };
+        attachment.open_writer_if(writer_token, condition).await?;
+        let query = ChangeQuery {
+            after_lsn: request.previous_lsn,
+            after_epoch: previous_epoch,
+            max_wait: Duration::ZERO,
+            may_lag: true,
+            hidden_lsn: Lsn::ZERO,
+        };
+        let changes = attachment.read_changes(query).await?;
+        if changes.writer_epoch != epoch {
+            return Err(ApiError::writer_fenced(format!(
+                "the request has opened epoch {epoch}, which a later one has ended"
+            )));
+        }
+        Ok(Some(ReservationReply {
+            outcome: self.create_outcome(false, &changes),
+            opened_epoch: Some(epoch),
+            changes: Some(ChangeSet { min_page_count: 0, pages: None, records: None, ..changes }),
+        }))
+    }
+
+    fn create_outcome(&self, is_granted: bool, changes: &ChangeSet) -> ReservationOutcome {
+        ReservationOutcome {
             is_granted,
             durable_lsn: changes.lsn,
             writer_epoch: changes.writer_epoch,
             max_commit_bytes: self.max_commit_bytes,
             max_streamed_commit_bytes: self.max_streamed_commit_bytes,
-        };
-        Ok(ReservationReply { outcome, opened_epoch, changes: transaction.map(|_| changes) })
+        }
     }
 
     /// Returns `None` unless [`Queue::start_request`] has accepted `request` within its `wait_ms`.

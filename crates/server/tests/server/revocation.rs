@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_protocol::{CommitRequest, Request, WriterState};
+use pagestore_protocol::{CommitRequest, Request, WriterState, control::ReservationReply};
 use pagestore_types::{
     Commit, DatabaseId, ErrorCode, Lsn, ReservationOutcome, StreamId, StreamState, WriterToken,
 };
@@ -281,25 +281,58 @@ async fn reserve_commit(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the refused reserve_commit has fenced the writer")]
-async fn a_refused_reserve_commit_fences_no_writer() {
-    let (node, id) = start_server().await;
-    let mut client = connect_with_claims(&node, id, 0, Lsn::ZERO).await;
-    let transaction =
-        json!({"accepts_later_lsn": true, "wait_ms": 0, "writer_token": WriterToken(7)});
-    let message = json!({
-        "type": "reserve_commit", "holder_id": 1, "previous_lsn": 1,
-        "duration_ms": 60_000, "transaction": transaction,
-    });
-    sleep(TOKEN_LIFETIME - SECOND).await;
-    let failpoint = node.pause_at("ingest.before_apply", id);
-    let request_id = client.send(create_message(id, message)).await;
-    end_token(&node, id, false).await;
-    drop(failpoint);
-    let is_refused = client.receive(request_id).await.is_err();
-    let outcome = node.connect().await.call(create_commit(id, 2, 1)).await;
-    let is_fenced = outcome.is_err_and(|error| error.code == ErrorCode::WriterFenced);
-    assert!(!(is_refused && is_fenced), "the refused reserve_commit has fenced the writer");
+async fn reserve_commit_is_refused_at_the_end_of_its_token_only_if_it_has_fenced_nobody() {
+    // `holder_duration_ms` is that of an earlier holder. Its commit starts the waiter's epoch.
+    let cases =
+        [(0, false, true), (500, false, true), (60_000, true, true), (60_000, false, false)];
+    for (holder_duration_ms, has_holder_commit, expects_fence) in cases {
+        for is_revoked in [false, true] {
+            let (node, id) = start_server().await;
+            let mut client = connect_with_claims(&node, id, 0, Lsn::ZERO).await;
+            sleep(TOKEN_LIFETIME - SECOND).await;
+            let (mut holder, mut administrator) = (node.connect().await, node.connect().await);
+            reserve_commit(&mut holder, id, (2, holder_duration_ms, 0)).await;
+            let transaction = json!({"accepts_later_lsn": true, "wait_ms": 60_000, "writer_token": WriterToken(7)});
+            let message = json!({
+                "type": "reserve_commit", "holder_id": 1, "previous_lsn": 1,
+                "duration_ms": 60_000, "transaction": transaction,
+            });
+            let failpoint = node.pause_at("ingest.before_apply", id);
+            let request_id = client.send(create_message(id, message)).await;
+            sleep(SECOND / 4).await;
+            if has_holder_commit {
+                holder.send(create_commit(id, 2, 1)).await;
+            }
+            sleep(SECOND / 2).await;
+            let revocation_id = match is_revoked {
+                true => Some(administrator.send(create_revocation(id, 1)).await),
+                false => None,
+            };
+            sleep(if is_revoked { SECOND / 10 } else { SECOND }).await;
+            drop(failpoint);
+            let result = timeout(SECOND, client.receive(request_id)).await.unwrap();
+            if let Some(revocation_id) = revocation_id {
+                administrator.receive(revocation_id).await.unwrap();
+            }
+            let lsn = 2 + u64::from(has_holder_commit);
+            if !expects_fence {
+                assert_error(result, ErrorCode::Unauthenticated, "token");
+                administrator.call(create_commit(id, lsn, 1)).await.unwrap();
+                administrator.call(create_commit(id, lsn + 1, 1)).await.unwrap();
+                continue;
+            }
+            let reply: ReservationReply = result.unwrap().decode_json().unwrap();
+            assert_eq!(reply.opened_epoch, Some(reply.outcome.writer_epoch));
+            let changes = reply.changes.unwrap();
+            assert_eq!(
+                (reply.outcome.is_granted, changes.pages, changes.records),
+                (false, None, None)
+            );
+            let commit = administrator.call(create_commit(id, lsn, 1)).await;
+            assert_eq!(commit.unwrap_err().code, ErrorCode::WriterFenced);
+            assert!(reserve_commit(&mut administrator, id, (3, 1000, 0)).await);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -169,6 +169,11 @@ impl Attachment {
         self.admission.lock().last_lsn
     }
 
+    /// Returns the epoch that `token` has started. It may not be durable yet.
+    pub fn find_writer_epoch(&self, token: WriterToken) -> Option<WriterEpoch> {
+        self.admission.lock().find_epoch(token)
+    }
+
     /// Waits until a commit above `lsn` has been admitted, or until another call replaces this one.
     ///
     /// With a `token`, the admission of that commit may also start the token's epoch, so that one
