@@ -66,6 +66,9 @@ impl From<ManifestError> for LogError {
             ManifestError::Bucket(error) => error.into(),
             ManifestError::Corrupt { key, source } => Self::corrupt(key, source),
             ManifestError::MissingLayerList { key } => Self::missing(key),
+            ManifestError::PendingBranch { id } => {
+                Self::missing(pagestore_manifest::get_manifest_key(id))
+            }
         }
     }
 }

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeSet, iter::successors};
 
-use pagestore_manifest::{
-    BranchReferences, Manifest, ManifestError, get_manifest_key, read_manifest,
-};
+use pagestore_manifest::{BranchReferences, Manifest, read_manifest};
 use pagestore_protocol::Fence;
 use pagestore_protocol::control::{
     DatabaseSelector, DeletedDatabase, DeletedDatabaseList, DeletionMode, DeletionResult,
@@ -142,29 +140,18 @@ impl Leader {
             own_ids.insert(former_id);
             first = self.term.read_manifest(former_id).await?;
         }
-        let is_being_created = |key: &str| {
-            let state = self.catalog.get_state();
-            (state.busy_databases.iter())
-                .any(|&id| !state.databases[&id].is_created() && get_manifest_key(id) == key)
+        let BranchReferences { mut descendant_ids, parent_ids, .. } =
+            self.term.load_branch_references(&first).await?;
+        // After a restore, the first id is that of the layers which the whole family shares.
+        let get_parent = |id: &DatabaseId| *parent_ids.get(id)?;
+        let iter_ancestors = |id| successors(id, get_parent).take(parent_ids.len() + 1);
+        let ancestor_ids = BTreeSet::from_iter(iter_ancestors(own_parent_id));
+        let is_unknown = |id| !parent_ids.contains_key(&id) && !ancestor_ids.contains(&id);
+        let may_descend = |id: &DatabaseId| {
+            iter_ancestors(get_parent(id)).any(|id| own_ids.contains(&id) || is_unknown(id))
         };
-        match BranchReferences::load(&self.bucket, &first).await {
-            Err(ManifestError::Corrupt { key, .. }) if is_being_created(&key) => {
-                Err(ApiError::unavailable(format!("the branch of object {key} is being created")))
-            }
-            result => {
-                let BranchReferences { mut descendant_ids, parent_ids, .. } = result?;
-                // After a restore, the first id is that of the layers which the whole family shares.
-                let get_parent = |id: &DatabaseId| *parent_ids.get(id)?;
-                let iter_ancestors = |id| successors(id, get_parent).take(parent_ids.len() + 1);
-                let ancestor_ids = BTreeSet::from_iter(iter_ancestors(own_parent_id));
-                let is_unknown = |id| !parent_ids.contains_key(&id) && !ancestor_ids.contains(&id);
-                let may_descend = |id: &DatabaseId| {
-                    iter_ancestors(get_parent(id)).any(|id| own_ids.contains(&id) || is_unknown(id))
-                };
-                descendant_ids.retain(|id| own_ids.len() == 1 || may_descend(id));
-                Ok(descendant_ids)
-            }
-        }
+        descendant_ids.retain(|id| own_ids.len() == 1 || may_descend(id));
+        Ok(descendant_ids)
     }
 
     /// Makes the tombstone unrecoverable, and returns the names of the branches that have its data.

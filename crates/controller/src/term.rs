@@ -6,7 +6,8 @@ use futures::FutureExt;
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::{LogRecovery, LogState};
 use pagestore_manifest::{
-    CasOutcome, Manifest, get_manifest_key, read_existing_manifest, replace_manifest,
+    BranchReferences, CasOutcome, Manifest, ManifestError, get_manifest_key,
+    read_existing_manifest, replace_manifest,
 };
 use pagestore_platform::Environment;
 use pagestore_types::{ApiError, DatabaseId, LogId};
@@ -42,6 +43,22 @@ impl Term {
     /// Reads the manifest of a database that has been created. A missing one is damage.
     pub async fn read_manifest(&self, id: DatabaseId) -> Result<Manifest, ApiError> {
         Ok(read_existing_manifest(&self.bucket, id).await?.manifest)
+    }
+
+    /// Like [`BranchReferences::load`], but the catalog also tells a lost manifest without a copy, such as
+    /// the tombstone of a purge, from a pending creation.
+    pub async fn load_branch_references(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<BranchReferences, ApiError> {
+        let result = BranchReferences::load(&self.bucket, manifest).await;
+        if let Err(ManifestError::PendingBranch { id }) = result
+            && !self.catalog.get_state().busy_databases.contains(&id)
+        {
+            // The creation may have ended since the search.
+            self.read_manifest(id).await?;
+        }
+        Ok(result?)
     }
 
     /// Returns the tombstone of a database that the catalog has purged, after making it unrecoverable.

@@ -7,7 +7,8 @@
 //! - A parent is read before its branches. If it no longer lists a layer, it therefore names every
 //!   branch that can have inherited it.
 //! - A branch whose manifest does not exist fails the search (I12). Every creation ends with a
-//!   manifest, which is a tombstone if the creation is abandoned.
+//!   manifest, which is a tombstone if the creation is abandoned. So that failure is retryable, unless
+//!   a copy proves that the manifest has existed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -23,8 +24,9 @@ use pagestore_types::{DatabaseId, envelope::FormatError};
 use tokio::time::sleep;
 
 use crate::{
-    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, copy::find_latest_copy_version,
-    get_manifest_key, list_database_ids, may_precede_restore, read_latest_copy, read_manifest,
+    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, StoredManifest,
+    copy::find_latest_copy_version, get_manifest_key, list_database_ids, may_precede_restore,
+    read_latest_copy, read_manifest,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -142,6 +144,7 @@ async fn read_descendant(
     id: DatabaseId,
 ) -> Result<(Manifest, LayerCatalog), ManifestError> {
     let mut delays_ms = RETRY_DELAYS_MS.into_iter();
+    let mut previous_version = None;
     loop {
         let mut stored = read_manifest(bucket, id).await?;
         // Any earlier manifest of a branch lists all that the current one inherits, except the empty one
@@ -158,16 +161,33 @@ async fn read_descendant(
                 return Err(ManifestError::Corrupt { key, source });
             }
         }
-        let error = match stored {
-            Some(stored) => match LayerCatalog::load(bucket, &stored.manifest).await {
-                Err(error @ ManifestError::MissingLayerList { .. }) => error,
-                result => return Ok((stored.manifest, result?)),
-            },
-            None => ManifestError::Corrupt {
-                key: get_manifest_key(id),
-                source: FormatError::Malformed("the manifest of a branch does not exist".into()),
-            },
+        let Some(StoredManifest { manifest, .. }) = stored else {
+            match delays_ms.next() {
+                Some(delay_ms) => sleep(Duration::from_millis(delay_ms)).await,
+                None => return Err(classify_missing_manifest(bucket, id).await?),
+            }
+            continue;
+        };
+        let is_unchanged = previous_version.replace(manifest.version) == Some(manifest.version);
+        let error = match LayerCatalog::load(bucket, &manifest).await {
+            Err(error @ ManifestError::MissingLayerList { .. }) if is_unchanged => error,
+            Err(ManifestError::MissingLayerList { .. }) => ManifestError::PendingBranch { id },
+            result => return Ok((manifest, result?)),
         };
         sleep(Duration::from_millis(delays_ms.next().ok_or(error)?)).await;
     }
+}
+
+/// A copy is stored after its manifest, so a manifest that is missing after a copy was listed is lost.
+async fn classify_missing_manifest(
+    bucket: &Bucket,
+    id: DatabaseId,
+) -> Result<ManifestError, ManifestError> {
+    if find_latest_copy_version(bucket, id).await?.is_none()
+        || read_manifest(bucket, id).await?.is_some()
+    {
+        return Ok(ManifestError::PendingBranch { id });
+    }
+    let source = FormatError::Malformed("the manifest of a branch does not exist".into());
+    Ok(ManifestError::Corrupt { key: get_manifest_key(id), source })
 }

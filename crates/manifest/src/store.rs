@@ -22,12 +22,15 @@ pub enum ManifestError {
     /// This is corruption only if the manifest that names the list is still current.
     #[error("layer list {key} does not exist")]
     MissingLayerList { key: String },
+    #[error("the manifest of branch {id} has not been created yet, or keeps changing")]
+    PendingBranch { id: DatabaseId },
 }
 
 impl From<ManifestError> for ApiError {
     fn from(error: ManifestError) -> Self {
         match error {
             ManifestError::Bucket(error) => error.into(),
+            ManifestError::PendingBranch { .. } => Self::unavailable(error.to_string()),
             _ => Self::data_corrupt(error.to_string()),
         }
     }

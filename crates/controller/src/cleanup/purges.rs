@@ -4,8 +4,11 @@
 //! fixed times is enough. An audit therefore lists the store again and again, and schedules another
 //! purge for every deleted database that has an object. It also removes replaced manifest copies.
 //!
-//! Invariant: objects are removed only below a tombstone that cannot be recovered, and only if no branch
-//! lists them. A missing manifest is damage.
+//! Invariants:
+//! - Objects are removed only below a tombstone that cannot be recovered, and only if no branch lists
+//!   them. A missing manifest is damage.
+//! - A purge stays pending until it has succeeded twice. After damage, that record is also the proof from
+//!   which a recovery rebuilds the tombstone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,9 +17,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use pagestore_manifest::{
-    BranchReferences, Manifest, get_layer_prefix, list_inherited_layers, purge_objects,
-};
+use pagestore_manifest::{Manifest, get_layer_prefix, list_inherited_layers, purge_objects};
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, DatabaseId, ErrorCode};
 use parking_lot::Mutex;
@@ -40,6 +41,8 @@ const REFERENCE_SEARCH_CONCURRENCY: usize = 16;
 const SERVER_PURGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The second pass removes uploads that were in flight. A shutdown takes at most 30 s.
 const SECOND_PURGE_DELAY: Duration = Duration::from_secs(45);
+/// A purge that has found damage succeeds only after a repair, and each attempt can delay a round.
+const DAMAGE_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 const DATABASE_PREFIX: &str = "databases/";
 const AUDIT_INTERVAL: Duration = Duration::from_secs(30);
@@ -113,7 +116,7 @@ impl Purger {
     }
 
     async fn purge_unreferenced_objects(&self, tombstone: Arc<Manifest>) -> Result<(), ApiError> {
-        let references = BranchReferences::load(&self.term.bucket, &tombstone).await?;
+        let references = self.term.load_branch_references(&tombstone).await?;
         purge_objects(&self.term.bucket, tombstone.database_id, &references).await?;
         self.shared_layers.lock().record_purge(tombstone, references);
         Ok(())
@@ -122,14 +125,14 @@ impl Purger {
     /// Purges every database in `pending_purges` twice, `SECOND_PURGE_DELAY` apart.
     pub async fn run_purges(self: Arc<Self>) {
         let catalog = &self.term.catalog;
-        let mut first_purge_times = BTreeMap::<DatabaseId, Instant>::new();
+        let mut due_times = BTreeMap::<DatabaseId, Instant>::new();
+        let mut once_purged_ids = BTreeSet::new();
         let mut round_start_time = Instant::now();
         loop {
             sleep_until(round_start_time + PURGE_INTERVAL).await;
             round_start_time = Instant::now();
-            let is_due = |id: &DatabaseId| {
-                first_purge_times.get(id).is_none_or(|time| time.elapsed() >= SECOND_PURGE_DELAY)
-            };
+            let is_due =
+                |id: &DatabaseId| due_times.get(id).is_none_or(|&time| time <= round_start_time);
             let due_ids: BTreeSet<_> = (catalog.get_state().pending_purges.iter().copied())
                 .filter(is_due)
                 .take(MAX_PURGE_COUNT_PER_ROUND)
@@ -141,12 +144,15 @@ impl Purger {
             while let Some((id, result)) = results.next().await {
                 if let Err(error) = result {
                     tracing::warn!(%id, %error, "cannot purge a deleted database");
-                    // Without a tombstone no retry can succeed. The audit reports what remains.
-                    finished_ids.extend((error.code == ErrorCode::DataCorrupt).then_some(id));
-                } else if first_purge_times.remove(&id).is_some() {
-                    finished_ids.push(id);
+                    if error.code == ErrorCode::DataCorrupt {
+                        due_times.insert(id, Instant::now() + DAMAGE_RETRY_DELAY);
+                    }
+                } else if once_purged_ids.insert(id) {
+                    due_times.insert(id, Instant::now() + SECOND_PURGE_DELAY);
                 } else {
-                    first_purge_times.insert(id, Instant::now());
+                    once_purged_ids.remove(&id);
+                    due_times.remove(&id);
+                    finished_ids.push(id);
                 }
             }
             self.shared_layers.lock().expedite_searches(&due_ids);

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use pagestore_bucket::MemoryFaults;
+use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_client::{DatabaseSelector, DeletionMode, DeletionResult};
-use pagestore_manifest::get_manifest_key;
+use pagestore_manifest::{BranchReferences, get_manifest_key};
 use pagestore_protocol::control::{DatabaseUpdate, ServerState};
-use pagestore_types::{ApiError, ErrorCode};
+use pagestore_types::{ApiError, ErrorCode, Lsn};
 use tokio::time::sleep;
 
-use crate::{branches::create_branch, harness::*};
+use crate::{
+    branches::{add_value, create_branch, list_layer_keys, read_value},
+    harness::*,
+};
 
 #[tokio::test(start_paused = true)]
 async fn a_purge_needs_no_server() {
@@ -119,4 +122,74 @@ async fn a_purge_fences_its_owner_if_every_server_has_exited() {
     assert_ne!(cluster.get_server(1).await.state, ServerState::Down);
     cluster.start_server(0);
     other.verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_creation_of_a_descendant_only_delays_a_compaction() {
+    let cluster = Cluster::start(1).await;
+    let root = cluster.create_counter("root", 0).await.database;
+    let parent = create_branch(&cluster, root.get_id(), "parent", None).await;
+    add_value(&root, [0], 1, 1).await;
+    root.expire_versions(Lsn(2)).await.unwrap();
+    let failpoint = cluster.pause_at("create.before_manifest", None);
+    let delay_manifest = async {
+        failpoint.wait_until_reached().await;
+        // The owner records the id of the branch, and then waits for this upload.
+        add_value(&parent, [0], 1, 1).await;
+        let filter = RequestFilter::new(RequestKind::Put, ".delta");
+        let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+        drop(failpoint);
+        sleep(Duration::from_secs(8)).await;
+    };
+    let use_root = async {
+        wait_until(async || !cluster.get_manifest(parent.get_id()).await.branch_ids.is_empty())
+            .await;
+        let root_manifest = cluster.get_manifest(root.get_id()).await;
+        let (search, compaction) =
+            tokio::join!(BranchReferences::load(&cluster.bucket, &root_manifest), root.compact());
+        assert_eq!(compaction, Ok(()));
+        assert_eq!(ApiError::from(search.unwrap_err()).code, ErrorCode::Unavailable);
+    };
+    let creation = create_branch(&cluster, parent.get_id(), "child", None);
+    let ((), (), child) = tokio::join!(delay_manifest, use_root, creation);
+    assert_eq!(read_value(&child, 2).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_stays_pending_until_the_manifests_that_it_needs_are_repaired() {
+    for (is_own_manifest, is_lost) in [(true, true), (true, false), (false, true), (false, false)] {
+        let cluster = Cluster::start(1).await;
+        let id = cluster.create_counter("orders", 0).await.id;
+        let branch_id = create_branch(&cluster, id, "copy", None).await.get_id();
+        cluster.client.delete_database(id).await.unwrap();
+        cluster.client.purge_database(branch_id).await.unwrap();
+        cluster.wait_until_settled().await;
+        let key = get_manifest_key(if is_own_manifest { id } else { branch_id });
+        let content = cluster.store.get_object(&key).unwrap();
+        match is_lost {
+            true => cluster.store.remove_object(&key),
+            false => cluster.store.set_object(&key, "damaged"),
+        }
+        let result = cluster.client.purge_database(id).await;
+        assert_eq!(get_error_code(result), Some(ErrorCode::DataCorrupt));
+        for _ in 0..120 {
+            assert_eq!(cluster.client.get_cluster().await.unwrap().pending_purge_count, 1);
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_ne!(list_layer_keys(&cluster), [""; 0]);
+        cluster.store.set_object(&key, content);
+        cluster.wait_until_settled().await;
+        assert_eq!(list_layer_keys(&cluster), [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_manifest_of_a_branch_is_not_taken_for_a_pending_creation() {
+    let cluster = Cluster::start(1).await;
+    let parent = cluster.create_counter("orders", 0).await.database;
+    let branch = create_branch(&cluster, parent.get_id(), "copy", None).await;
+    cluster.store.remove_object(&get_manifest_key(branch.get_id()));
+    add_value(&parent, [0], 1, 1).await;
+    parent.expire_versions(Lsn(2)).await.unwrap();
+    assert_eq!(get_error_code(parent.compact().await), Some(ErrorCode::DataCorrupt));
 }
