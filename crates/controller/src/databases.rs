@@ -57,10 +57,14 @@ impl Leader {
             let state = self.catalog.wait_for_operation(id, Operation::affects_name).await;
             // Without a record, the previous holder of the name has just been deleted.
             let Some(record) = state.databases.get(&id) else { continue };
+            // The attempt that has created the import may have ended before this step.
+            if let Some(settings) = options.restored_settings
+                && record.is_importing
+                && record.import_key == options.import_key
+            {
+                self.store_restored_settings(id, settings).await?;
+            }
             if is_new {
-                if let Some(settings) = options.restored_settings.filter(|_| record.is_importing) {
-                    self.store_restored_settings(id, settings).await?;
-                }
                 return Ok(describe_database(&state, record));
             }
             let lookup = async {

@@ -26,11 +26,6 @@ impl RetentionCondition {
         Self::compute_version_after(now.0 / 1_000_000)
     }
 
-    /// Returns whether `version` proves that a call has set the retention.
-    pub fn is_raised_by_call(version: u64) -> bool {
-        version.trailing_zeros() < CALL_COUNT_BITS
-    }
-
     /// Returns whether [`Self::check_change`] can refuse `new_s` in any state.
     pub fn may_refuse_change(self, new_s: Option<u64>) -> bool {
         new_s.is_some() || self.expected_version.is_some()

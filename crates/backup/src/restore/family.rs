@@ -13,8 +13,7 @@ use pagestore_manifest::{
     record_epoch_bound,
 };
 use pagestore_types::{
-    ApiError, BranchPoint, DatabaseId, DatabaseName, Generation, RetentionCondition,
-    WriterEpochStart, envelope::StoredFormat,
+    ApiError, BranchPoint, DatabaseId, DatabaseName, WriterEpochStart, envelope::StoredFormat,
 };
 use tokio::time::timeout;
 
@@ -76,6 +75,14 @@ impl Restorer {
         RestoredSettings { retention_s, limits: source.settings.limits }
     }
 
+    /// Returns whether each setting of the empty `import` is that of the backup, or the result of a call. In
+    /// one that did not start with the backup's settings, a difference may also be a cluster default.
+    fn has_known_settings(&self, member: &Member, import: &Manifest) -> bool {
+        let settings =
+            RestoredSettings { retention_s: import.retention_s, limits: import.settings.limits };
+        import.has_restored_settings || settings == self.select_settings(&member.entry.manifest)
+    }
+
     async fn create_member_target(&self, entry: &DatabaseEntry) -> Result<DatabaseInfo, ApiError> {
         let BackedUpDatabase { name, id, .. } = &entry.database;
         let (source, page_size) = (format!("database {id}"), entry.manifest.page_size);
@@ -90,8 +97,8 @@ impl Restorer {
         let conflict = format!("unfinished import of {source} in backup {}", self.backup_id);
         result.map_err(|error| match error.message.contains(&conflict) {
             true => ApiError::already_exists(format!(
-                "database {name} exists as an unfinished import of a restore without keep_history \
-                 or of release 0.2.0, which a restore with keep_history cannot continue; turn off \
+                "database {name} exists as an unfinished import of a restore without keep_history, \
+                 which a restore with keep_history cannot continue; turn off \
                  the protection of that import, delete it, and repeat this restore"
             )),
             false => error,
@@ -146,14 +153,17 @@ impl Restorer {
     async fn restore_member(&self, member: &Member, family: &Family) -> Result<(), ApiError> {
         let Member { entry, target } = member;
         let mut restored = None;
-        if may_precede_restore(&self.read_live_manifest(target.id).await?.manifest) {
+        let is_replaceable = |import: &Manifest| {
+            may_precede_restore(import) && self.has_known_settings(member, import)
+        };
+        if is_replaceable(&self.read_live_manifest(target.id).await?.manifest) {
             restored = Some(self.upload_member(member, family).await?);
             if let Some(origin_id) = family.origin_id {
                 self.read_live_manifest(origin_id).await?;
             }
         }
         let install_manifest = |manifest: &mut Manifest| {
-            if let Some(restored) = restored.as_ref().filter(|_| may_precede_restore(manifest)) {
+            if let Some(restored) = restored.as_ref().filter(|_| is_replaceable(manifest)) {
                 *manifest = merge_manifests(restored, manifest);
             }
         };
@@ -183,6 +193,11 @@ impl Restorer {
     async fn find_defect(&self, member: &Member) -> Result<Option<String>, ApiError> {
         let manifest = self.read_live_manifest(member.target.id).await?.manifest;
         let (lsn, expected_lsn) = (manifest.flushed.lsn, member.entry.database.lsn);
+        if may_precede_restore(&manifest) && !self.has_known_settings(member, &manifest) {
+            return Ok(Some(
+                "did not start with the retention and limits of the backup, and has others".into(),
+            ));
+        }
         if manifest.generation < RESTORED_GENERATION {
             return Ok(Some(format!(
                 "has received commits up to LSN {lsn}, which a restore does not replace"
@@ -276,21 +291,10 @@ impl Restorer {
 
 /// Returns `restored` with the changes that calls have made to the empty `import`.
 fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
-    let retention_s = if import.has_restored_settings
-        || RetentionCondition::is_raised_by_call(import.retention_version)
-    {
-        import.retention_s
-    } else if import.generation == Generation::ZERO {
-        restored.retention_s
-    } else {
-        // Format level 2 stores no version. A difference is then the result of a call, or the cluster
-        // default, which must not expire history.
-        import.retention_s.zip(restored.retention_s).map(|(left, right)| left.max(right))
-    };
     let mut manifest = Manifest {
         version: import.version,
         ownership: import.ownership.clone(),
-        retention_s,
+        retention_s: import.retention_s,
         retention_version: import.retention_version,
         may_have_orphans: import.may_have_orphans,
         name_version: import.name_version,
@@ -300,9 +304,6 @@ fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
         hold_signing_key_ids: import.hold_signing_key_ids.clone(),
         ..restored.clone()
     };
-    if !import.has_restored_settings {
-        manifest.settings.limits = import.settings.limits.with_defaults(restored.settings.limits);
-    }
     manifest.retain_holds(|hold| hold.lsn >= restored.oldest_lsn);
     let first_epoch = &mut manifest.writer_epochs[0].epoch;
     first_epoch.0 = first_epoch.0.max(import.get_writer_epoch().0 + 1);

@@ -162,7 +162,7 @@ pub struct CreateOptions {
     /// Hides the database from lookups by name and from lists until it is published. The key
     /// identifies the source: a create with the same key returns the same database.
     pub import_key: Option<String>,
-    /// Needs `import_key`. It applies only to a new database.
+    /// Needs `import_key`. It applies only to an import whose manifest has never changed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub restored_settings: Option<RestoredSettings>,
     /// Encoded as a null `retention_s` without `is_retention_unlimited`. A new database then keeps all

@@ -209,7 +209,6 @@ async fn a_restore_with_history_says_how_to_replace_an_import_that_it_cannot_con
     source.client.create_database(parse_name("limited"), options).await.unwrap();
     backups.create_backup(&source).await;
 
-    // It leaves the import key that release 0.2.0 uses with either option.
     let cluster = start_other_cluster(MemoryStore::new()).await;
     let stall = stall_slow_command(&cluster, RequestKind::Get, "/manifest");
     interrupt_at_stall(stall, backups.restore_all(&cluster, SLOW_COMMAND)).await;

@@ -132,28 +132,53 @@ async fn remove_restored_settings(cluster: &Cluster, import: &Database) {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restore has overwritten the settings")]
-async fn a_restore_keeps_the_changed_settings_of_an_import_of_release_0_2_0() {
-    let (backups, cluster, import) = interrupt_restore(FormatLevel::V3, ".delta").await;
-    remove_restored_settings(&cluster, &import).await;
-    import.set_retention(Some(60)).await.unwrap();
-    let update = LimitsUpdate { max_size_bytes: Some(None), ..LimitsUpdate::default() };
-    import.update_limits(update).await.unwrap();
-    assert_eq!(backups.restore_all(&cluster, "next").await.failures, []);
-    let manifest = cluster.get_manifest(import.get_id()).await;
-    let settings = (manifest.retention_s, manifest.settings.limits.max_size_bytes);
-    assert_eq!(settings, (Some(60), None), "the restore has overwritten the settings");
+async fn a_restore_refuses_an_import_that_did_not_start_with_the_settings_of_the_backup() {
+    // The import has the cluster default, or a retention that a call has set.
+    for retention_s in [None, Some(60), BACKUP_RETENTION_S] {
+        let (backups, cluster, import) = interrupt_restore(FormatLevel::V3, ".delta").await;
+        remove_restored_settings(&cluster, &import).await;
+        if retention_s.is_some() {
+            import.set_retention(retention_s).await.unwrap();
+        }
+        let report = backups.restore_all(&cluster, "next").await;
+        assert!(
+            report.failures.iter().any(|it| it.message.contains("did not start with")),
+            "{report:?}"
+        );
+        assert_eq!(cluster.client.list_all_databases(false).await.unwrap(), []);
+        let status = import.get_status().await.unwrap();
+        assert_eq!((status.durable_lsn, status.retention_s), (Lsn::ZERO, retention_s));
+
+        cluster.client.delete_database(import.get_id()).await.unwrap();
+        assert_eq!(backups.restore_all(&cluster, "last").await.failures, []);
+        assert_backup_is_restored(&cluster).await;
+    }
+}
+
+async fn assert_backup_is_restored(cluster: &Cluster) {
+    let database = cluster.client.open_database(parse_name("orders")).await.unwrap();
+    let status = database.get_status().await.unwrap();
+    assert_eq!(
+        (status.retention_s, status.limits.max_size_bytes),
+        (BACKUP_RETENTION_S, BACKUP_LIMIT)
+    );
+    assert_eq!(read_value(&database, 1).await, 1);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the restored retention_s differs")]
-async fn a_restore_replaces_the_default_retention_of_an_attached_import() {
-    let (backups, cluster, import) = interrupt_restore(FormatLevel::V3, ".delta").await;
-    remove_restored_settings(&cluster, &import).await;
-    assert_eq!(import.get_status().await.unwrap().retention_s, None);
-    assert_eq!(backups.restore_all(&cluster, "next").await.failures, []);
-    let retention_s = import.get_status().await.unwrap().retention_s;
-    assert_eq!(retention_s, BACKUP_RETENTION_S, "the restored retention_s differs");
+async fn an_import_gets_the_settings_of_the_backup_despite_a_controller_failure() {
+    let (backups, mut cluster, import) = interrupt_restore(FormatLevel::LATEST, ".delta").await;
+    cluster.client.delete_database(import.get_id()).await.unwrap();
+    let failpoint = cluster.pause_at("create.before_catalog", None);
+    tokio::select! {
+        biased;
+        () = failpoint.wait_until_reached() => {}
+        report = backups.restore_all(&cluster, "next") => panic!("{report:?}"),
+    }
+    cluster.restart_controller().await;
+    drop(failpoint);
+    assert_eq!(backups.restore_all(&cluster, "last").await.failures, []);
+    assert_backup_is_restored(&cluster).await;
 }
 
 #[tokio::test(start_paused = true)]
