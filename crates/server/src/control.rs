@@ -55,7 +55,7 @@ pub(crate) fn start_administrative_operation(
             // Without a process id, the peer may be a controller on a copy of the bucket.
             if matches!(request, ServerRequest::Delete)
                 && !has_process_id
-                && server.controllers.count_controllers() > 0
+                && !server.settings.controller_addresses.is_empty()
             {
                 return Err(ApiError::permission_denied(
                     "delete needs a process_id in Hello; send delete_database to the controller",

@@ -152,7 +152,6 @@ impl Server {
                 &settings.storage,
             ),
             authenticator: authenticator.clone(),
-            controllers: create_link(),
             token_revocations: watch::Sender::default(),
             request_metrics: RequestMetrics::new(reactors.len()),
             reactors: start_reactors(

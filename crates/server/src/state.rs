@@ -4,8 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use pagestore_platform::{Environment, Executor};
 use pagestore_protocol::{
-    Authenticator, ChangeSequencer, CompletedCalls, ConnectionLimits, ControllerLink, Permission,
-    Principal,
+    Authenticator, ChangeSequencer, CompletedCalls, ConnectionLimits, Permission, Principal,
 };
 use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
@@ -39,7 +38,6 @@ pub(crate) struct ServerState {
     pub resources: FrontEndResources,
     pub failpoint_control: FailpointControl,
     pub reservations: Reservations,
-    pub controllers: ControllerLink,
     /// Notified after the tokens of any database have been revoked.
     pub token_revocations: watch::Sender<()>,
     pub reactors: Vec<Reactor>,

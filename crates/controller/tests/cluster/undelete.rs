@@ -37,7 +37,7 @@ async fn an_undeleted_database_has_every_commit_even_if_its_owner_had_crashed() 
             .issue_token(counter.id, Access::Read, Duration::from_secs(3600))
             .await
             .unwrap();
-        // A client of release 0.1.0 sends no mode.
+        // A deletion without a mode is recoverable.
         let request = ControllerRequest::create_deletion(counter.id, None);
         let pause = cluster.pause_at("delete.before_tombstone", None);
         cluster.run_until_failpoint(request.clone(), &pause).await;

@@ -166,7 +166,7 @@ async fn a_part_of_an_old_commit_is_not_taken_for_its_resend() {
     assert!(outcome.is_err(), "a part of the stored commit is acknowledged");
 }
 
-/// Sends the stored commit at `commit.lsn` again as release 0.2.0 does, without `has_stable_records`.
+/// Sends the stored commit at `commit.lsn` again, without `has_stable_records`.
 async fn resend_by_effect(database: &Database, commit: &Commit) -> Result<(), ErrorCode> {
     let (attachment, id) = (&database.attachment, StreamId(rand::random()));
     let encoded = encode_commit(commit.lsn - 1, commit);
