@@ -42,6 +42,7 @@ async fn a_confirmation_survives_a_rolling_restart_but_no_full_stop() {
     let is_confirmed = async |cluster: &Cluster| send_heartbeat(cluster, true, 0).await;
     let mut cluster = Cluster::start(1).await;
     send_heartbeat(&cluster, false, 0).await;
+    sleep(Duration::from_secs(1)).await;
     cluster.restart_controller().await;
     sleep(Duration::from_secs(10)).await;
     assert!(is_confirmed(&cluster).await);
