@@ -40,7 +40,8 @@ pub enum CommitPhase {
     First,
     /// Between the phases. SQLite deletes the super-journal there, and still heeds an error.
     SuperJournalDeletion,
-    /// Another file's first phase may still fail, and must not do so after the commit. No database
+    /// Another file's first phase may still fail, and must not do so after the commit. Or the file is
+    /// opaque, so that its first phase shows neither its final size nor that it is no rollback. No database
     /// that precedes this file may have changed, since it would commit even if this one fails.
     Second,
 }
@@ -241,6 +242,7 @@ impl WriteRegistration {
         &mut self,
         connection: Connection,
         super_journal_path: Option<&str>,
+        is_opaque: bool,
     ) -> Result<CommitPhase> {
         let has_super_journal = super_journal_path.is_some();
         let is_deletion_reported = has_super_journal && connection.reports_super_journal_deletion();
@@ -285,11 +287,15 @@ impl WriteRegistration {
         let must_wait = |entry @ &(other, is_later): &(OtherDatabase, bool)| {
             is_later && (may_have_changed(entry) || (is_main && other == OtherDatabase::Temporary))
         };
-        if self.prepared_commit.is_none() && (has_super_journal || !others.iter().any(must_wait)) {
+        let needs_second_phase = is_opaque || others.iter().any(must_wait);
+        if self.prepared_commit.is_none() && (has_super_journal || !needs_second_phase) {
             return Ok(CommitPhase::First);
         }
         if has_earlier_changes {
-            return Err(Error::TemporaryChangesBeforeLockedDatabase);
+            return Err(match is_opaque {
+                true => Error::TemporaryChangesBeforeOpaqueDatabase,
+                false => Error::TemporaryChangesBeforeLockedDatabase,
+            });
         }
         inner.prepared_commit = Arc::downgrade(self.prepared_commit.get_or_insert_default());
         Ok(CommitPhase::Second)

@@ -36,6 +36,17 @@ pub enum Error {
     )]
     TemporaryChangesBeforeLockedDatabase,
     #[error(
+        "the transaction is not stored: its changes to a temporary database, or one in memory, \
+         cannot commit atomically with an attached encrypted database; commit them separately, or \
+         open the encrypted database as the main one"
+    )]
+    TemporaryChangesBeforeOpaqueDatabase,
+    #[error(
+        "the backup is not stored: an encrypted database may be in WAL mode, and could then not be \
+         opened; copy it with VACUUM INTO or sqlcipher_export()"
+    )]
+    OpaqueBackup,
+    #[error(
         "a failed COMMIT is not yet rolled back in a temporary database, or one in memory; finish \
          the connection's running queries first"
     )]
@@ -132,9 +143,9 @@ impl Error {
             | Self::FailedWriteAfterCommit(_) => ffi::SQLITE_IOERR_FSYNC,
             Self::Session(SessionError::CommitTooLarge(_))
             | Self::Session(SessionError::CommitRefusedAsTooLarge(_)) => ffi::SQLITE_FULL,
-            Self::SeveralDatabases | Self::TemporaryChangesBeforeLockedDatabase => {
-                ffi::SQLITE_IOERR_COMMIT_ATOMIC
-            }
+            Self::SeveralDatabases
+            | Self::TemporaryChangesBeforeLockedDatabase
+            | Self::TemporaryChangesBeforeOpaqueDatabase => ffi::SQLITE_IOERR_COMMIT_ATOMIC,
             Self::Session(SessionError::Io(error))
                 if error.kind() == io::ErrorKind::StorageFull =>
             {

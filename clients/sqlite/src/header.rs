@@ -3,6 +3,8 @@
 //! SQLite validates its page cache by the change counter, and its parsed schema by the schema
 //! cookie. Neither is reliable here: other clients can commit without changing them, and after a
 //! rewind or a restore of the cluster the same values can belong to other content.
+//!
+//! A file without a readable header, such as an encrypted one, is *opaque*. None of its bytes is decoded.
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -13,9 +15,12 @@ use pagestore_session::{Page, Snapshot};
 use pagestore_types::sqlite_schema::SchemaHash;
 pub use pagestore_types::sqlite_schema::{HEADER_BYTES, get_page_size};
 
+const MAGIC: &[u8] = b"SQLite format 3\0";
+/// The file format reserves these bytes, and requires zeros.
+const RESERVED_RANGE: Range<usize> = 72..92;
 pub const DEFAULT_PAGE_SIZE: u64 = 4096;
 /// The write version, which the read version follows: 1 for a rollback journal, 2 for WAL.
-pub const WAL_VERSION_OFFSET: usize = 18;
+const WAL_VERSION_OFFSET: usize = 18;
 const CHANGE_COUNTER_OFFSET: usize = 24;
 const PAGE_COUNT_OFFSET: usize = 28;
 const SCHEMA_COOKIE_OFFSET: usize = 40;
@@ -32,6 +37,16 @@ fn read_field(header: &[u8], offset: usize) -> u32 {
 fn add_to_schema_cookie(header: &mut [u8], difference: u32) {
     let cookie = read_field(header, SCHEMA_COOKIE_OFFSET).wrapping_add(difference);
     header[SCHEMA_COOKIE_OFFSET..][..4].copy_from_slice(&cookie.to_be_bytes());
+}
+
+/// SQLCipher's `cipher_plaintext_header_size` leaves the magic string readable, so that alone proves nothing.
+pub fn is_opaque(header: &[u8]) -> bool {
+    !header.starts_with(MAGIC) || header[RESERVED_RANGE].iter().any(|&byte| byte != 0)
+}
+
+/// Returns whether the database is in WAL mode, or `None` if that is encrypted.
+pub fn read_wal_flag(header: &[u8]) -> Option<bool> {
+    header.starts_with(MAGIC).then(|| header[WAL_VERSION_OFFSET] == 2)
 }
 
 pub fn get_change_counter(header: &[u8]) -> u32 {
@@ -107,6 +122,11 @@ impl HeaderAdapter {
         }
     }
 
+    pub fn record_opaque_version(&mut self, snapshot: Snapshot) {
+        self.was_empty = false;
+        self.schema_version = Some(SchemaVersion { snapshot, cookie: 0, schema: None });
+    }
+
     /// Is called for a version without pages, after which SQLite counts its cookie from zero.
     pub fn record_empty_version(&mut self) {
         self.was_empty = true;
@@ -145,10 +165,14 @@ impl HeaderAdapter {
     pub fn adjust_read(&mut self, buffer: &mut [u8], offset: u64) {
         if offset == 0 && buffer.len() >= HEADER_BYTES {
             // A file that was imported or restored from a WAL database opens without a WAL.
-            for version in &mut buffer[WAL_VERSION_OFFSET..][..2] {
-                *version = if *version == 2 { 1 } else { *version };
+            if buffer.starts_with(MAGIC) {
+                for version in &mut buffer[WAL_VERSION_OFFSET..][..2] {
+                    *version = if *version == 2 { 1 } else { *version };
+                }
             }
-            add_to_schema_cookie(buffer, self.cookie_offset);
+            if !is_opaque(buffer) {
+                add_to_schema_cookie(buffer, self.cookie_offset);
+            }
             // The first transaction has no cache to validate.
             self.is_page_cache_stale &= std::mem::replace(&mut self.has_been_read, true);
         }
@@ -165,8 +189,8 @@ impl HeaderAdapter {
         if offset != 0 || data.len() < HEADER_BYTES {
             return None;
         }
-        self.is_page_cache_stale |= data[WAL_VERSION_OFFSET] == 2;
-        (self.cookie_offset != 0).then(|| {
+        self.is_page_cache_stale |= read_wal_flag(data) == Some(true);
+        (self.cookie_offset != 0 && !is_opaque(data)).then(|| {
             let mut data = data.to_vec();
             add_to_schema_cookie(&mut data, self.cookie_offset.wrapping_neg());
             data

@@ -81,22 +81,33 @@ impl DatabaseFile {
         let snapshot = snapshot?;
         self.has_confirmed_snapshot = true;
         self.is_name_confirmed.store(true, Relaxed);
-        if let (Some(reader), Some(snapshot)) = (&mut self.reader, snapshot) {
-            reader.reset(snapshot);
-            if !self.header.has_seen_version(snapshot) {
-                self.header.is_page_cache_stale = true;
-                if !self.options.has_fixed_version() {
-                    reader.refetch_changed_pages()?;
-                }
-                if snapshot.page_count > 0 {
-                    let first_page = reader.read_page(0)?;
-                    self.header.record_version(snapshot, hash_schema(reader, first_page)?);
-                } else {
-                    self.header.record_empty_version();
-                }
-            }
-        } else {
+        match snapshot {
+            Some(snapshot) => self.enter_snapshot(snapshot)?,
+            None => self.header.record_empty_version(),
+        }
+        Ok(())
+    }
+
+    fn enter_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
+        self.get_reader()?.reset(snapshot);
+        if self.header.has_seen_version(snapshot) {
+            return Ok(());
+        }
+        (self.header.is_page_cache_stale, self.padding_bytes) = (true, 0);
+        if !self.options.has_fixed_version() {
+            self.get_reader()?.refetch_changed_pages()?;
+        }
+        if snapshot.page_count == 0 {
             self.header.record_empty_version();
+            return Ok(());
+        }
+        let first_page = self.get_reader()?.read_page(0)?;
+        if header::is_opaque(&first_page) {
+            self.padding_bytes = self.read_padding_bytes(snapshot.page_count)?;
+            self.header.record_opaque_version(snapshot);
+        } else {
+            let schema = hash_schema(self.get_reader()?, first_page)?;
+            self.header.record_version(snapshot, schema);
         }
         Ok(())
     }
@@ -180,7 +191,8 @@ impl DatabaseFile {
         };
         self.snapshot_copy = None;
         let registration = self.connection_state.register_write(self.connection);
-        let pages = Transaction::begin(lock, self.get_reader()?.snapshot);
+        let mut pages = Transaction::begin(lock, self.get_reader()?.snapshot);
+        pages.truncate(pages.get_size() - self.padding_bytes);
         let transaction =
             WriteTransaction { pages, registration, new_temporary_databases: Vec::new() };
         self.write_state = WriteState::Writing(Box::new(transaction));
@@ -206,22 +218,36 @@ impl DatabaseFile {
         }
         let mut new_header = [0; HEADER_BYTES];
         self.read_page(0, 0, &mut new_header)?;
-        let reader = self.get_reader()?;
-        let old_page = (reader.snapshot.page_count > 0).then(|| reader.read_page(0));
-        let old_page = old_page.transpose().map_err(Error::require_rollback)?;
-        // A commit has incremented the counter, and a rollback has restored it.
-        let change_counter = header::get_change_counter(&new_header);
-        if old_page.as_deref().map(header::get_change_counter) == Some(change_counter) {
-            return Ok(());
-        }
-        // While it keeps its lock, SQLite counts on unused pages that an earlier commit has dropped.
-        let new_size = header::get_database_size(&new_header);
-        if new_size > self.get_size() {
-            self.truncate(new_size).map_err(Error::require_rollback)?;
+        let (is_opaque, mut reduced_size) = (header::is_opaque(&new_header), None);
+        if is_opaque {
+            self.refuse_opaque_backup()?;
+        } else {
+            let reader = self.get_reader()?;
+            let old_page = (reader.snapshot.page_count > 0).then(|| reader.read_page(0));
+            let old_page = old_page.transpose().map_err(Error::require_rollback)?;
+            let old_header = old_page.as_deref().filter(|page| !header::is_opaque(page));
+            // A commit has incremented the counter, and a rollback has restored it.
+            let change_counter = header::get_change_counter(&new_header);
+            if old_header.map(header::get_change_counter) == Some(change_counter) {
+                return Ok(());
+            }
+            // While it keeps its lock, SQLite counts on unused pages that an earlier commit has dropped.
+            let new_size = header::get_database_size(&new_header);
+            if new_size > self.get_size() {
+                self.truncate(new_size).map_err(Error::require_rollback)?;
+            }
+            let old_size = old_header.map_or(0, header::get_database_size);
+            let used_size =
+                old_size.max(self.get_transaction()?.pages.written_size).min(self.get_size());
+            reduced_size = (1..used_size).contains(&new_size).then_some(new_size);
         }
         let connection = self.connection;
         let transaction = self.get_transaction()?;
-        let phase = transaction.registration.choose_commit_phase(connection, super_journal_path)?;
+        let phase = transaction.registration.choose_commit_phase(
+            connection,
+            super_journal_path,
+            is_opaque,
+        )?;
         if phase == CommitPhase::Second {
             let databases = connection.list_earlier_new_temporary_databases();
             // After a failure, only the authorizer could hide their headers until the query ends.
@@ -235,10 +261,7 @@ impl DatabaseFile {
             return Ok(());
         }
         // SQLite itself shrinks the file only in the second phase.
-        let old_size = old_page.as_deref().map_or(0, header::get_database_size);
-        if (1..old_size.max(transaction.pages.written_size).min(transaction.pages.get_size()))
-            .contains(&new_size)
-        {
+        if let Some(new_size) = reduced_size {
             self.truncate(new_size).map_err(Error::require_rollback)?;
         }
         if phase == CommitPhase::SuperJournalDeletion {
@@ -254,8 +277,11 @@ impl DatabaseFile {
         let mut first_page = vec![0; self.get_reader()?.database.get_page_size()];
         let has_written_schema_page = matches!(&self.write_state, WriteState::Writing(it)
             if self.header.list_schema_pages().iter().any(|&page| it.pages.has_written_page(page)));
+        let has_first_page = self.get_transaction()?.pages.read_page(0, 0, &mut first_page)?;
+        let is_opaque = has_first_page && header::is_opaque(&first_page);
+        let padding_bytes =
+            if is_opaque { self.write_trailer().map_err(Error::require_rollback)? } else { 0 };
         let transaction = &mut self.get_transaction()?.pages;
-        let has_first_page = transaction.read_page(0, 0, &mut first_page)?;
         // After `SQLITE_BUSY`, an application may repeat `COMMIT`, which can never succeed.
         let is_repeated = transaction.is_commit_started();
         let snapshot = match transaction.commit() {
@@ -267,7 +293,10 @@ impl DatabaseFile {
         let _registration = self.connection_state.register_stored_commit(self.connection);
         self.write_state = WriteState::Committed { _registration };
         self.get_reader()?.reset(snapshot);
-        if has_first_page && let Some(reader) = &mut self.reader {
+        self.padding_bytes = padding_bytes;
+        if is_opaque {
+            self.header.record_opaque_version(snapshot);
+        } else if has_first_page && let Some(reader) = &mut self.reader {
             // The commit is durable, so a failed read must not be reported.
             self.header.record_own_version(snapshot, &first_page, has_written_schema_page, || {
                 hash_schema(reader, first_page[..].into()).ok()

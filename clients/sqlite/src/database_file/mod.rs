@@ -10,6 +10,7 @@
 //! SQLite's page size need not equal that of the stored pages, so `VACUUM` can change it.
 
 mod locking;
+mod opaque;
 mod opening;
 mod pragmas;
 
@@ -89,6 +90,8 @@ pub struct DatabaseFile {
     has_prepared_pragma: bool,
     /// The last commit, until the application starts a transaction on another version.
     commit_lsn: Option<Lsn>,
+    /// The bytes after the end of an opaque file in the last page of the snapshot.
+    padding_bytes: u64,
     header: HeaderAdapter,
     write_predictor: WritePredictor,
     read_transaction: Option<(ReadRegistration, Option<SnapshotHold>)>,
@@ -168,6 +171,7 @@ impl VirtualFile for DatabaseFile {
             (WriteState::Writing(transaction), _) => transaction.pages.get_size(),
             (_, Some(SnapshotReader { database, snapshot, .. })) => {
                 snapshot.page_count.saturating_mul(database.get_page_size() as u64)
+                    - self.padding_bytes
             }
             (_, None) => 0,
         }

@@ -55,6 +55,7 @@ impl DatabaseFile {
             is_header_read: false,
             has_prepared_pragma: false,
             commit_lsn: None,
+            padding_bytes: 0,
             header: Default::default(),
             write_predictor: Default::default(),
             read_transaction: None,
@@ -109,7 +110,7 @@ impl DatabaseFile {
     /// Replaces a known database that turns out to have lost its name before the file was opened.
     pub(super) fn replace_known_database(&mut self) -> Result<()> {
         self.locator.forget_handle();
-        (self.reader, self.feed_follower, self.header) = Default::default();
+        (self.reader, self.feed_follower, self.header, self.padding_bytes) = Default::default();
         self.header.is_page_cache_stale = true;
         self.look_up_database().map_err(Error::wrap_open)
     }
@@ -184,7 +185,10 @@ impl DatabaseFile {
             self.has_confirmed_snapshot = self.options.has_fixed_version();
         }
         match self.reader.as_mut().filter(|reader| reader.snapshot.page_count > 0) {
-            Some(reader) => Ok(header::get_page_size(&reader.read_page(0)?) != DEFAULT_PAGE_SIZE),
+            Some(reader) => {
+                let page = reader.read_page(0)?;
+                Ok(!header::is_opaque(&page) && header::get_page_size(&page) != DEFAULT_PAGE_SIZE)
+            }
             None => Ok(false),
         }
     }

@@ -5,9 +5,11 @@
 //! caller's transaction.
 
 use std::{
-    ffi::{CStr, CString, c_int},
+    ffi::{CStr, CString, OsStr, c_int},
     iter,
     ops::Range,
+    os::unix::ffi::OsStrExt,
+    path::Path,
     ptr,
     sync::{
         Weak,
@@ -25,8 +27,8 @@ use super::{
     host::{Host, copy_string, create_c_string},
     io_methods::OpenFile,
     local_files::{
-        FileRole, LocalFileObserver, is_journal_mode_known, is_wal_database,
-        mark_journal_mode_known, observe_file,
+        FileRole, LocalFileObserver, is_journal_mode_known, mark_journal_mode_known, observe_file,
+        read_wal_flag,
     },
     vfs::{LOCK_COMPLETION, VFS_NAME},
 };
@@ -285,6 +287,18 @@ impl Connection {
         path.is_none_or(|first_byte| *first_byte == 0)
     }
 
+    /// Returns whether the open journal of the local database `schema` is a WAL.
+    fn has_open_wal(self, schema: &CStr, file: *mut ffi::File) -> bool {
+        // SAFETY: the file is an open database of this connection, which has a NUL-terminated path.
+        unsafe {
+            read_wal_flag(file).unwrap_or_else(|| {
+                let path =
+                    CStr::from_ptr(self.host.api.db_filename()(self.pointer, schema.as_ptr()));
+                Path::new(OsStr::from_bytes(&[path.to_bytes(), b"-wal"].concat())).exists()
+            })
+        }
+    }
+
     /// Returns false if the main database is in memory or temporary.
     pub fn has_main_file(self) -> bool {
         !self.is_temporary(c"main")
@@ -422,8 +436,7 @@ impl Connection {
             let journal = JournalHandle(self.get_journal_file(schema));
             match journal.is_open() {
                 _ if self.is_temporary(schema) => OtherDatabase::Temporary,
-                // SAFETY: as above.
-                true if is_local && unsafe { is_wal_database(file) } => OtherDatabase::Wal,
+                true if is_local && self.has_open_wal(schema, file) => OtherDatabase::Wal,
                 true if journal.has_header() => OtherDatabase::Changed,
                 false if is_local && self.is_later_file(file) && !is_journal_mode_known(file) => {
                     OtherDatabase::UnknownJournalMode
@@ -442,7 +455,7 @@ impl Connection {
             let journal = JournalHandle(self.get_journal_file(schema));
             // SAFETY: both files belong to this connection. In WAL mode, `journal` is the WAL.
             unsafe {
-                let is_wal = journal.is_open() && is_wal_database(file);
+                let is_wal = journal.is_open() && self.has_open_wal(schema, file);
                 observe_file(
                     self.host,
                     file,
@@ -488,7 +501,7 @@ impl Connection {
             if !self.is_later_file(file) {
                 let is_journal_open = JournalHandle(self.get_journal_file(schema)).is_open();
                 // SAFETY: the file is an open database of this connection.
-                if !is_journal_open && unsafe { is_wal_database(file) } {
+                if !is_journal_open && unsafe { read_wal_flag(file) } != Some(false) {
                     // `ATTACH` is loading a schema, which refuses a schema name.
                     let version = match schema == c"main" {
                         true => self.query_text("PRAGMA schema_version"),
@@ -553,7 +566,7 @@ impl Connection {
             let journal = JournalHandle(self.get_journal_file(schema));
             // SAFETY: both files belong to this connection.
             unsafe {
-                if journal.is_open() && !is_wal_database(file) {
+                if journal.is_open() && !self.has_open_wal(schema, file) {
                     observe_file(self.host, journal.0, FileRole::Journal, &observer);
                 }
             }

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     error::{Error, Result},
-    header::WAL_VERSION_OFFSET,
+    header::{self, HEADER_BYTES},
     journal::omit_super_journal_record,
 };
 
@@ -63,16 +63,18 @@ struct Observation {
 static OBSERVED_FILES: Mutex<BTreeMap<usize, (Observation, Box<ffi::ExtendedIoMethods>)>> =
     Mutex::new(BTreeMap::new());
 
+/// Returns whether the database is in WAL mode, or `None` if that is encrypted.
+///
 /// # Safety
 ///
 /// `file` must be an open database of a connection that the calling thread is using.
-pub unsafe fn is_wal_database(file: *mut ffi::File) -> bool {
-    let mut version = 0_u8;
-    // SAFETY: the buffer has the one byte that is read.
+pub unsafe fn read_wal_flag(file: *mut ffi::File) -> Option<bool> {
+    let mut content = [0_u8; HEADER_BYTES];
+    // SAFETY: the buffer has the bytes that are read.
     unsafe {
-        ((*(*file).methods).read)(file, (&raw mut version).cast(), 1, WAL_VERSION_OFFSET as i64)
+        ((*(*file).methods).read)(file, content.as_mut_ptr().cast(), HEADER_BYTES as c_int, 0)
     };
-    version == 2
+    if content == [0; HEADER_BYTES] { Some(false) } else { header::read_wal_flag(&content) }
 }
 
 /// # Safety

@@ -1,0 +1,140 @@
+"""SQLCipher, which also encrypts the header of a database."""
+
+import math
+import random
+from contextlib import closing
+
+import pytest
+import sqlcipher3
+
+from pagestore.sqlite import EXTENSION_PATH
+
+# A raw key with a salt needs no key derivation, and no salt in the header.
+KEY, NEW_KEY = (f"\"x'{byte * 48}'\"" for byte in ("5a", "a5"))
+CREATE_ITEMS = "CREATE TABLE items(id INTEGER PRIMARY KEY, value)"
+
+
+@pytest.fixture(scope="module", autouse=True)
+def load_extension():
+    with closing(sqlcipher3.connect(":memory:")) as connection:
+        connection.enable_load_extension(True)
+        connection.load_extension(str(EXTENSION_PATH))
+
+
+def open_sqlcipher(name, settings="", key=KEY, parameters="vfs=pagestore"):
+    connection = sqlcipher3.connect(f"file:{name}?{parameters}", uri=True, isolation_level=None)
+    connection.executescript(f"PRAGMA key = {key}; {settings}")
+    return connection
+
+
+def fetch_rows(connection, sql="SELECT * FROM items"):
+    return connection.execute(sql).fetchall()
+
+
+def generate_script(generator):
+    first_id, byte_count = generator.randrange(40), generator.choice([10, 900, 5000, 70_000])
+    insert = f"REPLACE INTO items VALUES ({first_id}, printf('%.{byte_count}c', 'x'))"
+    delete = f"DELETE FROM items WHERE id BETWEEN {first_id} AND {first_id + 10}"
+    return generator.choice(
+        [
+            insert,
+            insert,
+            delete,
+            "VACUUM",
+            f"BEGIN; {delete}; {insert}; ROLLBACK",
+            f"BEGIN; {insert}; {delete}; COMMIT",
+            f"BEGIN; {delete}; SAVEPOINT a; {insert}; ROLLBACK TO a; COMMIT",
+        ]
+    )
+
+
+@pytest.mark.parametrize("stored_page_size", [None, 512, 16384])
+@pytest.mark.parametrize(
+    "settings",
+    [
+        "",
+        "PRAGMA cipher_page_size = 1024",
+        "PRAGMA cipher_page_size = 65536",
+        "PRAGMA cipher_plaintext_header_size = 32",
+        "PRAGMA auto_vacuum = FULL; PRAGMA journal_mode = MEMORY",
+        "PRAGMA secure_delete = OFF",
+    ],
+)
+def test_sqlcipher_gives_the_results_of_a_local_file(
+    client, name, tmp_path, stored_page_size, settings
+):
+    if stored_page_size:
+        client.create_database(name, page_size=stored_page_size)
+    path, generator = tmp_path / "local.db", random.Random(1)
+    connections = open_sqlcipher(name, settings), open_sqlcipher(path, settings, parameters="")
+    scripts = [generate_script(generator) for _ in range(60)]
+    for script in [f"PRAGMA cache_size = 2; {CREATE_ITEMS}", *scripts]:
+        for connection in connections:
+            connection.executescript(script)
+        with closing(open_sqlcipher(name, settings)) as reader:
+            assert fetch_rows(reader) == fetch_rows(connections[1])
+            assert fetch_rows(reader, "PRAGMA integrity_check") == [("ok",)]
+        database = client.open_database(name)
+        page_count = math.ceil(path.stat().st_size / database.page_size)
+        assert database.get_status().page_count == page_count, script
+
+
+@pytest.mark.parametrize("stored_page_size", [1024, 4096, 65536])
+def test_a_rekey_replaces_the_key_of_later_versions(client, name, stored_page_size):
+    client.create_database(name, page_size=stored_page_size)
+    open_sqlcipher(name).executescript(f"{CREATE_ITEMS}; INSERT INTO items VALUES (1, 'secret')")
+    open_sqlcipher(name).execute(f"PRAGMA rekey = {NEW_KEY}")
+    connection = open_sqlcipher(name, key=NEW_KEY)
+    assert fetch_rows(connection) == [(1, "secret")]
+    assert fetch_rows(connection, "PRAGMA cipher_integrity_check") == []
+    with pytest.raises(sqlcipher3.DatabaseError, match="not a database"):
+        fetch_rows(open_sqlcipher(name))
+    assert fetch_rows(open_sqlcipher(name, parameters="vfs=pagestore&lsn=2")) == [(1, "secret")]
+
+
+def test_a_rollback_and_a_fenced_commit_store_nothing(client, name):
+    connection = open_sqlcipher(name, f"PRAGMA cache_size = 2; {CREATE_ITEMS}")
+    insert = "BEGIN; INSERT INTO items VALUES (1, zeroblob(1000000))"
+    connection.executescript(f"{insert}; ROLLBACK; {insert}")
+    database = client.open_database(name)
+    database.open_writer()
+    with pytest.raises(sqlcipher3.OperationalError):
+        connection.execute("COMMIT")
+    assert (fetch_rows(connection), database.get_status().durable_lsn) == ([], 1)
+
+
+def test_a_database_in_wal_mode_is_copied_or_refused(name, tmp_path):
+    setup = f"PRAGMA journal_mode = WAL; {CREATE_ITEMS}; INSERT INTO items VALUES (1, 2)"
+    source = open_sqlcipher(tmp_path / "local.db", setup, parameters="")
+    with pytest.raises(sqlcipher3.OperationalError):
+        source.backup(open_sqlcipher(name, CREATE_ITEMS))
+    assert "VACUUM INTO" in fetch_rows(source, "SELECT pagestore_last_error()")[0][0]
+    assert fetch_rows(open_sqlcipher(name)) == []
+    source.executescript(f"""
+        VACUUM INTO 'file:{name}-a?vfs=pagestore';
+        ATTACH 'file:{name}-b?vfs=pagestore' AS copy KEY {KEY}; SELECT sqlcipher_export('copy')
+    """)
+    for suffix in "ab":
+        assert fetch_rows(open_sqlcipher(f"{name}-{suffix}")) == [(1, 2)]
+
+
+@pytest.mark.parametrize("journal_mode", ["DELETE", "WAL"])
+@pytest.mark.parametrize("local_schema", ["main", "other"])
+def test_an_encrypted_local_database_does_not_commit_with_another(
+    name, tmp_path, journal_mode, local_schema
+):
+    files = [(tmp_path / "local.db", "vfs=unix"), (name, "vfs=pagestore")]
+    main, other = files if local_schema == "main" else reversed(files)
+    connection = open_sqlcipher(main[0], parameters=main[1])
+    connection.executescript(f"""
+        ATTACH 'file:{other[0]}?{other[1]}' AS other KEY {KEY};
+        CREATE TABLE main.items(value); CREATE TABLE other.items(value);
+        PRAGMA {local_schema}.journal_mode = {journal_mode};
+        BEGIN; INSERT INTO main.items VALUES (1); INSERT INTO other.items VALUES (1)
+    """)
+    with pytest.raises(sqlcipher3.OperationalError):
+        connection.execute("COMMIT")
+    assert fetch_rows(connection, "SELECT * FROM main.items UNION SELECT * FROM other.items") == []
+    schema = "other" if local_schema == "main" else "main"
+    connection.executescript(f"BEGIN IMMEDIATE; INSERT INTO {schema}.items VALUES (2); COMMIT")
+    assert fetch_rows(open_sqlcipher(name)) == [(2,)]
