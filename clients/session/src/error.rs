@@ -2,7 +2,7 @@
 
 use std::io;
 
-use pagestore_client::{ApiError, ErrorCode, Lsn};
+use pagestore_client::{ApiError, DatabaseName, ErrorCode, Lsn};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -16,6 +16,13 @@ pub enum Error {
     Fenced(Lsn),
     #[error("the version at LSN {0} has been discarded by a restore of the cluster")]
     DiscardedSnapshot(Lsn),
+    #[error("the database that was opened as {0} has been renamed; open a new connection")]
+    Renamed(DatabaseName),
+    #[error(
+        "the database that was opened as {name} may have been renamed, and the lookup of that name \
+         has failed: {cause}"
+    )]
+    UnconfirmedName { name: DatabaseName, cause: Box<ApiError> },
     #[error("interrupted")]
     Interrupted,
     #[error("the transaction may or may not be stored as LSN {lsn}: {cause}")]

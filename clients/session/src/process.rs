@@ -13,7 +13,7 @@ use std::{
 };
 
 use pagestore_client::{
-    Client, CreateOptions, DatabaseId, DatabaseInfo, DatabaseName, ErrorCode, PageSize,
+    ApiError, Client, CreateOptions, DatabaseId, DatabaseInfo, DatabaseName, ErrorCode, PageSize,
 };
 use parking_lot::Mutex;
 
@@ -147,6 +147,30 @@ impl DatabaseLocator {
         let handle = DatabaseHandle::new(handle.shared.clone(), client, remote, retention_s);
         handle.clone().confirm_snapshot().await?;
         Ok(self.register_handle(handle))
+    }
+
+    /// Fails unless the name is free, or belongs to the database of `handle`. In the latter case, it
+    /// returns a handle with the current name version.
+    ///
+    /// Only a handle that `is_renamed` needs this lookup, because a rename raises the server's name
+    /// version before it frees the name. It needs it for each transaction: the server does not learn
+    /// when another database takes the name.
+    pub async fn check_name_binding(
+        self,
+        handle: Arc<DatabaseHandle>,
+    ) -> Result<Option<Arc<DatabaseHandle>>> {
+        match handle.client.get_database(self.name.clone()).await {
+            Ok(info) if info.id == handle.remote.get_id() => {
+                let handle = self.create_handle(handle.client.clone(), info).await?;
+                handle.clone().confirm_snapshot().await.map(|_| Some(handle))
+            }
+            Err(error) if error.code == ErrorCode::DatabaseNotFound => Ok(None),
+            // A database token is not told whether another database has the name.
+            Ok(_) | Err(ApiError { code: ErrorCode::PermissionDenied, .. }) => {
+                Err(Error::Renamed(self.name))
+            }
+            Err(cause) => Err(Error::UnconfirmedName { name: self.name, cause: Box::new(cause) }),
+        }
     }
 
     /// Creates the database, or opens the one that another connection has just created.

@@ -79,6 +79,7 @@ impl DatabaseFile {
             snapshot = self.request_snapshot();
         }
         let snapshot = snapshot?;
+        self.check_name_binding()?;
         self.has_confirmed_snapshot = true;
         self.is_name_confirmed.store(true, Relaxed);
         match snapshot {
@@ -206,7 +207,9 @@ impl DatabaseFile {
         }
         let connection = self.connection;
         let reader = self.get_reader()?;
-        Ok(WriteLock::lock_snapshot(&reader.database, reader.snapshot, connection)?)
+        let lock = WriteLock::lock_snapshot(&reader.database, reader.snapshot, connection)?;
+        self.check_name_binding()?;
+        Ok(lock)
     }
 
     pub(super) fn run_first_commit_phase(

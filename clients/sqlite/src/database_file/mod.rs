@@ -75,7 +75,7 @@ pub struct DatabaseFile {
     /// The argument of `PRAGMA page_size`, for the creation of the database.
     requested_page_size: Option<PageSize>,
     /// Whether the database is known to have had the name since the file was opened. From then on, the
-    /// file stays with it through a rename or a deletion.
+    /// file never moves to another database.
     is_name_confirmed: Arc<AtomicBool>,
     /// Until then, the snapshot is only the latest that the process knew.
     has_confirmed_snapshot: bool,

@@ -115,6 +115,20 @@ impl DatabaseFile {
         self.look_up_database().map_err(Error::wrap_open)
     }
 
+    /// Fails if the name may belong to another database by now. It follows the request that starts a
+    /// transaction, whose response reports a rename.
+    pub(super) fn check_name_binding(&mut self) -> Result<()> {
+        if let Some(reader) = &self.reader
+            && reader.database.remote.is_renamed()
+            && !self.options.has_fixed_version()
+            && let Some(database) =
+                self.run_request(self.locator.clone().check_name_binding(reader.database.clone()))?
+        {
+            self.set_database(database);
+        }
+        Ok(())
+    }
+
     /// Creates the database for a transaction that has seen none.
     pub(super) fn create_database(&mut self) -> Result<()> {
         let page_size = self.requested_page_size.unwrap_or(PageSize::try_from(DEFAULT_PAGE_SIZE)?);

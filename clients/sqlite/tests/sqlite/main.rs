@@ -11,6 +11,7 @@ mod large_transactions;
 mod parameters;
 mod random_sql;
 mod refusals;
+mod renames;
 mod requests;
 mod resets;
 mod restores;

@@ -101,28 +101,16 @@ fn a_read_transaction_keeps_its_snapshot_past_the_retention() {
 }
 
 #[test]
-fn a_new_connection_follows_a_rename_and_an_open_one_sees_a_rewind() {
+fn an_open_connection_sees_a_rewind() {
     let cluster = TestCluster::start(1);
-    let old_connection = cluster.open_connection("live", "");
-    old_connection.execute_batch("CREATE TABLE items AS SELECT 1 AS value").unwrap();
-    let database = cluster.open_database("live");
-    let version = cluster.runtime.block_on(async {
-        let (client, id) = (&cluster.client, database.get_id());
-        let branch = client.create_branch(id, "next".parse().unwrap(), None).await.unwrap();
-        client.rename_database(id, "previous".parse().unwrap()).await.unwrap();
-        client.rename_database(branch.id, "live".parse().unwrap()).await.unwrap();
-        VersionQuery::Lsn(database.get_status().await.unwrap().durable_lsn)
-    });
-    let new_connection = cluster.open_connection("live", "");
-    new_connection.execute_batch("BEGIN IMMEDIATE; UPDATE items SET value = 2; COMMIT").unwrap();
-    assert_eq!(query_value::<i64>(&old_connection, "SELECT value FROM items"), 1);
-
-    old_connection.execute_batch("DROP TABLE items; VACUUM").unwrap();
-    cluster.runtime.block_on(database.rewind_to_version(version)).unwrap();
-    old_connection.execute_batch("INSERT INTO items VALUES (10)").unwrap();
-    assert_eq!(query_value::<i64>(&old_connection, "SELECT sum(value) FROM items"), 11);
-    assert_eq!(query_value::<i64>(&new_connection, "SELECT sum(value) FROM items"), 2);
-    assert_integrity(&old_connection);
+    let connection = cluster.open_connection("live", "");
+    connection
+        .execute_batch("CREATE TABLE items AS SELECT 1 AS value; DROP TABLE items; VACUUM")
+        .unwrap();
+    rewind_to_lsn(&cluster, "live", 1);
+    connection.execute_batch("INSERT INTO items VALUES (10)").unwrap();
+    assert_eq!(query_value::<i64>(&connection, "SELECT sum(value) FROM items"), 11);
+    assert_integrity(&connection);
 }
 
 #[test]
