@@ -3,13 +3,16 @@
 use std::{
     ffi::{CStr, c_uint, c_void},
     ptr,
+    sync::OnceLock,
 };
 
 use rustix::{
     mm::{Advice, madvise},
     param::page_size,
 };
-use tikv_jemalloc_sys::{MALLOCX_ARENA, extent_hooks_t, free, mallctl, mallocx};
+use tikv_jemalloc_sys::{MALLOCX_ARENA, extent_alloc_t, extent_hooks_t, free, mallctl, mallocx};
+
+use super::heap_limit::HEAP_LIMIT;
 
 /// One arena, so that any thread reuses what any other has freed, whatever the sizes. Pages have
 /// sharded bins of 64 KiB slabs, so that most of their allocations take no shared lock. The other
@@ -22,6 +25,8 @@ pub const ALLOCATOR_OPTIONS: &CStr = c"narenas:1,oversize_threshold:0,lg_extent_
     12288-12288:6";
 
 pub(super) const HUGE_PAGE_BYTES: usize = 2 << 20;
+
+static DEFAULT_MAP_HOOK: OnceLock<extent_alloc_t> = OnceLock::new();
 
 /// Returns the default value if `name` is unknown.
 ///
@@ -49,6 +54,7 @@ pub(super) unsafe fn write_value<T>(name: &CStr, mut value: T) {
 
 /// Makes the allocator map `byte_count` untouched bytes, which it then prefers to a new mapping.
 /// Returns their address. The range stays mapped and writable until the process ends.
+/// From this call on, [`HEAP_LIMIT`] applies to the arena.
 pub(super) fn map_permanent_range(byte_count: usize) -> Option<usize> {
     const HOOKS: &CStr = c"arena.0.extent_hooks";
     // Without these hooks the arena can still purge pages, but never unmap or protect them. By
@@ -56,8 +62,18 @@ pub(super) fn map_permanent_range(byte_count: usize) -> Option<usize> {
     // SAFETY: the setting is a pointer to hooks that live as long as the process, before and after.
     unsafe {
         let default_hooks = *read_value::<*mut extent_hooks_t>(HOOKS).as_ref()?;
-        let hooks = extent_hooks_t { dalloc: None, destroy: None, decommit: None, ..default_hooks };
-        let hooks = extent_hooks_t { purge_forced: Some(purge_pages), ..hooks };
+        _ = DEFAULT_MAP_HOOK.set(default_hooks.alloc?);
+        let free_page_count: usize = read_counter(c"stats.arenas.0.pdirty");
+        HEAP_LIMIT.commit_bytes(get_active_bytes() as usize + free_page_count * page_size());
+        let hooks = extent_hooks_t {
+            alloc: Some(map_pages),
+            dalloc: None,
+            destroy: None,
+            commit: Some(commit_pages),
+            decommit: Some(decommit_pages),
+            purge_forced: Some(purge_pages),
+            ..default_hooks
+        };
         let hooks = Box::into_raw(Box::new(hooks));
         write_value(HOOKS, hooks);
         (read_value::<*mut extent_hooks_t>(HOOKS) == hooks).then_some(())?;
@@ -69,6 +85,58 @@ pub(super) fn map_permanent_range(byte_count: usize) -> Option<usize> {
         free(block);
         (address != 0).then_some(address)
     }
+}
+
+/// Maps writable pages, but reports them as not committed, so that [`commit_pages`] precedes their use.
+unsafe extern "C" fn map_pages(
+    hooks: *mut extent_hooks_t,
+    address: *mut c_void,
+    length: usize,
+    alignment: usize,
+    is_zeroed: *mut bool,
+    is_committed: *mut bool,
+    arena_index: c_uint,
+) -> *mut c_void {
+    let Some(map_hook) = DEFAULT_MAP_HOOK.get() else { return ptr::null_mut() };
+    // SAFETY: the arguments are those of the allocator for this hook.
+    unsafe {
+        let start = map_hook(hooks, address, length, alignment, is_zeroed, &mut true, arena_index);
+        if !start.is_null() && *is_committed {
+            HEAP_LIMIT.commit_bytes(length);
+        }
+        start
+    }
+}
+
+/// The pages are writable already, so this only waits for [`HEAP_LIMIT`], and never fails.
+unsafe extern "C" fn commit_pages(
+    _hooks: *mut extent_hooks_t,
+    _extent: *mut c_void,
+    _extent_size: usize,
+    _offset: usize,
+    length: usize,
+    _arena_index: c_uint,
+) -> bool {
+    HEAP_LIMIT.commit_bytes(length);
+    false
+}
+
+/// Like [`purge_pages`], for pages that the allocator commits again before their next use.
+unsafe extern "C" fn decommit_pages(
+    hooks: *mut extent_hooks_t,
+    extent: *mut c_void,
+    extent_size: usize,
+    offset: usize,
+    length: usize,
+    arena_index: c_uint,
+) -> bool {
+    // SAFETY: the allocator passes a range of whole pages that holds no allocation.
+    let has_failed =
+        unsafe { purge_pages(hooks, extent, extent_size, offset, length, arena_index) };
+    if !has_failed {
+        HEAP_LIMIT.decommit_bytes(length);
+    }
+    has_failed
 }
 
 /// Returns free pages to the kernel, and `true` if that fails.
@@ -100,14 +168,28 @@ pub(super) fn set_purge_delay_ms(delay_ms: isize) {
     unsafe { write_value(c"arena.0.dirty_decay_ms", delay_ms) }
 }
 
+/// Returns all free pages to the kernel, in the calling thread alone.
+pub(super) fn purge_free_pages() {
+    let (name, null) = (c"arena.0.purge".as_ptr(), ptr::null_mut());
+    // SAFETY: this command has no value.
+    unsafe { mallctl(name, null, ptr::null_mut(), null, 0) };
+}
+
+/// # Safety
+///
+/// `name` must be a `size_t`.
+unsafe fn read_counter(name: &CStr) -> usize {
+    // SAFETY: the epoch, which refreshes the counters, is a `uint64_t`.
+    unsafe {
+        write_value(c"epoch", 1_u64);
+        read_value(name)
+    }
+}
+
 /// Returns the size of the pages that hold at least one allocation.
 pub(super) fn get_active_bytes() -> u64 {
-    // SAFETY: the epoch, which refreshes the counters, is a `uint64_t`, and the counter a `size_t`.
-    let page_count: usize = unsafe {
-        write_value(c"epoch", 1_u64);
-        read_value(c"stats.arenas.0.pactive")
-    };
-    (page_count * page_size()) as u64
+    // SAFETY: the counter is a `size_t`.
+    (unsafe { read_counter(c"stats.arenas.0.pactive") } * page_size()) as u64
 }
 
 #[cfg(test)]
@@ -133,6 +215,44 @@ pub(super) mod tests {
         };
         let entry = read_entry("/proc/self/pagemap", (address / page_size()) as u64)?;
         Some(read_entry("/proc/kpageflags", entry & FRAME_NUMBER_MASK)? & KPF_THP != 0)
+    }
+
+    #[test]
+    fn an_allocation_at_the_limit_waits_for_the_purge_of_ranges_that_are_too_short() {
+        const HOLE_BYTES: usize = 256 << 10;
+        const HOLE_COUNT: usize = 128;
+        let _guard = HOOK_LOCK.lock();
+        map_permanent_range(1).unwrap();
+        set_purge_delay_ms(-1);
+        purge_free_pages();
+        std::thread::spawn(|| HEAP_LIMIT.serve_purges(purge_free_pages));
+        // SAFETY: each block is written within its size, and freed at most once. A freed block stays
+        // mapped, and no other thread uses the arena.
+        unsafe {
+            let allocate_block = |byte_count| {
+                let block = mallocx(byte_count, MALLOCX_ARENA(0));
+                block.write_bytes(1, byte_count);
+                block
+            };
+            let blocks = [(); 2 * HOLE_COUNT].map(|()| allocate_block(HOLE_BYTES));
+            let holes = Vec::from_iter(blocks.into_iter().step_by(2));
+            holes.iter().for_each(|&hole| free(hole));
+            let limit_bytes = HEAP_LIMIT.get_committed_bytes();
+            HEAP_LIMIT.set_max_committed_bytes(limit_bytes);
+
+            free(allocate_block(HOLE_BYTES));
+            assert_eq!(HEAP_LIMIT.count_started_purges(), 0, "a free range needs no purge");
+
+            allocate_block(HOLE_BYTES * HOLE_COUNT / 2);
+            let purged_holes = holes.iter().filter(|hole| hole.cast::<u8>().read_volatile() == 0);
+            assert!(purged_holes.count() >= HOLE_COUNT / 4);
+            assert!(HEAP_LIMIT.get_committed_bytes() <= limit_bytes);
+
+            // Pages that are in use may exceed the limit, since a wait would free none of them.
+            allocate_block(HOLE_BYTES * HOLE_COUNT);
+            assert!(HEAP_LIMIT.is_exceeded());
+        }
+        HEAP_LIMIT.set_max_committed_bytes(u64::MAX);
     }
 
     #[test]

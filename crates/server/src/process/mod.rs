@@ -7,6 +7,7 @@ mod allocator;
 mod config;
 mod data_directory;
 mod heap;
+mod heap_limit;
 mod memory;
 mod resources;
 mod tuning;

@@ -70,8 +70,7 @@ async fn manage_memory(engine: &StorageEngine) {
         if unflushed_bytes + memory.large_commits.get_usage() > config.max_open_layer_bytes {
             start_flushes(engine).await;
         }
-        let index_bytes = disk_cache.block_files.get_memory_bytes();
-        block_cache.set_capacity(memory.update_cache_capacity().saturating_sub(index_bytes)).await;
+        engine.resize_cache().await;
 
         sleep(MIN_TICK_INTERVAL).await;
         let _ = timeout(TICK_INTERVAL - MIN_TICK_INTERVAL, memory.pressure.notified()).await;

@@ -409,6 +409,13 @@ impl StorageEngine {
         self.files.memory.set_withheld_bytes(byte_count);
     }
 
+    /// Gives the cache the memory that all other uses leave, and evicts what exceeds it.
+    pub async fn resize_cache(&self) {
+        let FileServices { memory, block_cache, disk_cache, .. } = &*self.files;
+        let index_bytes = disk_cache.block_files.get_memory_bytes();
+        block_cache.set_capacity(memory.update_cache_capacity().saturating_sub(index_bytes)).await;
+    }
+
     /// Returns the memory that the next checkpoint of the commit log will allocate.
     pub fn estimate_checkpoint_bytes(&self) -> u64 {
         self.attachments.log.estimate_checkpoint_bytes()
