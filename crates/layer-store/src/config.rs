@@ -25,6 +25,10 @@ pub struct StorageConfig {
     pub max_final_flush_bytes: u64,
     /// The part of the shared memory that short-lived layers may occupy.
     pub buffer_cache_bytes: u64,
+    /// The part of the shared memory for attachments. The least recently used are released to stay below it.
+    pub max_attachment_bytes: u64,
+    /// No attachment that is younger than this is released for its memory.
+    pub min_attachment_age: Duration,
     /// The limit for the records of a commit that passes through memory and the log.
     pub max_commit_bytes: u64,
     /// The limit for the records of a commit that is sent as a stream.
@@ -72,6 +76,9 @@ impl StorageConfig {
             file_buffer_bytes,
             // With little memory, files would leave it before an image supersedes them.
             buffer_cache_bytes: (shared_memory_bytes * 2 / 5).saturating_sub(768 * MIB),
+            // It fits beside the unflushed commits and the large ones.
+            max_attachment_bytes: shared_memory_bytes / 4,
+            min_attachment_age: Duration::from_secs(1),
             max_commit_bytes: (shared_memory_bytes / 13 * 6).min(1024 * MIB),
             max_streamed_commit_bytes: MAX_STREAM_BYTES,
             local_disk_bytes,

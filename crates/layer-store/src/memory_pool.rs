@@ -35,6 +35,8 @@ pub struct MemoryPool {
     pub replays: Resource,
     /// The records of reads that hold many for one page.
     pub large_reads: Resource,
+    /// The state of the attached databases.
+    pub attachments: Resource,
     /// Asks housekeeping to flush layers and shrink the cache before its next tick.
     pub pressure: Notify,
     /// Notified when a flush has returned memory.
@@ -80,6 +82,7 @@ impl MemoryPool {
             ),
             large_reads: create_resource("large_read_bytes", shared_memory_bytes / 8),
             log_tail: create_resource("log_tail_bytes", config.get_max_outage_bytes()),
+            attachments: create_resource("attachment_bytes", config.max_attachment_bytes),
             stream_merge_count: AtomicU64::new(0),
             has_store_outage: AtomicBool::new(false),
             pressure: Notify::new(),
@@ -145,7 +148,11 @@ impl MemoryPool {
             .set_capacity(config.max_final_flush_bytes.min(available_bytes) + copy_bytes);
         let total_bytes = total_bytes.saturating_sub(self.get_outage_copy_bytes(config));
         let get_rest = |other: &Resource| total_bytes.saturating_sub(other.get_usage());
-        self.log_tail.set_capacity(get_rest(&self.large_commits));
+        // An outage and the unflushed commits leave only a sixth of the pool.
+        let attachment_excess_bytes =
+            self.attachments.get_usage().saturating_sub(self.total_bytes / 6);
+        self.log_tail
+            .set_capacity(get_rest(&self.large_commits).saturating_sub(attachment_excess_bytes));
         self.large_commits.set_capacity(get_rest(&self.log_tail).min(large_commit_bytes));
         self.new_files
             .set_capacity(compute_new_file_capacity(config, self.get_buffer_cache_bytes(config)));
@@ -272,6 +279,17 @@ mod tests {
         let copies = pool.final_flushes.force_acquire(consumer, pool.final_flushes.get_capacity());
         assert!(copies.get_cost() >= config.get_max_buffered_file_bytes());
         assert!(pool.get_borrowed_bytes() <= config.shared_memory_bytes);
+    }
+
+    #[tokio::test]
+    async fn attachments_and_outage_commits_fit_in_the_pool_together() {
+        let config = StorageConfig::new(1 << 30, 0);
+        let pool = MemoryPool::new(&config, &Scheduler::default());
+        let consumer = Consumer::for_server(WorkClass::Commit);
+        let attachments = pool.attachments.force_acquire(consumer, config.max_attachment_bytes);
+        pool.divide_commit_memory(&config, 0);
+        let commit_bytes = pool.log_tail.get_capacity() + config.max_unflushed_bytes;
+        assert!(commit_bytes + attachments.get_cost() <= config.shared_memory_bytes);
     }
 
     #[tokio::test]

@@ -75,6 +75,8 @@ define_statistics! {
         corrupt_objects: "Reads that found a corrupt or missing layer object.",
         background_errors: "Failed flushes and maintenance jobs.",
         attaches: "Completed attaches.",
+        evicted_attachments: "Databases released to free the memory of their attachments.",
+        attachment_checks: "Periodic checks of an attachment for due maintenance.",
         shutdowns: "Completed shutdowns of an attachment.",
         stuck_shutdowns: "Shutdowns that left a stuck task behind.",
     }

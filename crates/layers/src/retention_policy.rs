@@ -41,6 +41,11 @@ impl<L: LayerHandle> LayerMap<L> {
             .filter(|layer| layer.get_descriptor().end_lsn > self.oldest_lsn)
     }
 
+    /// Returns when all of the oldest retained file was durable.
+    pub fn find_oldest_file_time(&self) -> Option<Timestamp> {
+        self.iter_retained_commit_layers().next().map(get_durable_time)
+    }
+
     /// Returns the end of the oldest retained file if all of it was durable by `cutoff_time`.
     pub fn find_expired_file_end(&self, cutoff_time: Timestamp) -> Option<Lsn> {
         let layer = self.iter_retained_commit_layers().next()?;

@@ -18,7 +18,7 @@ pub use attachment::{
     Attachment, ChangeQuery, CommitTicket, PendingEpoch, SigningKeyCheck, TokenPermit,
     TokenValidity, WriterCondition,
 };
-pub use engine::{AttachMode, StorageEngine, StorageServices};
+pub use engine::{AttachMode, DatabaseLoads, StorageEngine, StorageServices};
 pub use pagestore_layer_store::{EngineStatistics, StorageConfig};
 pub use pagestore_scheduler::Permit as MemoryReservation;
 pub use prefetch::HotSet;

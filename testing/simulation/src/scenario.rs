@@ -35,6 +35,8 @@ pub enum Profile {
     Branching,
     /// Like `branching`, with backups, restores and revoked tokens
     Backups,
+    /// Like one of the other small profiles, with memory for so few attachments that they are evicted constantly
+    Eviction,
 }
 
 #[derive(Debug)]
@@ -122,6 +124,16 @@ impl Scenario {
             },
             Profile::Backups => {
                 Self { has_backups: true, ..Self::generate(Profile::Branching, random) }
+            }
+            Profile::Eviction => {
+                use Profile::{Backups, Branching, Limits, Replicated, Small, Streaming};
+                let base =
+                    random.choose_one(&[Small, Replicated, Streaming, Limits, Branching, Backups]);
+                let mut scenario = Self::generate(base, random);
+                let storage = &mut scenario.server_settings.storage;
+                storage.max_attachment_bytes = random.choose_one(&[12 * KIB, 24 * KIB, 40 * KIB]);
+                storage.min_attachment_age = random.generate_duration(10..=100);
+                Self { database_count: scenario.database_count + 2, ..scenario }
             }
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];

@@ -81,6 +81,13 @@ fn promises_hold_with_limits() {
 }
 
 #[test]
+fn promises_hold_while_attachments_are_evicted() {
+    let events =
+        ["branch created", "cleanup verified", "database deleted", "evicted_attachments", "move"];
+    check_seeds(Profile::Eviction, 24, &events);
+}
+
+#[test]
 fn backups_restore_exact_versions_and_revoked_tokens_stay_refused() {
     let events = [
         "backup deleted",

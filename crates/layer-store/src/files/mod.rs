@@ -27,5 +27,6 @@ pub use provider::{Attempt, BlockProvider, CacheProvider, ScanProvider};
 pub use remote_storage::RemoteStorage;
 pub use run_writer::{OutputOptions, RunWriter, Uploader};
 pub use store::{COMPACTION_TASK, FLUSH_TASK, FileServices, LayerStore};
+pub use sweep_schedule::SweepSchedule;
 
 pub type FileMap = pagestore_layers::LayerMap<Layer>;

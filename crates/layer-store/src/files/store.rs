@@ -33,6 +33,7 @@ use super::{
 };
 use crate::{
     Result, StorageConfig,
+    activity::{Activity, CheckQueue},
     cache::{BlockCache, VersionEntry},
     memory_pool::MemoryPool,
     process::{Priority, Process},
@@ -64,6 +65,15 @@ pub struct ObjectTracker {
     pub has_unfinished_update: bool,
 }
 
+impl ObjectTracker {
+    /// Returns whether an object is to be deleted, or a copy of the manifest to be stored.
+    pub fn needs_cleanup(&self) -> bool {
+        !self.deletable_keys.is_empty()
+            || self.copy_request_count > 0
+            || self.copy_versions.len() > 1
+    }
+}
+
 /// One disk operation of an attachment. It makes no further system call once the gate is closed.
 struct DiskOperation {
     gate_guard: GateGuard,
@@ -90,6 +100,7 @@ pub struct FileServices {
     pub block_cache: BlockCache,
     pub disk_cache: DiskCache,
     pub remote: RemoteStorage,
+    pub check_queue: CheckQueue,
 }
 
 impl FileServices {
@@ -108,6 +119,7 @@ impl FileServices {
             block_cache: BlockCache::new(&config),
             disk_cache: DiskCache::new(&config, disk),
             remote: RemoteStorage::new(&config, scheduler, foreground_bucket, background_bucket),
+            check_queue: CheckQueue::default(),
             config,
         })
     }
@@ -144,6 +156,7 @@ pub struct LayerStore {
     services: Arc<FileServices>,
     /// The root of the cancellation tree.
     pub scope: TaskScope,
+    pub activity: Activity,
     pub directory: PathBuf,
     pub has_directory: AtomicBool,
     /// Held by disk operations alone, each until its last system call has returned.
@@ -185,6 +198,7 @@ impl LayerStore {
             generation,
             page_size,
             scope: TaskScope::new(gate.clone()),
+            activity: Activity::new(database_id, services.check_queue.clone()),
             directory: DiskCache::get_directory_path(database_id, services.process.allocate_id()),
             has_directory: AtomicBool::new(false),
             directory_gate: Gate::new(),
@@ -350,6 +364,7 @@ impl LayerStore {
         name: &'static str,
         task: impl Future<Output = T> + Send + 'static,
     ) -> Result<TaskHandle<T>> {
+        self.activity.request_check();
         scope
             .spawn(self.process.create_spawner(priority, self.database_id), name, task)
             .map_err(|_| self.create_refusal())
@@ -383,9 +398,7 @@ impl LayerStore {
             [FLUSH_TASK, COMPACTION_TASK, UPLOAD_TASK].contains(holder)
         };
         let objects = self.objects.lock();
-        !objects.deletable_keys.is_empty()
-            || objects.copy_versions.len() > 1
-            || objects.copy_request_count > 0
+        objects.needs_cleanup()
             || objects.sweeps.has_early_sweep()
             || objects.has_unfinished_update
             || objects.live_ids.len() != map.iter_files().len()

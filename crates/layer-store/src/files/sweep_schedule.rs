@@ -16,6 +16,7 @@ const MAX_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 /// The least time between two sweeps of a server, which spreads out those that follow a failover.
 const MIN_SERVER_INTERVAL: Duration = Duration::from_millis(100);
 
+#[derive(Clone, Copy)]
 pub struct SweepSchedule {
     /// The next sweep is due after half to all of this.
     interval: Duration,
@@ -29,6 +30,19 @@ impl SweepSchedule {
         let interval = interval.min(MAX_INTERVAL);
         let due_time = Instant::now() + environment.apply_jitter(interval);
         Self { interval, due_time, is_reserved: false }
+    }
+
+    /// Continues from `interval` if that is shorter. It never postpones the next sweep.
+    pub fn shorten_interval(&mut self, interval: Duration, environment: &Environment) {
+        let schedule = Self::new(interval.min(self.interval), environment);
+        match schedule.due_time < self.due_time && !self.is_reserved {
+            true => *self = schedule,
+            false => self.interval = schedule.interval,
+        }
+    }
+
+    pub fn get_due_time(&self) -> Instant {
+        self.due_time
     }
 
     pub fn is_due(&self) -> bool {

@@ -9,6 +9,7 @@
 
 mod delegation;
 mod diagnostics;
+mod idleness;
 mod panic_backoff;
 mod services;
 mod shutdown;
@@ -39,6 +40,7 @@ pub use crate::ingest::commit_ticket::CommitTicket;
 pub use crate::ingest::writer::{PendingEpoch, WriterCondition};
 pub(crate) use crate::metadata::manifest_update::{CommittedManifest, get_coverage};
 pub use crate::metadata::revocation::{SigningKeyCheck, TokenPermit, TokenValidity};
+pub(crate) use idleness::{ATTACHMENT_BASE_BYTES, DeferredMaintenance, PendingWork};
 pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
 

@@ -123,6 +123,7 @@ impl Attachment {
         });
         if is_first {
             self.services.active_count.fetch_sub(1, Ordering::Relaxed);
+            self.store.activity.request_check();
             let spawner = self.store.process.create_spawner(Priority::Foreground, self.get_id());
             spawner.spawn_detached(self.clone().run_shutdown());
         }
@@ -160,6 +161,17 @@ impl Attachment {
     /// Waits for the end of a shutdown that has begun. Returns the result of step 4.
     pub(crate) async fn wait_for_shutdown(&self) -> Result<()> {
         self.get_shutdown().wait_until(|progress| progress.is_finished).await
+    }
+
+    /// Returns whether step 4 has succeeded.
+    pub(super) fn is_handed_over(&self) -> bool {
+        self.shutdown.get().is_some_and(|it| it.progress.borrow().handover == Some(Ok(())))
+    }
+
+    /// Returns whether a shutdown has begun that leaves the database to `server`.
+    pub(crate) fn is_releasing_to(&self, server: &ServerAddress) -> bool {
+        let mode = self.shutdown.get().map(|shutdown| &shutdown.mode);
+        matches!(mode, Some(ShutdownMode::Release { successor: Some(it), .. }) if it == server)
     }
 
     pub(crate) fn is_shutdown_finished(&self) -> bool {

@@ -157,7 +157,7 @@ impl StorageEngine {
         database_ids.into_iter().for_each(|database_id| self.start_recovery(database_id));
     }
 
-    fn start_recovery(self: &Arc<Self>, database_id: DatabaseId) {
+    pub(super) fn start_recovery(self: &Arc<Self>, database_id: DatabaseId) {
         let spawner = self.files.process.create_spawner(Priority::Foreground, database_id);
         let _ = self.scope.spawn(spawner, "recovery", self.clone().recover_database(database_id));
     }

@@ -2,10 +2,7 @@
 //! and maintenance, and keeps memory and the local disk within their limits. It never waits for a
 //! database, so a stuck one cannot stall it.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use pagestore_layer_store::{FileServices, Priority};
 use pagestore_scheduler::{Consumer, WorkClass};
@@ -15,12 +12,11 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
+use super::checks::SCAN_INTERVAL;
 use crate::{Attachment, StorageEngine};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
-/// How often every attachment is examined while memory is not short.
-const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 /// Object storage has an outage once the log's writes have been pending for this long without a success.
 const OUTAGE_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the requests for spare directories, of which a restart leaves one per database.
@@ -28,7 +24,16 @@ const MAX_SPARE_CHECKS_PER_SCAN: usize = 32;
 
 pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
     let files = &engine.files;
-    tokio::join!(biased; manage_memory(&engine), monitor_log(&engine), manage_databases(&engine), manage_disk(files), remove_deleted_spares(&engine));
+    tokio::join!(
+        biased;
+        manage_memory(&engine),
+        monitor_log(&engine),
+        manage_databases(&engine),
+        manage_disk(files),
+        remove_deleted_spares(&engine),
+        engine.run_evictions(),
+        engine.run_deferred_maintenance(),
+    );
 }
 
 async fn manage_disk(files: &FileServices) {
@@ -97,32 +102,18 @@ async fn monitor_log(engine: &StorageEngine) {
 }
 
 async fn manage_databases(engine: &Arc<StorageEngine>) {
+    let mut checked_settings = None;
     loop {
         start_flushes(engine).await;
-        check_attachments(engine).await;
+        // A change of either concerns the idle attachments too.
+        let format_level = engine.files.remote.get_bucket(Priority::Foreground).get_format_level();
+        let settings = (**engine.attachments.default_limits.load(), format_level);
+        engine.check_attachments(checked_settings.replace(settings) != Some(settings)).await;
         engine.recover_failed_databases();
         engine.remove_unused_slots().await;
         engine.redirects.remove_expired_redirects();
         sleep(SCAN_INTERVAL).await;
     }
-}
-
-async fn check_attachments(engine: &StorageEngine) {
-    let (mut layer_count, mut read_depth) = (0, 0);
-    let check = |attachment: &Arc<Attachment>| {
-        attachment.check_maintenance();
-        attachment.refresh_limits();
-        attachment.check_unsaved_usage(SCAN_INTERVAL);
-        attachment.sample_rates(SCAN_INTERVAL);
-        if let Ok(map) = attachment.view.load_map() {
-            layer_count += map.iter_files().len() as u64;
-            read_depth = map.get_read_depth().max(read_depth);
-        }
-    };
-    engine.visit_attachments(check).await;
-    engine.layer_count.store(layer_count, Ordering::Relaxed);
-    let backlog = read_depth as f64 / engine.files.config.compaction.get_max_read_depth() as f64;
-    engine.scheduler.set_backlog(WorkClass::Compaction, backlog);
 }
 
 /// Flushes the open layers that are too old, and then more until the rest fit their budget.

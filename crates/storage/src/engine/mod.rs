@@ -9,14 +9,18 @@
 //! - Once `scope` is cancelled, no attachment stays active.
 
 mod attempt_error;
+mod checks;
 mod detach;
+mod eviction;
 mod housekeeping;
 mod manifest_check;
 mod moves;
+mod registry;
 mod replay;
 mod takeover;
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
@@ -32,22 +36,24 @@ use pagestore_lifecycle::{Gate, TaskScope};
 use pagestore_platform::{Disk, Environment, Executor};
 use pagestore_scheduler::{Consumer, Resource, Scheduler, WorkClass};
 use pagestore_types::{ApiError, DatabaseId, DatabaseLimits, ServerAddress};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::{
-    sync::watch,
+    sync::{Notify, watch},
     task::coop::consume_budget,
     time::{Instant, timeout},
 };
 
+pub use self::checks::DatabaseLoads;
 use self::{
     housekeeping::run_housekeeping,
     moves::Redirects,
+    registry::Registry,
     takeover::{Takeover, create_not_found_error, create_not_owner_error},
 };
 use crate::{
     Attachment, EngineStatistics, MemoryReservation, Result, SigningKeyCheck, StorageConfig,
-    attachment::{AttachmentServices, ShutdownMode},
+    attachment::{ATTACHMENT_BASE_BYTES, AttachmentServices, ShutdownMode},
 };
 
 /// More concurrent attaches than sustain this rate are no faster, and their new connections delay the
@@ -140,8 +146,11 @@ pub struct StorageEngine {
     takeover: Takeover,
     slots: RwLock<FxHashMap<DatabaseId, Arc<Slot>>>,
     attaches: Resource,
-    /// As of the last scan of housekeeping.
-    layer_count: AtomicU64,
+    /// The slots that may have no active attachment.
+    unattached_ids: Mutex<BTreeSet<DatabaseId>>,
+    registry: Mutex<Registry>,
+    /// Notified by each attach before it takes its memory.
+    attach_signal: Notify,
     redirects: Redirects,
     /// Set once the process is about to exit.
     restart_warm_up_deadline: OnceLock<Instant>,
@@ -182,7 +191,9 @@ impl StorageEngine {
             slots: RwLock::default(),
             attaches: scheduler.create_resource("attaches", attach_limit),
             scheduler,
-            layer_count: AtomicU64::new(0),
+            unattached_ids: Mutex::default(),
+            registry: Mutex::default(),
+            attach_signal: Notify::new(),
             redirects: Redirects::default(),
             restart_warm_up_deadline: OnceLock::new(),
             scope: TaskScope::new(Gate::new()),
@@ -222,40 +233,33 @@ impl StorageEngine {
         attachments.filter(|attachment| attachment.is_active()).collect()
     }
 
-    /// Calls `visit` with each attachment that is active throughout. It yields in between, because
-    /// commits share the thread and a pass over 20,000 databases takes milliseconds.
-    pub async fn visit_attachments(&self, mut visit: impl FnMut(&Arc<Attachment>)) {
-        self.visit_slots(|_, slot| {
-            if let Some(attachment) = slot.attachment.load().as_ref().filter(|it| it.is_active()) {
-                visit(attachment);
-            }
-        })
-        .await;
+    fn get_or_create_slot(&self, database_id: DatabaseId) -> Arc<Slot> {
+        let slot = self.slots.write().entry(database_id).or_default().clone();
+        self.unattached_ids.lock().insert(database_id);
+        slot
     }
 
-    async fn visit_slots(&self, mut visit: impl FnMut(DatabaseId, &Arc<Slot>)) {
-        let database_ids: Vec<_> = self.slots.read().keys().copied().collect();
-        for database_id in database_ids {
-            let slot = self.slots.read().get(&database_id).cloned();
-            if let Some(slot) = slot {
-                visit(database_id, &slot);
-            }
-            consume_budget().await;
+    /// Returns the memory of the database's attachment, if its shutdown has finished.
+    fn remove_stopped_attachment(&self, database_id: DatabaseId) {
+        if self.registry.lock().remove_stopped_attachment(database_id) {
+            self.unattached_ids.lock().insert(database_id);
         }
     }
 
-    pub(crate) async fn remove_unused_slots(&self) {
-        let is_unused = |slot: &Arc<Slot>| Arc::strong_count(slot) == 2 && slot.is_unused();
-        self.visit_slots(|database_id, slot| {
-            // The map and this visit hold the two references. Others are taken under the lock.
-            if is_unused(slot) {
-                let mut slots = self.slots.write();
-                if is_unused(slot) {
-                    slots.remove(&database_id);
-                }
+    async fn remove_unused_slots(&self) {
+        let database_ids = std::mem::take(&mut *self.unattached_ids.lock());
+        for database_id in database_ids {
+            consume_budget().await;
+            let mut slots = self.slots.write();
+            let Some(slot) = slots.get(&database_id) else { continue };
+            // Further references are taken only under the lock.
+            if Arc::strong_count(slot) == 1 && slot.is_unused() {
+                let _slot = slots.remove(&database_id);
+                drop(slots);
+            } else if slot.is_unused() {
+                self.unattached_ids.lock().insert(database_id);
             }
-        })
-        .await;
+        }
     }
 
     fn create_stopping_error(&self) -> ApiError {
@@ -269,7 +273,7 @@ impl StorageEngine {
         name: &'static str,
         operation: impl FnOnce(Arc<Self>, Arc<Slot>) -> F,
     ) -> Result<T> {
-        let slot = self.slots.write().entry(database_id).or_default().clone();
+        let slot = self.get_or_create_slot(database_id);
         self.run_task(Priority::Foreground, database_id, name, operation(self.clone(), slot)).await
     }
 
@@ -293,13 +297,26 @@ impl StorageEngine {
         database_id: DatabaseId,
         mode: AttachMode,
     ) -> Result<Arc<Attachment>> {
+        let attachment = self.ensure_attached(database_id, mode).await?;
+        if mode != AttachMode::Ordered {
+            attachment.store.activity.record_request();
+        }
+        Ok(attachment)
+    }
+
+    async fn ensure_attached(
+        self: &Arc<Self>,
+        database_id: DatabaseId,
+        mode: AttachMode,
+    ) -> Result<Arc<Attachment>> {
         if let Some(attachment) = self.get_attachment(database_id) {
             if attachment.is_active() {
                 return Ok(attachment);
             }
-            if mode != AttachMode::Ordered
-                && (!attachment.is_shutdown_finished() || self.scope.is_cancelled())
-            {
+            // A request waits for the end of an eviction, and then attaches the database again.
+            let is_leaving = !attachment.is_shutdown_finished()
+                && !attachment.is_releasing_to(&self.takeover.server);
+            if mode != AttachMode::Ordered && (is_leaving || self.scope.is_cancelled()) {
                 return Err(self.explain_shutdown(&attachment).await);
             }
         }
@@ -308,7 +325,7 @@ impl StorageEngine {
         {
             return Err(create_not_owner_error(database_id, Some(destination)));
         }
-        let slot = self.slots.write().entry(database_id).or_default().clone();
+        let slot = self.get_or_create_slot(database_id);
         let arrival_number = slot.attempt_count.load(Ordering::SeqCst);
         let client_guard = match mode {
             AttachMode::Ordered => None,
@@ -360,11 +377,16 @@ impl StorageEngine {
         }
         // A database with a waiting request goes before the rest of a failover.
         let class = if mode != AttachMode::Ordered { WorkClass::Read } else { WorkClass::Prefetch };
-        let _permit = self.attaches.acquire(Consumer::new(class, database_id), 1).await;
+        let consumer = Consumer::new(class, database_id);
+        self.remove_stopped_attachment(database_id);
+        self.attach_signal.notify_one();
+        let memory = self.files.memory.attachments.acquire(consumer, ATTACHMENT_BASE_BYTES).await;
+        let _permit = self.attaches.acquire(consumer, 1).await;
         let (priority, _foreground_permit) = self.attachments.select_handover_priority(database_id);
         let engine = self.clone();
         let attach = async move { engine.takeover.attach(database_id, mode, priority).await };
         let attachment = self.run_task(priority, database_id, "takeover", attach).await?;
+        self.registry.lock().add_attachment(attachment.clone(), memory);
         slot.attachment.store(Some(attachment.clone()));
         self.redirects.remove_redirect(database_id);
         // Either `shut_down` sees the attachment, or this sees its cancellation.
@@ -412,8 +434,12 @@ impl StorageEngine {
     /// Gives the cache the memory that all other uses leave, and evicts what exceeds it.
     pub async fn resize_cache(&self) {
         let FileServices { memory, block_cache, disk_cache, .. } = &*self.files;
-        let index_bytes = disk_cache.block_files.get_memory_bytes();
-        block_cache.set_capacity(memory.update_cache_capacity().saturating_sub(index_bytes)).await;
+        let metadata_bytes = disk_cache.block_files.get_memory_bytes()
+            + self.files.memory.attachments.get_usage()
+            + self.registry.lock().get_deferred_maintenance_bytes();
+        block_cache
+            .set_capacity(memory.update_cache_capacity().saturating_sub(metadata_bytes))
+            .await;
     }
 
     /// Returns the memory that the next checkpoint of the commit log will allocate.
@@ -430,7 +456,7 @@ impl StorageEngine {
         let FileServices { memory, block_cache, disk_cache, counters, .. } = &*self.files;
         EngineStatistics {
             attachment_count: self.attachments.active_count.load(Ordering::Relaxed),
-            layer_count: self.layer_count.load(Ordering::Relaxed),
+            layer_count: self.registry.lock().layer_count,
             unflushed_bytes: memory.unflushed.get_usage() + memory.large_commits.get_usage(),
             cache_bytes: block_cache.get_used_bytes() + memory.new_files.get_usage(),
             local_disk_bytes: disk_cache.get_used_bytes(),

@@ -81,7 +81,7 @@ impl StorageEngine {
             hot_set.load_layers(&layers, Priority::Handover, load_timeout).await;
             return Ok(());
         }
-        let slot = self.slots.write().entry(database_id).or_default().clone();
+        let slot = self.get_or_create_slot(database_id);
         let (files, cancellation) = (self.files.clone(), slot.prefetches.subscribe());
         let prefetch = async move {
             let _slot = slot;

@@ -226,10 +226,7 @@ impl Attachment {
     pub(crate) fn is_deletion_due(&self) -> bool {
         let searches = &self.reference_searches;
         let objects = self.store.objects.lock();
-        let has_work = searches.has_new_branch.load(Ordering::Relaxed)
-            || !objects.deletable_keys.is_empty()
-            || objects.copy_request_count > 0
-            || objects.copy_versions.len() > 1;
+        let has_work = searches.has_new_branch.load(Ordering::Relaxed) || objects.needs_cleanup();
         has_work
             && (searches.is_allowed() || self.manifest.load().stored.manifest.branch_ids.is_empty())
     }

@@ -332,10 +332,21 @@ impl Attachment {
     /// Numbers the erasure periods by the cluster's time, so that moves do not postpone their end.
     /// Each database has another phase.
     pub(crate) fn get_erasure_period_index(&self) -> Option<u64> {
+        self.get_erasure_clock().map(|(time_s, period_s)| time_s / period_s + 1)
+    }
+
+    /// Returns the time until the next erasure period.
+    pub(crate) fn compute_erasure_delay(&self) -> Option<Duration> {
+        let (time_s, period_s) = self.get_erasure_clock()?;
+        Some(Duration::from_secs(period_s - time_s % period_s))
+    }
+
+    /// Returns the time plus the phase of this database, and its erasure period, in seconds.
+    fn get_erasure_clock(&self) -> Option<(u64, u64)> {
         let retention_s = self.manifest.load().stored.manifest.retention_s?;
         let period_s = (retention_s / 2).clamp(MIN_ERASURE_PERIOD_S, MAX_ERASURE_PERIOD_S);
         let now_s = self.store.process.environment.get_cluster_time().earliest.0 / 1_000_000;
-        Some((now_s + self.get_id().0 as u64 % period_s) / period_s + 1)
+        Some((now_s + self.get_id().0 as u64 % period_s, period_s))
     }
 
     /// Raises `oldest_lsn` as far as the retention allows.
@@ -472,6 +483,8 @@ impl Attachment {
             }
             tracker.sweeps.record_sweep(start_time, &store.process.environment);
         }
+        // An eviction before the next search would forget what this sweep has found.
+        self.reference_searches.set_delay(Duration::ZERO);
         self.delete_unused_objects().await?;
         self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
             // The flag is set again if this attachment ends while an early sweep is scheduled.

@@ -83,6 +83,11 @@ impl AdmissionState {
         }
     }
 
+    pub(crate) fn has_open_stream(&self) -> bool {
+        let mut streams = self.stream.iter().chain(&self.resent_stream);
+        streams.any(|stream| stream.progress.borrow().outcome.is_none())
+    }
+
     fn end_resent_stream(&mut self) {
         if let Some(stream) = self.resent_stream.take() {
             stream.replacement_signal.notify_one();

@@ -108,6 +108,10 @@ impl AdmissionState {
         }
     }
 
+    pub fn has_queued_entries(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     pub fn is_queue_full(&self) -> bool {
         self.queue.len() >= MAX_QUEUED_ENTRY_COUNT
     }
@@ -175,6 +179,7 @@ impl Attachment {
         admission: &mut AdmissionState,
         payload: Option<(LogPayload, u64)>,
     ) -> CommitTicket {
+        self.store.activity.record_request();
         let (reply, mut ticket) = CommitTicket::create();
         if payload.is_none() && admission.queue.is_empty() {
             let _ = reply.send(Ok(admission.last_lsn));

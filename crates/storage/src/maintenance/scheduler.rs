@@ -47,6 +47,12 @@ struct JobState {
     is_running: AtomicBool,
 }
 
+impl JobState {
+    fn is_pending(&self) -> bool {
+        self.is_requested.load(Ordering::SeqCst) || self.is_running.load(Ordering::SeqCst)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct MaintenanceState {
     /// Indexed by [`Job`].
@@ -80,6 +86,29 @@ impl MaintenanceState {
 
     pub fn get_reducible_read_depth(&self) -> usize {
         self.reducible_read_depth.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether a job is requested or running, or has been cancelled by the shutdown.
+    pub fn has_job(&self) -> bool {
+        self.jobs.iter().any(JobState::is_pending)
+    }
+
+    /// Returns the last erasure period whose erasure has ended, and the LSN that it has reached.
+    pub fn get_erasure_progress(&self) -> (Option<u64>, Lsn) {
+        let period_index =
+            Some(self.erasure_period_index.load(Ordering::Relaxed)).filter(|&it| it > 0);
+        let erasure_lsn = Lsn(self.erasure_lsn.load(Ordering::Relaxed));
+        let may_be_unfinished = self.is_erasure_requested.load(Ordering::Relaxed)
+            || (erasure_lsn > Lsn::ZERO && self.get_job(Job::Compaction).is_pending());
+        match may_be_unfinished {
+            true => (period_index.map(|index| index - 1), Lsn::ZERO),
+            false => (period_index, erasure_lsn),
+        }
+    }
+
+    /// Makes the next check start an erasure if `period_index` is an earlier period.
+    pub fn set_erasure_period_index(&self, period_index: u64) {
+        self.erasure_period_index.store(period_index, Ordering::Relaxed);
     }
 
     fn get_job(&self, job: Job) -> &JobState {

@@ -48,6 +48,11 @@ impl Attachment {
         self.unsaved_usage_age_ms.store(0, Relaxed);
     }
 
+    /// Returns whether the usage is waiting for a manifest write of its own.
+    pub(crate) fn has_unsaved_usage(&self) -> bool {
+        self.unsaved_usage_age_ms.load(Relaxed) > 0
+    }
+
     /// Stores the usage if that is due. `interval` is the time since the last call.
     pub(crate) fn check_unsaved_usage(self: &Arc<Self>, interval: Duration) {
         let (saved, current) =

@@ -43,6 +43,10 @@ impl LsnWaiters {
         .await;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().wakers.is_empty()
+    }
+
     pub fn wake_through(&self, lsn: Lsn) {
         let wakers: Vec<_> =
             self.0.lock().wakers.extract_if(..=(lsn, u64::MAX), |_, _| true).collect();

@@ -124,6 +124,11 @@ impl DatabaseView {
         self.durable.borrow().clone()
     }
 
+    /// Returns whether a request waits for a commit.
+    pub(crate) fn has_waiters(&self) -> bool {
+        self.durable.receiver_count() > 0 || !self.lsn_waiters.is_empty()
+    }
+
     pub(crate) async fn wait_for_state(&self, condition: impl FnMut(&DurableState) -> bool) {
         drop(self.durable.subscribe().wait_for(condition).await);
     }

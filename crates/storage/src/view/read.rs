@@ -66,6 +66,7 @@ fn search_page(
 impl DatabaseView {
     #[inline]
     fn ensure_readable(&self) -> Result<()> {
+        self.store.activity.record_request();
         if self.is_readable() { Ok(()) } else { Err(self.store.create_refusal()) }
     }
 

@@ -4,6 +4,7 @@
 //! reached, so it cannot pass by missing the race. `docs/reference/guarantees.md` maps failures to tests.
 
 mod amplification;
+mod attachment_eviction;
 mod block_files;
 mod branches;
 mod cold_reads;

@@ -34,7 +34,13 @@ pub const PAGE_BYTES: usize = PAGE_SIZE.as_usize();
 pub fn create_small_config() -> StorageConfig {
     let compaction =
         CompactionPolicy { target_layer_bytes: 4096, merge_run_count: 3, image_run_count: 3 };
-    StorageConfig { compaction, layer_list_length: 4, ..StorageConfig::new(16 << 20, 64 << 20) }
+    StorageConfig {
+        compaction,
+        layer_list_length: 4,
+        // Some tests keep 2,000 databases attached.
+        max_attachment_bytes: 64 << 20,
+        ..StorageConfig::new(16 << 20, 64 << 20)
+    }
 }
 
 /// Returns a configuration that flushes and compacts only on request, and caches nothing.

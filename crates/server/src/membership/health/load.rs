@@ -4,9 +4,8 @@ use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use pagestore_protocol::control::{Heartbeat, LoadRates, ServerLoad};
 use pagestore_scheduler::ResourceReport;
-use pagestore_storage::{StorageConfig, StorageEngine};
+use pagestore_storage::{DatabaseLoads, StorageConfig, StorageEngine};
 use pagestore_types::{DatabaseId, DatabaseLoad, ResourceShortage};
-use rustc_hash::FxHashMap;
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -27,7 +26,7 @@ pub(crate) struct LoadReport {
 /// The counters at one instant.
 struct LoadSample {
     time: Instant,
-    databases: FxHashMap<DatabaseId, DatabaseLoad>,
+    loads: DatabaseLoads,
     resources: Vec<ResourceReport>,
     read_latency: LatencySnapshot,
     commit_latency: LatencySnapshot,
@@ -52,9 +51,7 @@ impl LoadSampler {
     }
 
     async fn take_sample(&self) -> LoadSample {
-        let database_count = self.engine.get_statistics().attachment_count as usize;
-        let mut databases = FxHashMap::with_capacity_and_hasher(database_count, Default::default());
-        self.engine.visit_attachments(|it| _ = databases.insert(it.get_id(), it.get_load())).await;
+        let loads = self.engine.sample_loads(Heartbeat::MAX_DATABASE_COUNT).await;
         let metrics = &self.request_metrics;
         let read_latencies = [
             metrics.sum_latencies(|reactor| &reactor.cached_read_latency),
@@ -62,7 +59,7 @@ impl LoadSampler {
         ];
         LoadSample {
             time: Instant::now(),
-            databases,
+            loads,
             resources: self.engine.get_scheduler().list_reports(),
             read_latency: read_latencies.into_iter().sum(),
             commit_latency: metrics.sum_latencies(|reactor| &reactor.commit_latency),
@@ -71,12 +68,8 @@ impl LoadSampler {
 
     fn create_report(&self, previous: &LoadSample, current: &LoadSample) -> LoadReport {
         let elapsed = current.time - previous.time;
-        let rates: Vec<_> = (current.databases.iter())
-            .map(|(id, load)| {
-                let previous_load = previous.databases.get(id).copied().unwrap_or_default();
-                (*id, compute_rates(previous_load, *load, elapsed))
-            })
-            .collect();
+        let loads = current.loads.databases.iter();
+        let rates = Vec::from_iter(loads.map(|&(id, load)| (id, compute_rates(load, elapsed))));
         let sum_rates =
             |select: fn(&LoadRates) -> u64| rates.iter().map(|(_, it)| select(it)).sum();
         let statistics = self.engine.get_statistics();
@@ -86,9 +79,9 @@ impl LoadSampler {
             total: LoadRates {
                 reads_per_s: sum_rates(|rates| rates.reads_per_s),
                 ingested_bytes_per_s: sum_rates(|rates| rates.ingested_bytes_per_s),
-                stored_bytes: sum_rates(|rates| rates.stored_bytes),
+                stored_bytes: current.loads.stored_bytes,
             },
-            attached_database_count: rates.len(),
+            attached_database_count: statistics.attachment_count as usize,
             memory_bytes: statistics.unflushed_bytes + statistics.cache_bytes,
             memory_limit_bytes: self.config.shared_memory_bytes,
             local_disk_bytes: statistics.local_disk_bytes,
@@ -112,16 +105,14 @@ impl LoadSampler {
     }
 }
 
-/// A counter that went down belongs to a new attachment; its rate is 0 for this interval. Rates are
-/// rounded up, so that a single request counts as traffic.
-fn compute_rates(previous: DatabaseLoad, current: DatabaseLoad, elapsed: Duration) -> LoadRates {
+/// Rates are rounded up, so that a single request counts as traffic.
+fn compute_rates(load: DatabaseLoad, elapsed: Duration) -> LoadRates {
     let elapsed_s = elapsed.max(SAMPLE_INTERVAL).as_secs_f64();
-    let compute_rate =
-        |from: u64, to: u64| (to.saturating_sub(from) as f64 / elapsed_s).ceil() as u64;
+    let compute_rate = |count: u64| (count as f64 / elapsed_s).ceil() as u64;
     LoadRates {
-        reads_per_s: compute_rate(previous.read_count, current.read_count),
-        ingested_bytes_per_s: compute_rate(previous.ingested_bytes, current.ingested_bytes),
-        stored_bytes: current.stored_bytes,
+        reads_per_s: compute_rate(load.read_count),
+        ingested_bytes_per_s: compute_rate(load.ingested_bytes),
+        stored_bytes: load.stored_bytes,
     }
 }
 

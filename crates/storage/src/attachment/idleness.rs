@@ -1,0 +1,144 @@
+//! What an attachment costs and has yet to do, which decides when it is checked and released.
+
+use std::time::Duration;
+
+use pagestore_layer_store::SweepSchedule;
+use pagestore_types::{Generation, Lsn, Timestamp};
+use tokio::time::Instant;
+
+use super::Attachment;
+
+/// The memory of an attachment without layers, with its entries in the engine's tables.
+pub(crate) const ATTACHMENT_BASE_BYTES: u64 = 12 << 10;
+/// A layer's handle, its descriptors, its entries in the layer map and the record of its local file.
+const BYTES_PER_LAYER: u64 = 1 << 10;
+/// A parent looks for the layers that its branches have dropped within this many times `orphan_sweep_delay`.
+const SHARED_LAYER_DELAY_FACTOR: u32 = 8;
+
+/// What a release would interrupt, in ascending order of its cost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum PendingWork {
+    None,
+    Requests,
+    Maintenance,
+    StreamedCommit,
+}
+
+/// The maintenance that a released database still needs without any further request.
+pub(crate) struct DeferredMaintenance {
+    pub due_time: Instant,
+    generation: Generation,
+    /// The last erasure period whose erasure has ended.
+    erasure_period_index: u64,
+    sweeps: SweepSchedule,
+}
+
+impl Attachment {
+    /// Excludes unflushed commits and cached blocks, which have their own accounts.
+    pub(crate) fn estimate_memory_bytes(&self, layer_count: u64) -> u64 {
+        let manifest = &self.manifest.load().stored.manifest;
+        let copied_bytes =
+            size_of_val(&manifest.commit_digests[..]) + size_of_val(&manifest.writer_epochs[..]);
+        let manifest_bytes = 3 * copied_bytes
+            + size_of_val(&manifest.version_holds[..])
+            + manifest.branch_ids.len() * size_of_val(&manifest.database_id);
+        ATTACHMENT_BASE_BYTES + layer_count * BYTES_PER_LAYER + manifest_bytes as u64
+    }
+
+    pub(crate) fn get_pending_work(&self) -> PendingWork {
+        let (has_open_stream, has_queued_entries) = {
+            let admission = self.admission.lock();
+            (admission.has_open_stream(), admission.has_queued_entries())
+        };
+        if has_open_stream {
+            PendingWork::StreamedCommit
+        } else if self.maintenance.has_job()
+            || !self.store.scope.get_gate().list_holders().is_empty()
+        {
+            PendingWork::Maintenance
+        } else if has_queued_entries
+            || self.store.activity.has_request()
+            || self.view.has_waiters()
+            // The next attachment would not know that the limit is used up.
+            || self.limits.check_ingest_rate().is_err()
+        {
+            PendingWork::Requests
+        } else {
+            PendingWork::None
+        }
+    }
+
+    /// Returns for how long no maintenance becomes due, unless there is a request or a task.
+    pub(crate) fn compute_idle_duration(&self) -> Duration {
+        let manifest = &self.manifest.load().stored.manifest;
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        let Ok(map) = self.view.load_map() else { return Duration::ZERO };
+        if self.get_pending_work() > PendingWork::None
+            || self.has_unsaved_usage()
+            // The signing key of a hold can be removed at any time.
+            || manifest.version_holds.iter().any(|hold| hold.expiration_time > now)
+        {
+            return Duration::ZERO;
+        }
+        let objects = self.store.objects.lock();
+        if objects.needs_cleanup() || objects.live_ids.len() > map.iter_files().len() {
+            return Duration::ZERO;
+        }
+        let compute_delay = |time: Timestamp| Duration::from_micros(time.0.saturating_sub(now.0));
+        let expiry_delay = (map.find_oldest_file_time().zip(manifest.retention_s))
+            .map(|(time, retention_s)| time.saturating_add(Duration::from_secs(retention_s)))
+            .map(compute_delay);
+        let sweep_delay = objects.sweeps.get_due_time() - Instant::now();
+        expiry_delay
+            .into_iter()
+            .chain(self.compute_erasure_delay())
+            .fold(sweep_delay, Duration::min)
+    }
+
+    /// Returns whether a branch still shares the files that the retention will make it rewrite.
+    pub(crate) fn has_unexpired_branch_point(&self) -> bool {
+        self.view.load_map().is_ok_and(|map| map.branch_lsn > Lsn::ZERO)
+    }
+
+    /// Is called after the shutdown, with the result of [`Self::has_unexpired_branch_point`] before it.
+    pub(crate) fn defer_maintenance(&self, had_branch_point: bool) -> Option<DeferredMaintenance> {
+        let (now, sweep_delay) = (Instant::now(), self.store.config.orphan_sweep_delay);
+        let has_refused_commit = self.get_admitted_lsn() > self.view.get_durable_lsn();
+        let objects = self.store.objects.lock();
+        let is_interrupted = has_refused_commit
+            || !objects.live_ids.is_empty()
+            || !self.is_handed_over()
+            || self.maintenance.has_job()
+            || objects.has_unfinished_update;
+        let mut sweeps = objects.sweeps;
+        // Only a sweep finds the objects that this attachment has not deleted.
+        if is_interrupted || objects.needs_cleanup() {
+            let has_branches = !self.manifest.load().stored.manifest.branch_ids.is_empty();
+            let factor =
+                if has_branches && !is_interrupted { SHARED_LAYER_DELAY_FACTOR } else { 2 };
+            sweeps.shorten_interval(factor * sweep_delay, &self.store.process.environment);
+        }
+        let sweep_time = sweeps.has_early_sweep().then(|| sweeps.get_due_time());
+
+        let (ended_period_index, erased_lsn) = self.maintenance.get_erasure_progress();
+        let current_period_index = self.get_erasure_period_index().unwrap_or(0);
+        let erasure_period_index = ended_period_index.unwrap_or(current_period_index);
+        let is_overdue = erasure_period_index != current_period_index;
+        let erasure_time = (self.compute_erasure_delay())
+            .filter(|_| had_branch_point || erased_lsn < self.view.get_durable_lsn())
+            .map(|delay| now + if is_overdue { sweep_delay } else { delay });
+
+        let due_time = sweep_time.into_iter().chain(erasure_time).min()?;
+        let generation = self.store.generation;
+        Some(DeferredMaintenance { due_time, generation, erasure_period_index, sweeps })
+    }
+
+    /// Continues the schedules of an earlier attachment. It precedes the first check.
+    pub(crate) fn resume_maintenance(&self, deferred: DeferredMaintenance) {
+        self.maintenance.set_erasure_period_index(deferred.erasure_period_index);
+        if deferred.sweeps.has_early_sweep() && deferred.generation.next() == self.store.generation
+        {
+            self.store.objects.lock().sweeps = deferred.sweeps;
+        }
+    }
+}

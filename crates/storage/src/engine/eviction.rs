@@ -1,0 +1,165 @@
+//! Keeps the attachments within `max_attachment_bytes` by releasing the least recently used ones.
+//!
+//! An *evicted* database is released to this server, as after a restart: its manifest has all its state,
+//! and its next request attaches it. Maintenance that becomes due meanwhile attaches it too.
+//!
+//! Invariants:
+//! - An attach has its permit before it allocates, and keeps it until its shutdown has finished.
+//! - An eviction starts under the operation lock of its slot, so it interrupts no move or deletion.
+//! - Requests and maintenance are interrupted only for an attach that waits, and a streamed commit never.
+
+use std::{ops::Bound, sync::Arc, time::Duration};
+
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use pagestore_layer_store::Priority;
+use pagestore_types::{DatabaseId, ErrorCode};
+use tokio::{
+    task::coop::consume_budget,
+    time::{Instant, sleep, timeout},
+};
+
+use super::{AttachMode, StorageEngine, checks::SCAN_INTERVAL, registry::Eviction};
+use crate::attachment::{ATTACHMENT_BASE_BYTES, Attachment, PendingWork, ShutdownMode};
+
+/// One part in this many of the capacity is kept free, so that an attach seldom waits for a release.
+const RESERVE_DIVISOR: u64 = 8;
+/// How often victims are searched while attaches wait.
+const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
+/// These are multiples of `min_attachment_age`: how long a victim has had no request if no attach waits,
+/// and how long it has been attached if its requests or its maintenance are interrupted.
+const MIN_IDLE_FACTOR: u32 = 5;
+const REQUEST_AGE_FACTOR: u32 = 3;
+const MAINTENANCE_AGE_FACTOR: u32 = 30;
+const MAX_CONCURRENT_RESUMPTIONS: usize = 32;
+const RESUMPTION_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+impl StorageEngine {
+    /// Never returns.
+    pub(super) async fn run_evictions(self: &Arc<Self>) {
+        loop {
+            self.evict_attachments().await;
+            sleep(EVICTION_INTERVAL).await;
+            if !self.files.memory.attachments.has_waiters() {
+                _ = timeout(SCAN_INTERVAL, self.attach_signal.notified()).await;
+            }
+        }
+    }
+
+    async fn evict_attachments(self: &Arc<Self>) {
+        // A database that is attached stays available in an outage, and its release would fail.
+        if self.files.memory.has_store_outage() {
+            return;
+        }
+        let (capacity, min_age) =
+            (self.files.memory.attachments.get_capacity(), self.files.config.min_attachment_age);
+        let reserve_bytes = capacity / RESERVE_DIVISOR;
+        if !self.files.memory.attachments.has_waiters() {
+            let is_victim = |work, age: Duration, idle_duration| {
+                work == PendingWork::None && age.min(idle_duration) >= MIN_IDLE_FACTOR * min_age
+            };
+            return self.evict_down_to(capacity - reserve_bytes, is_victim).await;
+        }
+        let reserve_bytes = reserve_bytes.max(ATTACHMENT_BASE_BYTES);
+        let waiter_count = self.files.memory.attachments.create_report().waiter_count as u64;
+        let needed_bytes = reserve_bytes.min(waiter_count * ATTACHMENT_BASE_BYTES);
+        for (free_bytes, max_work, age_factor) in [
+            (reserve_bytes, PendingWork::None, 1),
+            (needed_bytes, PendingWork::Requests, REQUEST_AGE_FACTOR),
+            (needed_bytes, PendingWork::Maintenance, MAINTENANCE_AGE_FACTOR),
+        ] {
+            let is_victim = move |work, age, _| work <= max_work && age >= age_factor * min_age;
+            self.evict_down_to(capacity.saturating_sub(free_bytes), is_victim).await;
+        }
+    }
+
+    /// `is_victim` gets an attachment's work, its age, and the time since its last request.
+    async fn evict_down_to(
+        self: &Arc<Self>,
+        target_bytes: u64,
+        is_victim: impl Fn(PendingWork, Duration, Duration) -> bool,
+    ) {
+        let mut start = Bound::Unbounded;
+        while self.registry.lock().retained_bytes > target_bytes {
+            let Some((key, attachment)) = self.registry.lock().find_least_recent(start) else {
+                return;
+            };
+            start = Bound::Excluded(key);
+            let age = attachment.get_start_time().elapsed();
+            let idle_duration = key.0.map_or(Duration::MAX, |time| time.elapsed());
+            if is_victim(attachment.get_pending_work(), age, idle_duration) {
+                self.start_eviction(attachment);
+            }
+            consume_budget().await;
+        }
+    }
+
+    /// Does nothing if another operation on the database is in progress.
+    fn start_eviction(self: &Arc<Self>, attachment: Arc<Attachment>) {
+        let database_id = attachment.get_id();
+        let slot = self.get_or_create_slot(database_id);
+        let Ok(_operation) = slot.operation_lock.try_lock() else { return };
+        if !attachment.is_active() {
+            return;
+        }
+        let eviction = Eviction { had_branch_point: attachment.has_unexpired_branch_point() };
+        self.registry.lock().update_entry(database_id, |entry| entry.eviction = Some(eviction));
+        let min_kept_bytes = self.files.config.compaction.target_layer_bytes;
+        attachment.start_shutdown(ShutdownMode::Release {
+            successor: Some(self.takeover.server.clone()),
+            // A spare directory costs memory and requests, which only a long download is worth.
+            keeps_local_files: attachment.get_load().stored_bytes > min_kept_bytes,
+            has_read_period: false,
+        });
+        self.files.counters.evicted_attachments.add(1);
+        let engine = self.clone();
+        let spawner = self.files.process.create_spawner(Priority::Foreground, database_id);
+        _ = self.scope.spawn(spawner, "eviction", async move {
+            let outcome = attachment.wait_for_shutdown().await;
+            engine.remove_stopped_attachment(database_id);
+            engine
+                .get_or_create_slot(database_id)
+                .attachment
+                .compare_and_swap(&Some(attachment), None);
+            if outcome.is_err() {
+                engine.start_recovery(database_id);
+            }
+        });
+    }
+
+    /// Attaches the evicted databases whose maintenance is due. Never returns.
+    pub(super) async fn run_deferred_maintenance(self: &Arc<Self>) {
+        let mut resumptions = FuturesUnordered::new();
+        loop {
+            let retry_time = Instant::now() + RESUMPTION_RETRY_DELAY;
+            while resumptions.len() < MAX_CONCURRENT_RESUMPTIONS
+                && let Some(database_id) = self.registry.lock().claim_due_maintenance(retry_time)
+            {
+                resumptions.push(self.attach_for_maintenance(database_id).boxed());
+            }
+            tokio::select! {
+                biased;
+                Some(()) = resumptions.next() => {}
+                () = sleep(SCAN_INTERVAL) => {}
+            }
+        }
+    }
+
+    /// The maintenance stays scheduled until the database is attached, or known to be deleted or elsewhere.
+    async fn attach_for_maintenance(self: &Arc<Self>, database_id: DatabaseId) {
+        if self.ensure_attached(database_id, AttachMode::OnDemand).await.is_ok() {
+            return;
+        }
+        // The lock keeps the database from returning, and being evicted again, after the read.
+        let slot = self.get_or_create_slot(database_id);
+        let _operation = slot.operation_lock.lock().await;
+        let is_gone =
+            match self.takeover.read_live_manifest(database_id, Priority::Foreground).await {
+                Ok(stored) => (stored.manifest.ownership.get_server())
+                    .is_none_or(|server| server.id != self.takeover.server.id),
+                Err(error) => error.code == ErrorCode::DatabaseNotFound,
+            };
+        if is_gone {
+            self.registry.lock().take_deferred_maintenance(database_id);
+        }
+    }
+}

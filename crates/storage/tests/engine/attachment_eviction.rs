@@ -1,0 +1,205 @@
+//! Attachments stay within their memory, and an evicted database behaves like an attached one.
+
+use std::time::Duration;
+
+use pagestore_manifest::Ownership;
+use pagestore_platform::FailpointAction;
+use pagestore_storage::{AttachMode, StorageConfig};
+use pagestore_types::{DatabaseLimits, ErrorCode, Lsn, StreamState};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    erasure::{SECRET, create_partitioned_config, has_secret, write_data},
+    support::*,
+};
+
+const ATTACHMENT_BYTES: u64 = 12 << 10;
+const RETENTION_S: u64 = 600;
+/// Two minutes, twice the retention and three erasure periods.
+const ERASURE_DEADLINE: Duration = Duration::from_secs(120 + RETENTION_S * 7 / 2);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// With an `attachment_count` of 1, every idle attachment is evicted.
+fn create_config(attachment_count: u64) -> StorageConfig {
+    let max_attachment_bytes = attachment_count * ATTACHMENT_BYTES;
+    StorageConfig { max_attachment_bytes, ..create_partitioned_config(1) }
+}
+
+async fn wait_for_eviction(cluster: &Cluster, server: &Server, database: &Database) {
+    sleep(Duration::from_secs(10)).await;
+    assert!(server.engine.get_attachment(database.id).is_none());
+    let successor = Some(server.address.clone());
+    assert_eq!(cluster.read_manifest(database).await.ownership, Ownership::Released { successor });
+}
+
+async fn overwrite_secret(database: &mut Database) {
+    database.attachment.set_retention(Some(RETENTION_S)).await.unwrap();
+    write_data(database, [1], SECRET).await;
+    write_data(database, [1], &[0; SECRET.len()]).await;
+}
+
+async fn expect_no_attach(server: &Server) {
+    let attach_count = server.engine.get_statistics().attaches;
+    sleep(ERASURE_DEADLINE).await;
+    assert_eq!(server.engine.get_statistics().attaches, attach_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_least_recently_used_are_evicted_and_keep_their_commits_and_writers() {
+    let (cluster, a, _, mut busy) = start_cluster(create_config(8)).await;
+    let mut databases = Vec::new();
+    for _ in 0..30 {
+        let mut database = expect_prompt(cluster.create_database(&a)).await;
+        database.commit_additions(4).await;
+        databases.push(database);
+        // This fails if `busy` has been evicted.
+        busy.commit_additions(4).await;
+        assert!(a.engine.get_statistics().attachment_count <= 8);
+        sleep(Duration::from_millis(500)).await;
+    }
+    assert!(databases[25..].iter().all(|database| database.attachment.is_active()));
+    for database in &mut databases {
+        database.attach(&a).await;
+        database.commit_additions(4).await;
+        database.verify(&[0, 3]).await;
+        assert!(a.engine.get_statistics().attachment_count <= 8);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn below_the_limit_an_idle_attachment_stays_and_is_seldom_checked() {
+    let (_cluster, a, _, mut database) = start_cluster(create_config(2)).await;
+    database.create_deltas(1).await;
+    wait_for_background_work().await;
+    let check_count = a.engine.get_statistics().attachment_checks;
+    sleep(Duration::from_secs(600)).await;
+    assert!(a.engine.get_statistics().attachment_checks <= check_count + 10);
+    assert!(a.engine.sample_loads(0).await.databases.is_empty());
+    let loads = a.engine.sample_loads(1).await;
+    assert_eq!(loads.databases, [(database.id, database.attachment.get_load())]);
+    assert_eq!(loads.stored_bytes, database.attachment.get_load().stored_bytes);
+
+    let limits = DatabaseLimits { max_reads_per_s: Some(7), ..DatabaseLimits::default() };
+    a.engine.set_default_limits(limits);
+    sleep(Duration::from_millis(1100)).await;
+    assert_eq!(database.attachment.get_limits(), limits);
+
+    database.start_read(0, 1).await.unwrap().unwrap();
+    let (_, load) = a.engine.sample_loads(0).await.databases[0];
+    assert_eq!((load.read_count, load.ingested_bytes), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_during_an_eviction_waits_and_is_not_refused() {
+    let (_cluster, a, _, mut database) = start_cluster(create_config(1)).await;
+    database.commit_additions(4).await;
+    let pause = a.pause_at("shutdown.before_release", &database);
+    sleep(Duration::from_secs(10)).await;
+    assert!(!database.attachment.is_active());
+    let resume = async {
+        sleep(Duration::from_secs(2)).await;
+        drop(pause);
+    };
+    tokio::join!(database.attach(&a), resume);
+    database.verify(&[0]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_eviction_loses_nothing_and_is_repeated() {
+    let (mut cluster, a, _, mut database) = start_cluster(create_config(1)).await;
+    database.commit_additions(4).await;
+    let failure = a.arm("shutdown.before_release", &database, FailpointAction::Fail);
+    sleep(Duration::from_secs(10)).await;
+    assert!(!database.attachment.is_active());
+    drop(failure);
+    sleep(Duration::from_secs(600)).await;
+    assert!(a.engine.get_statistics().evicted_attachments > 1);
+    let layer_count = cluster.read_manifest(&database).await.layers.len();
+    assert_eq!((layer_count, cluster.list_layer_keys(&database).len()), (1, 1));
+    cluster.verify_after_crash(&a, &mut database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_displaces_a_waiting_request_but_no_streamed_commit() {
+    let (cluster, a, _, first) = start_cluster(create_config(1)).await;
+    let view = first.attachment.view.clone();
+    let wait = tokio::spawn(async move { view.wait_for_lsn(&[], Lsn(1), None, DAY).await });
+    wait_for_background_work().await;
+    assert!(first.attachment.is_active());
+    let second = expect_prompt(cluster.create_database(&a)).await;
+    assert_retryable(wait.await.unwrap());
+
+    let stream = second.send_stream(&create_additions(1, 4, 0..4)).await;
+    let attach = a.engine.attach(first.id, AttachMode::OnDemand);
+    assert!(timeout(Duration::from_secs(50), attach).await.is_err());
+    let outcome = second.start_stream_commit(stream).await.unwrap();
+    assert_eq!(outcome, Ok(StreamState::Committed { durable_lsn: Lsn(1) }));
+    expect_timely(a.engine.attach(first.id, AttachMode::OnDemand)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_database_moves_fails_over_and_is_deleted_with_its_revocation() {
+    let (cluster, a, b, mut database) = start_cluster(create_config(1)).await;
+    overwrite_secret(&mut database).await;
+    database.attachment.raise_token_generation(3).await.unwrap();
+    wait_for_eviction(&cluster, &a, &database).await;
+    database.move_between(&a, &b).await;
+    wait_for_eviction(&cluster, &b, &database).await;
+    expect_no_attach(&a).await;
+    cluster.fail_over(&mut database, &b, &a).await;
+    database.verify(&[1]).await;
+    assert!(database.attachment.acquire_token_permit(2).is_err());
+    wait_for_eviction(&cluster, &a, &database).await;
+    a.engine.delete(database.id).await.unwrap();
+    let error = a.engine.attach(database.id, AttachMode::OnDemand).await.err().unwrap();
+    assert_eq!(error.code, ErrorCode::DatabaseNotFound);
+    expect_no_attach(&a).await;
+    cluster.expect_no_operations(&a, &database, || ()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_database_keeps_its_hold_and_then_erases_its_history_on_time() {
+    let (cluster, a, _, mut database) = start_cluster(create_config(1)).await;
+    overwrite_secret(&mut database).await;
+    let hold_duration = ERASURE_DEADLINE + Duration::from_secs(30);
+    database.attachment.hold_version(1, Lsn(1), hold_duration, None).await.unwrap();
+    sleep(ERASURE_DEADLINE).await;
+    assert!(!database.attachment.is_active());
+    assert_eq!(cluster.read_manifest(&database).await.oldest_lsn, Lsn(1));
+    assert!(has_secret(&cluster, &database));
+    sleep(ERASURE_DEADLINE).await;
+    assert!(!has_secret(&cluster, &database));
+    expect_no_attach(&a).await;
+    database.attach(&a).await;
+    database.verify(&[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_evicted_parent_and_branch_erase_the_history_that_they_share() {
+    let (cluster, _a, b, mut parent) = start_cluster(create_config(1)).await;
+    overwrite_secret(&mut parent).await;
+    let mut branch = parent.create_branch(2, &b).await.unwrap();
+    branch.attachment.set_retention(Some(RETENTION_S)).await.unwrap();
+    sleep(ERASURE_DEADLINE).await;
+    assert!(!parent.attachment.is_active() && !branch.attachment.is_active());
+    assert!(!has_secret(&cluster, &parent) && !has_secret(&cluster, &branch));
+    branch.attach(&b).await;
+    branch.verify(&[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_orphan_sweeps_after_a_failover_continue_across_evictions_and_end() {
+    let (cluster, a, b, mut database) = start_cluster(create_config(1)).await;
+    database.commit_additions(4).await;
+    let _pause = a.pause_at("flush.before_manifest", &database);
+    database.start_flush();
+    sleep(Duration::from_secs(1)).await;
+    cluster.store.set_disconnected(&a.client_name, true);
+    cluster.fail_over(&mut database, &a, &b).await;
+    wait_for_eviction(&cluster, &b, &database).await;
+    assert_eq!(cluster.list_layer_keys(&database).len(), 2);
+    wait_for_background_work().await;
+    assert_eq!(cluster.list_layer_keys(&database).len(), 1);
+    sleep(Duration::from_secs(2 * 3600)).await;
+    expect_no_attach(&b).await;
+}
