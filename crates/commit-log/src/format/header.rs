@@ -43,7 +43,7 @@ impl StoredFormat for LogHeader {
     const FORMAT_VERSION: u32 = 2;
 
     fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
-        (version == LogHeaderV1::FORMAT_VERSION).then(|| {
+        (version == 1).then(|| {
             let LogHeaderV1(log_id, version, server_id, state, trim_position, checkpoint) =
                 decode_body(body)?;
             Ok(Self {
@@ -60,13 +60,8 @@ impl StoredFormat for LogHeader {
 }
 
 /// The fields of [`LogHeader`] before `ensemble`.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct LogHeaderV1(LogId, u64, ServerId, LogState, u64, Option<u64>);
-
-impl StoredFormat for LogHeaderV1 {
-    const MAGIC: [u8; 4] = LogHeader::MAGIC;
-    const FORMAT_VERSION: u32 = 1;
-}
 
 impl LogHeader {
     pub(crate) fn new(log_id: LogId, server_id: ServerId) -> Self {
@@ -80,16 +75,6 @@ impl LogHeader {
             checkpoint: None,
             ensemble: None,
         }
-    }
-
-    /// Uses version 1 unless there is an ensemble, so that release 0.1.0 can read the header.
-    pub(super) fn encode_in_lowest_version(&self) -> Bytes {
-        let Self { log_id, version, server_id, state, trim_position, checkpoint, ensemble: None } =
-            self.clone()
-        else {
-            return self.encode();
-        };
-        LogHeaderV1(log_id, version, server_id, state, trim_position, checkpoint).encode()
     }
 
     pub fn is_sealed(&self) -> bool {
@@ -145,7 +130,7 @@ impl HeaderCas {
 impl StoredHeader {
     pub async fn create(bucket: &Bucket, header: LogHeader) -> Result<HeaderCas, LogError> {
         let key = ObjectName::Header.get_key(header.log_id);
-        let outcome = bucket.create(&key, header.encode_in_lowest_version()).await?;
+        let outcome = bucket.create(&key, header.encode()).await?;
         HeaderCas::from_outcome(header, outcome)
     }
 
@@ -161,8 +146,7 @@ impl StoredHeader {
         if let Ok(current) = Self::decode(header.log_id, Some(object.clone())) {
             return Ok(current);
         }
-        let outcome =
-            bucket.replace(&key, &object.version, header.encode_in_lowest_version()).await?;
+        let outcome = bucket.replace(&key, &object.version, header.encode()).await?;
         Ok(HeaderCas::from_outcome(header, outcome)?.into_current())
     }
 
@@ -180,8 +164,7 @@ impl StoredHeader {
         let mut header = LogHeader { version: self.header.version + 1, ..self.header.clone() };
         edit(&mut header);
         let key = ObjectName::Header.get_key(header.log_id);
-        let outcome =
-            bucket.replace(&key, &self.object_version, header.encode_in_lowest_version()).await?;
+        let outcome = bucket.replace(&key, &self.object_version, header.encode()).await?;
         HeaderCas::from_outcome(header, outcome)
     }
 

@@ -92,12 +92,9 @@ fn create_header() -> LogHeader {
 
 #[test]
 fn version_1_layouts_are_stable() {
-    let encoded_header = create_header().encode_in_lowest_version();
-    assert_eq!(LogHeader::decode(&encoded_header), Ok(create_header()));
-    assert_eq!(
-        format_as_hex(&encoded_header),
-        "50534c4801000000010000000000000009017302080701060a5b7c37"
-    );
+    let encoded_header =
+        b"PSLH\x01\0\0\0\x01\0\0\0\0\0\0\0\x09\x01s\x02\x08\x07\x01\x06\x0a\x5b\x7c\x37";
+    assert_eq!(LogHeader::decode(encoded_header), Ok(create_header()));
     let (segment, _) = encode_container(SEGMENT, &[create_commit(7, 9, vec![vec![0xaa, 0xbb]])]);
     assert_eq!(
         format_as_hex(&segment),
