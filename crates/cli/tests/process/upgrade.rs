@@ -34,6 +34,17 @@ async fn commit_and_verify(cluster: &TestCluster, last_lsn: &mut u64) {
     let name = format!("deleted-{last_lsn}");
     let id = cluster.create_database(&name, "server-0").await["id"].take();
     cluster.increment_counter(&name, 1).await;
+    // Each release must keep the settings that the other one has stored.
+    let (step_count, database) = (*last_lsn / 2, cluster.get("/v1/databases/a").await);
+    // A retry can raise the version again. One that a reader does not trust rises by 2^20.
+    assert!((step_count - 1..1 << 20).contains(&database["retention_version"].as_u64().unwrap()));
+    assert_eq!(database["max_size_bytes"].as_u64().unwrap_or(0), (step_count - 1) << 30);
+    let update = json!({"retention_s": null, "max_size_bytes": step_count << 30});
+    cluster.call("PATCH /v1/databases/a", update).await;
+    cluster.run_command(&format!("db branch b branch-{step_count}")).await;
+    for step in 1..=step_count {
+        cluster.assert_counter(&format!("branch-{step}"), 2 * step).await;
+    }
     let deletion = format!("DELETE /v1/databases/{name}?id={}", id.as_str().unwrap());
     cluster.call(&deletion, Value::Null).await;
 }
