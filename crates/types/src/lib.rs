@@ -31,8 +31,8 @@ pub use retention::RetentionCondition;
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
 pub use secret::Secret;
 pub use settings::{
-    DatabaseDefaults, DatabaseLimits, DatabaseSettings, DatabaseUsage, LimitsUpdate, UsageCounters,
-    deserialize_present,
+    DatabaseDefaults, DatabaseLimits, DatabaseSettings, DatabaseUsage, LimitsUpdate, OwnUsage,
+    UsageCounters, deserialize_present,
 };
 pub use status::{
     BranchPoint, ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,

@@ -96,7 +96,7 @@ pub struct DatabaseDefaults {
 /// What a database occupies now, and its [`UsageCounters`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseUsage {
-    /// Its own layer files, which include retained history, and its unflushed commits.
+    /// The layer files that count for it, which include retained history, and its unflushed commits.
     pub stored_bytes: u64,
     /// Pages.
     pub read_count: u64,
@@ -111,4 +111,14 @@ impl DatabaseUsage {
     ) -> Self {
         Self { stored_bytes, read_count, ingested_bytes }
     }
+}
+
+/// The usage of a database without the layers that it has inherited.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OwnUsage {
+    #[serde(flatten)]
+    pub usage: DatabaseUsage,
+    /// False if that is unknown.
+    #[serde(default)]
+    pub has_only_own_layers: bool,
 }

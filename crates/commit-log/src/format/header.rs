@@ -1,6 +1,5 @@
 //! The header: the one mutable object of a log. It changes only by CAS and is never deleted.
 
-use bytes::Bytes;
 use pagestore_bucket::{Bucket, ObjectVersion, StoredObject, WriteOutcome};
 use pagestore_types::{
     Ensemble, LogId, ServerId,

@@ -1,12 +1,18 @@
 //! Collects the usage of one page of the catalog, with one request per server. The usage of a database
 //! that is not attached comes from its manifest, so a listing attaches nothing.
 
-use std::{collections::BTreeMap, time::Duration};
+mod inherited_layers;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, future::join_all, stream};
-use pagestore_manifest::{LayerCatalog, read_existing_manifest};
+use inherited_layers::sum_inherited_bytes;
+use pagestore_manifest::{LayerCatalog, Manifest, read_existing_manifest};
 use pagestore_protocol::control::{DatabaseList, ServerRequest, UsageEntry, UsageList};
-use pagestore_types::{ApiError, DatabaseId, DatabaseUsage, ServerId};
+use pagestore_types::{ApiError, DatabaseId, DatabaseUsage, OwnUsage, ServerId};
 use tokio::time::timeout;
 
 use crate::{fleet::Fleet, term::Term};
@@ -16,7 +22,7 @@ const SERVER_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_MANIFEST_READS: usize = 64;
 
 /// `Ok(None)` means that the server has no attachment of the database.
-type OwnerReport = Result<Option<DatabaseUsage>, ApiError>;
+type OwnerReport = Result<Option<OwnUsage>, ApiError>;
 
 pub(crate) async fn collect_usage(term: &Term, fleet: &Fleet, page: DatabaseList) -> UsageList {
     let mut ids_by_server = BTreeMap::<ServerId, Vec<DatabaseId>>::new();
@@ -36,10 +42,22 @@ pub(crate) async fn collect_usage(term: &Term, fleet: &Fleet, page: DatabaseList
                     Err(error) => (None, Some(error)),
                 },
             };
-            UsageEntry { id, name, usage, error: error.map(|error| error.to_string()) }
+            (id, name, usage, error)
         }
     });
-    let databases = entries.buffered(MAX_CONCURRENT_MANIFEST_READS).collect().await;
+    let entries: Vec<_> = entries.buffered(MAX_CONCURRENT_MANIFEST_READS).collect().await;
+    let branch_ids: BTreeSet<_> = (entries.iter())
+        .filter_map(|(id, _, own, _)| own.filter(|own| !own.has_only_own_layers).and(Some(*id)))
+        .collect();
+    let mut inherited_bytes = sum_inherited_bytes(term, &branch_ids).await;
+    let databases = Vec::from_iter(entries.into_iter().map(|(id, name, own, error)| {
+        let inherited = inherited_bytes.remove(&id).unwrap_or(Ok(0));
+        let usage = own.map(|OwnUsage { usage, .. }| DatabaseUsage {
+            stored_bytes: usage.stored_bytes + inherited.as_ref().unwrap_or(&0),
+            ..usage
+        });
+        UsageEntry { id, name, usage, error: error.or(inherited.err()).map(|it| it.to_string()) }
+    }));
     UsageList { databases, next_cursor: page.next_cursor }
 }
 
@@ -52,7 +70,7 @@ async fn ask_owner(
     let call = async {
         let server = term.catalog.get_state().get_server(&server_id)?.clone();
         let request = ServerRequest::ListUsage { database_ids: database_ids.clone() };
-        fleet.call_server::<Vec<Option<DatabaseUsage>>>(&server, database_ids[0], request).await
+        fleet.call_server::<Vec<Option<OwnUsage>>>(&server, database_ids[0], request).await
     };
     let result = timeout(SERVER_TIMEOUT, call).await.unwrap_or_else(|_| {
         let message = format!("server {server_id} did not answer within {SERVER_TIMEOUT:?}");
@@ -64,9 +82,15 @@ async fn ask_owner(
     }
 }
 
-async fn read_stored_usage(term: &Term, id: DatabaseId) -> Result<DatabaseUsage, ApiError> {
+async fn read_layers(term: &Term, id: DatabaseId) -> Result<(Manifest, LayerCatalog), ApiError> {
     let manifest = read_existing_manifest(&term.bucket, id).await?.manifest;
     let catalog = LayerCatalog::load(&term.bucket, &manifest).await?;
+    Ok((manifest, catalog))
+}
+
+async fn read_stored_usage(term: &Term, id: DatabaseId) -> Result<OwnUsage, ApiError> {
+    let (manifest, catalog) = read_layers(term, id).await?;
     let own_layers = catalog.iter_layers(&manifest).filter(|layer| manifest.is_own_layer(layer));
-    Ok(DatabaseUsage::new(own_layers.map(|layer| layer.byte_count).sum(), manifest.usage))
+    let usage = DatabaseUsage::new(own_layers.map(|layer| layer.byte_count).sum(), manifest.usage);
+    Ok(OwnUsage { usage, has_only_own_layers: manifest.branch_point.is_none() })
 }

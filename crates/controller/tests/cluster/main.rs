@@ -41,3 +41,4 @@ mod store_faults;
 mod token_rotation;
 mod tokens;
 mod undelete;
+mod usage;

@@ -11,7 +11,7 @@ use std::{
 
 use pagestore_layer_store::Priority;
 use pagestore_manifest::Manifest;
-use pagestore_types::{DatabaseUsage, UsageCounters};
+use pagestore_types::{DatabaseUsage, OwnUsage, UsageCounters};
 
 use crate::attachment::Attachment;
 
@@ -32,14 +32,15 @@ impl Attachment {
     }
 
     /// Returns `None` after the shutdown.
-    pub fn get_usage(&self) -> Option<DatabaseUsage> {
+    pub fn get_usage(&self) -> Option<OwnUsage> {
         let map = self.view.load_map().ok()?;
         let manifest = &self.manifest.load().stored.manifest;
         let own_layers = map.iter_files().filter(|layer| manifest.is_own_layer(&layer.descriptor));
         let file_bytes: u64 = own_layers.map(|layer| layer.descriptor.byte_count).sum();
         let log_bytes: u64 =
             map.memory_layers.iter().map(|layer| layer.lock_content().get_byte_count()).sum();
-        Some(DatabaseUsage::new(file_bytes + log_bytes, self.get_usage_counters()))
+        let usage = DatabaseUsage::new(file_bytes + log_bytes, self.get_usage_counters());
+        Some(OwnUsage { usage, has_only_own_layers: manifest.branch_point.is_none() })
     }
 
     /// Adds the usage to a manifest that is about to be stored.

@@ -98,7 +98,7 @@ async fn an_undelete_ends_the_holds_of_database_tokens() {
 
 #[tokio::test(start_paused = true)]
 async fn an_undeleted_database_is_charged_for_the_layers_of_its_former_ids() {
-    let get_stored_bytes = |it: &Database| it.attachment.get_usage().unwrap().stored_bytes;
+    let get_stored_bytes = |it: &Database| it.attachment.get_usage().unwrap().usage.stored_bytes;
     let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
     parent.create_deltas(2).await;
     let mut branch = parent.create_branch(2, &a).await.unwrap();
@@ -133,7 +133,7 @@ async fn expected_epoch_0_opens_only_the_first_writer_of_a_branch() {
 
 #[tokio::test(start_paused = true)]
 async fn a_compacted_branch_keeps_its_stored_bytes_through_two_undeletes() {
-    let get_stored_bytes = |it: &Database| it.attachment.get_usage().unwrap().stored_bytes;
+    let get_stored_bytes = |it: &Database| it.attachment.get_usage().unwrap().usage.stored_bytes;
     let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
     parent.create_deltas(2).await;
     let mut branch = parent.create_branch(2, &a).await.unwrap();
@@ -150,7 +150,7 @@ async fn a_compacted_branch_keeps_its_stored_bytes_through_two_undeletes() {
 
 #[tokio::test(start_paused = true)]
 async fn an_undeleted_branch_is_charged_for_its_own_images_and_not_for_those_of_its_parent() {
-    let get_stored_bytes = |it: &Database| it.attachment.get_usage().unwrap().stored_bytes;
+    let get_stored_bytes = |it: &Database| it.attachment.get_usage().unwrap().usage.stored_bytes;
     let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
     parent.create_deltas(2).await;
     let mut branch = parent.create_branch(2, &a).await.unwrap();
