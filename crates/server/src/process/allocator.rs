@@ -250,7 +250,7 @@ pub(super) mod tests {
 
             // Pages that are in use may exceed the limit, since a wait would free none of them.
             allocate_block(HOLE_BYTES * HOLE_COUNT);
-            assert!(HEAP_LIMIT.is_exceeded());
+            assert!(HEAP_LIMIT.get_committed_bytes() > limit_bytes);
         }
         HEAP_LIMIT.set_max_committed_bytes(u64::MAX);
     }
