@@ -93,6 +93,7 @@ impl Attachment {
     ) -> Arc<Self> {
         let manifest = &committed.stored.manifest;
         let view = applier.get_view().clone();
+        view.start_sampling();
         let durable = view.get_durable_state();
         let scopes = Scopes {
             maintenance: store.scope.create_child(),

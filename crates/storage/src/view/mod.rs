@@ -71,7 +71,7 @@ impl DatabaseView {
             map: ArcSwapOption::from_pointee(map),
             map_lock: Mutex::new(()),
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),
-            traffic: Traffic::new(durable.commit.page_count),
+            traffic: Traffic::default(),
             durable: watch::Sender::new(durable),
             lsn_waiters: LsnWaiters::default(),
         }
@@ -90,6 +90,11 @@ impl DatabaseView {
     #[inline]
     pub fn count_served_pages(&self, page_count: usize) {
         self.traffic.served_page_count.add(page_count as u64);
+    }
+
+    /// Excludes the entries so far, such as those of a replay, from the first sample of the rates.
+    pub(crate) fn start_sampling(&self) {
+        self.traffic.start_sampling(self.get_durable_commit().page_count);
     }
 
     /// Updates the rates by which the cache values pages. `interval` is the time since the last call.

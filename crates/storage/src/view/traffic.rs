@@ -24,8 +24,8 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    pub(super) fn new(page_count: u64) -> Self {
-        Self { sampled_ingest: Mutex::new((0, page_count)), ..Self::default() }
+    pub(super) fn start_sampling(&self, page_count: u64) {
+        *self.sampled_ingest.lock() = (self.ingested_bytes.get(), page_count);
     }
 
     /// Returns whether flushes start to maintain the cached versions of pages.
