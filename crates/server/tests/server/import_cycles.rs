@@ -11,7 +11,7 @@ use syn::{Item, UseTree, visit::Visit};
 
 const CHECKED_CRATES: &[&str] = &[
     "bucket", // One directory of `crates/` per line.
-    "server",
+    "server", "storage",
 ];
 
 type ItemPath = Vec<String>;

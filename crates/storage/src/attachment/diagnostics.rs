@@ -1,8 +1,8 @@
 //! Reports the state of an attachment to operators and to the controller.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::cmp::Reverse;
 
-use pagestore_layer_store::{FileMap, Priority};
+use pagestore_layer_store::FileMap;
 use pagestore_types::{DatabaseDiagnostics, DatabaseLoad, LayerDiagnostics};
 
 use super::Attachment;
@@ -47,49 +47,33 @@ impl Attachment {
         }
     }
 
-    /// `interval` is the time since the last call.
-    pub(crate) fn sample_rates(self: &Arc<Self>, interval: Duration) {
-        if self.view.sample_rates(interval) {
-            let (view, services) = (self.view.clone(), self.services.clone());
-            let consumer = self.store.get_consumer(Priority::Compaction);
-            let task = async move {
-                let _permit = services.compactions.acquire(consumer, 1).await;
-                view.load_maintained_versions().await;
-            };
-            self.spawn_task(&self.scopes.maintenance, Priority::Compaction, "cache fill", task);
-        }
-    }
-
     /// Describes the local state. It makes no request and waits for no task.
     pub fn describe(&self) -> DatabaseDiagnostics {
-        let (admitted_lsn, unflushed_bytes, is_throttled) = {
-            let admission = self.admission.lock();
-            let is_throttled = self.find_throttling_cause(&admission, 0).is_some();
-            (admission.last_lsn, admission.memory.get_byte_count(), is_throttled)
-        };
+        let (admitted_lsn, unflushed_bytes) =
+            (self.writer.get_admitted_lsn(), self.queue.get_unflushed_bytes());
+        let is_throttled = self.backpressure.is_throttled();
         let state = match (self.is_active(), self.is_shutdown_finished()) {
             (true, _) if is_throttled => "throttled",
             (true, _) => "active",
             (false, false) => "stopping",
             (false, true) => "stopped",
         };
-        let has_open_layer =
-            self.applied.try_lock().is_none_or(|state| state.applier.has_open_layer());
+        let has_open_layer = self.queue.may_have_open_layer();
         let gate_holders = self.store.scope.get_gate().list_holders();
         let durable = self.view.get_durable_state();
         let map = self.view.load_map().ok();
         let local_layers =
             map.iter().flat_map(|map| map.iter_files()).filter(|layer| layer.is_local());
         DatabaseDiagnostics {
-            status: self.create_status(&durable),
+            status: self.versions.create_status(&durable),
             state: state.to_owned(),
             admitted_lsn,
-            flushed_lsn: self.manifest.load().stored.manifest.flushed.lsn,
+            flushed_lsn: self.manifest.peek_committed().stored.manifest.flushed.lsn,
             unflushed_bytes,
             stored_bytes: self.get_load().stored_bytes,
             local_bytes: local_layers.map(|layer| layer.descriptor.byte_count).sum(),
             read_depth: map.as_ref().map_or(0, |map| map.get_read_depth()),
-            last_error: self.last_error.lock().clone(),
+            last_error: self.tasks.get_last_error(),
             server_shortages: Vec::new(),
             gate_holders: gate_holders
                 .into_iter()

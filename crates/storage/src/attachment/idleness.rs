@@ -36,7 +36,7 @@ pub(crate) struct DeferredMaintenance {
 impl Attachment {
     /// Excludes unflushed commits and cached blocks, which have their own accounts.
     pub(crate) fn estimate_memory_bytes(&self, layer_count: u64) -> u64 {
-        let manifest = &self.manifest.load().stored.manifest;
+        let manifest = &self.manifest.peek_committed().stored.manifest;
         let copied_bytes =
             size_of_val(&manifest.commit_digests[..]) + size_of_val(&manifest.writer_epochs[..]);
         let manifest_bytes = 3 * copied_bytes
@@ -46,17 +46,13 @@ impl Attachment {
     }
 
     pub(crate) fn get_pending_work(&self) -> PendingWork {
-        let (has_open_stream, has_queued_entries) = {
-            let admission = self.admission.lock();
-            (admission.has_open_stream(), admission.has_queued_entries())
-        };
-        if has_open_stream {
+        if self.queue.has_open_stream() {
             PendingWork::StreamedCommit
         } else if self.maintenance.has_job()
             || !self.store.scope.get_gate().list_holders().is_empty()
         {
             PendingWork::Maintenance
-        } else if has_queued_entries
+        } else if self.queue.has_queued_entries()
             || self.store.activity.has_request()
             || self.view.has_waiters()
             // The next attachment would not know that the limit is used up.
@@ -70,11 +66,11 @@ impl Attachment {
 
     /// Returns for how long no maintenance becomes due, unless there is a request or a task.
     pub(crate) fn compute_idle_duration(&self) -> Duration {
-        let manifest = &self.manifest.load().stored.manifest;
+        let manifest = &self.manifest.peek_committed().stored.manifest;
         let now = self.store.process.environment.get_cluster_time().earliest;
         let Ok(map) = self.view.load_map() else { return Duration::ZERO };
         if self.get_pending_work() > PendingWork::None
-            || self.has_unsaved_usage()
+            || self.manifest.usage.has_unsaved_usage()
             // The signing key of a hold can be removed at any time.
             || manifest.version_holds.iter().any(|hold| hold.expiration_time > now)
         {
@@ -91,7 +87,7 @@ impl Attachment {
         let sweep_delay = objects.sweeps.get_due_time() - Instant::now();
         expiry_delay
             .into_iter()
-            .chain(self.compute_erasure_delay())
+            .chain(self.retention.compute_erasure_delay())
             .fold(sweep_delay, Duration::min)
     }
 
@@ -113,7 +109,8 @@ impl Attachment {
         let mut sweeps = objects.sweeps;
         // Only a sweep finds the objects that this attachment has not deleted.
         if is_interrupted || objects.needs_cleanup() {
-            let has_branches = !self.manifest.load().stored.manifest.branch_ids.is_empty();
+            let has_branches =
+                !self.manifest.peek_committed().stored.manifest.branch_ids.is_empty();
             let factor =
                 if has_branches && !is_interrupted { SHARED_LAYER_DELAY_FACTOR } else { 2 };
             sweeps.shorten_interval(factor * sweep_delay, &self.store.process.environment);
@@ -121,10 +118,10 @@ impl Attachment {
         let sweep_time = sweeps.has_early_sweep().then(|| sweeps.get_due_time());
 
         let (ended_period_index, erased_lsn) = self.maintenance.get_erasure_progress();
-        let current_period_index = self.get_erasure_period_index().unwrap_or(0);
+        let current_period_index = self.retention.get_erasure_period_index().unwrap_or(0);
         let erasure_period_index = ended_period_index.unwrap_or(current_period_index);
         let is_overdue = erasure_period_index != current_period_index;
-        let erasure_time = (self.compute_erasure_delay())
+        let erasure_time = (self.retention.compute_erasure_delay())
             .filter(|_| had_branch_point || erased_lsn < self.view.get_durable_lsn())
             .map(|delay| now + if is_overdue { sweep_delay } else { delay });
 

@@ -1,85 +1,85 @@
 //! One generation of one database on this server.
 //!
+//! An [`Attachment`] only builds its components, reports their state and shuts them down. They call it
+//! back in three cases: a failure, a full memory layer, and new layer files.
+//!
 //! Invariants:
 //! - An idle attachment has no task, timer or descriptor. Tasks are spawned when there is work,
 //!   always through the gate.
-//!
-//! Lock order: `applied`, then `admission` or `map_lock`. No synchronous lock is held across an
-//! await.
+//! - The view refuses requests before [`Attachment::is_active`] returns `false`.
 
 mod delegation;
 mod diagnostics;
 mod idleness;
-mod panic_backoff;
-mod services;
 mod shutdown;
-mod tasks;
 
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, AtomicU64, Ordering},
-};
+use std::sync::{Arc, OnceLock, Weak, atomic::Ordering};
 
-use arc_swap::ArcSwap;
 use pagestore_layer_store::LayerStore;
-use pagestore_lifecycle::TaskScope;
-use pagestore_types::{ApiError, DatabaseId, PageSize, UsageCounters};
-use parking_lot::Mutex;
+use pagestore_manifest::MAX_READ_PERIOD;
+use pagestore_types::{DatabaseId, Generation, OwnUsage, PageSize};
+use tokio::time::sleep_until;
 
 use self::shutdown::Shutdown;
 use crate::{
-    ingest::queue::{AdmissionState, AppliedState},
-    maintenance::scheduler::MaintenanceState,
+    context::DatabaseContext,
+    history::{
+        branch::Branches, page_listing::PageListings, pending_holds::PendingHolds,
+        retention::Retention, versions::VersionQueries,
+    },
+    ingest::{
+        backpressure::Backpressure, commit_digests::CommitDigests, commit_stream::CommitStreams,
+        flush::Flusher, queue::IngestQueue, resend::ResendChecker, writer::CommitWriter,
+    },
+    maintenance::scheduler::Maintenance,
+    metadata::{
+        limits::LimitEnforcer,
+        manifest_update::{CommittedManifest, ManifestWriter},
+        settings::Settings,
+    },
+    revocation::TokenRevocations,
+    services::AttachmentServices,
+    tasks::{Callback, TaskSupervisor},
     view::{DatabaseView, applier::LogApplier},
 };
 
-pub(crate) use crate::history::retention::expire_whole_files;
-pub use crate::history::versions::ChangeQuery;
-pub(crate) use crate::ingest::commit_digests::CommitDigests;
-pub use crate::ingest::commit_ticket::CommitTicket;
-pub use crate::ingest::writer::{PendingEpoch, WriterCondition};
-pub(crate) use crate::metadata::manifest_update::{CommittedManifest, get_coverage};
-pub use crate::metadata::revocation::{SigningKeyCheck, TokenPermit, TokenValidity};
 pub(crate) use idleness::{ATTACHMENT_BASE_BYTES, DeferredMaintenance, PendingWork};
-pub(crate) use services::AttachmentServices;
 pub(crate) use shutdown::ShutdownMode;
 
-/// The children of the store's root scope, in the order in which shutdown cancels them.
-pub(crate) struct Scopes {
-    pub(crate) maintenance: TaskScope,
-    pub(crate) ingest: TaskScope,
-    pub(crate) flush: TaskScope,
+/// One generation of a database that this server owns. Callers use its components directly.
+pub struct Attachment {
+    pub view: Arc<DatabaseView>,
+    pub limits: Arc<LimitEnforcer>,
+    pub settings: Arc<Settings>,
+    pub revocations: Arc<TokenRevocations>,
+
+    pub writer: CommitWriter,
+    pub streams: Arc<CommitStreams>,
+    pub backpressure: Arc<Backpressure>,
+    pub flusher: Arc<Flusher>,
+
+    pub versions: Arc<VersionQueries>,
+    pub listings: PageListings,
+    pub retention: Arc<Retention>,
+    pub branches: Arc<Branches>,
+
+    pub maintenance: Arc<Maintenance>,
+
+    pub(crate) store: Arc<LayerStore>,
+    pub(crate) manifest: Arc<ManifestWriter>,
+    pub(crate) pending_holds: Arc<PendingHolds>,
+    services: Arc<AttachmentServices>,
+    tasks: Arc<TaskSupervisor>,
+    queue: Arc<IngestQueue>,
+    start_time: tokio::time::Instant,
+    /// Set when shutdown begins.
+    shutdown: OnceLock<Shutdown>,
 }
 
-pub struct Attachment {
-    pub(crate) store: Arc<LayerStore>,
-    pub(crate) services: Arc<AttachmentServices>,
-    pub(crate) scopes: Scopes,
-    pub view: Arc<DatabaseView>,
-    pub(crate) admission: Mutex<AdmissionState>,
-    pub(crate) applied: Mutex<AppliedState>,
-    pub(crate) manifest: ArcSwap<CommittedManifest>,
-    /// Held from the choice of the next manifest until its layer map is published.
-    pub(crate) manifest_lock: tokio::sync::Mutex<()>,
-    pub(crate) flush_lock: tokio::sync::Mutex<()>,
-    pub(crate) history_update_queues: crate::history::retention::HistoryUpdateQueues,
-    pub(crate) pending_holds: crate::history::pending_holds::PendingHolds,
-    /// Held by a listing that sorts the pages of large memory layers.
-    pub(crate) listing_lock: tokio::sync::Mutex<()>,
-    pub(crate) is_flush_scheduled: AtomicBool,
-    pub(crate) maintenance: MaintenanceState,
-    pub(crate) reference_searches: crate::history::branch::ReferenceSearchSchedule,
-    pub(crate) recent_branch_points: crate::history::branch::RecentBranchPoints,
-    /// Set when shutdown begins.
-    pub(crate) shutdown: OnceLock<Shutdown>,
-    pub(crate) last_error: Mutex<Option<String>>,
-    /// The usage of earlier attachments.
-    pub(crate) initial_usage: UsageCounters,
-    /// For how long the usage that no manifest has is known to have been large.
-    pub(crate) unsaved_usage_age_ms: AtomicU64,
-    pub(crate) limits: crate::metadata::limits::LimitState,
-    pub(crate) start_time: tokio::time::Instant,
-    pub(crate) token_permits: crate::metadata::revocation::TokenPermits,
+/// The engine keeps an attachment until its shutdown has finished, so only stuck tasks find it dropped.
+fn create_callback(attachment: &Weak<Attachment>, call: fn(Arc<Attachment>)) -> Callback {
+    let attachment = attachment.clone();
+    Box::new(move || attachment.upgrade().into_iter().for_each(call))
 }
 
 impl Attachment {
@@ -91,42 +91,78 @@ impl Attachment {
         applier: LogApplier,
         digests: CommitDigests,
     ) -> Arc<Self> {
-        let manifest = &committed.stored.manifest;
         let view = applier.get_view().clone();
         view.start_sampling();
-        let durable = view.get_durable_state();
-        let scopes = Scopes {
-            maintenance: store.scope.create_child(),
-            ingest: store.scope.create_child(),
-            flush: store.scope.create_child(),
-        };
         services.active_count.fetch_add(1, Ordering::Relaxed);
-        let attachment = Arc::new(Self {
-            initial_usage: manifest.usage,
-            unsaved_usage_age_ms: AtomicU64::new(0),
-            limits: Default::default(),
-            start_time: tokio::time::Instant::now(),
-            token_permits: Default::default(),
-            services,
-            scopes,
-            view,
-            admission: Mutex::new(AdmissionState::new(&store, &durable, digests)),
-            applied: Mutex::new(AppliedState::new(applier)),
-            maintenance: MaintenanceState::new(manifest),
-            reference_searches: Default::default(),
-            recent_branch_points: Default::default(),
-            manifest: ArcSwap::from_pointee(committed),
-            manifest_lock: tokio::sync::Mutex::new(()),
-            flush_lock: tokio::sync::Mutex::new(()),
-            history_update_queues: Default::default(),
-            pending_holds: Default::default(),
-            listing_lock: tokio::sync::Mutex::new(()),
-            is_flush_scheduled: AtomicBool::new(false),
-            shutdown: OnceLock::new(),
-            last_error: Mutex::new(None),
-            store,
+        let attachment = Arc::new_cyclic(|attachment| {
+            let abandon =
+                create_callback(attachment, |it| _ = it.start_shutdown(ShutdownMode::Abandon));
+            let schedule_flush = create_callback(attachment, |it| it.flusher.schedule_flush());
+            let handle_new_layers =
+                create_callback(attachment, |it| it.maintenance.handle_new_layers());
+            let tasks = TaskSupervisor::new(store.clone(), view.clone(), services.clone(), abandon);
+            let context = DatabaseContext { store, view, tasks, services };
+            let manifest = ManifestWriter::new(&context, committed);
+            let limits = LimitEnforcer::new(&context, &manifest);
+            let settings = Settings::new(&context, &manifest, &limits);
+
+            let queue = IngestQueue::new(&context, &manifest, applier, digests, schedule_flush);
+            let backpressure = Backpressure::new(&context, &limits, &queue);
+            let flusher = Flusher::new(&context, &manifest, &queue, handle_new_layers);
+            let resends = ResendChecker::new(&context, &queue, &flusher);
+            let writer = CommitWriter::new(&context, &limits, &queue, &backpressure, &resends);
+            let streams = CommitStreams::new(
+                &context,
+                &manifest,
+                &limits,
+                &queue,
+                &backpressure,
+                &flusher,
+                &resends,
+            );
+            let revocations = TokenRevocations::new(&context, &manifest, &settings, &queue);
+
+            let versions = VersionQueries::new(&context, &manifest, &limits);
+            let listings = PageListings::new(&context, &manifest, &queue);
+            let pending_holds = PendingHolds::new(&context, &manifest);
+            let retention =
+                Retention::new(&context, &manifest, &settings, &flusher, &versions, &pending_holds);
+            let branches = Branches::new(&context, &manifest, &flusher, &versions);
+            let maintenance = Maintenance::new(
+                &context,
+                &manifest,
+                &flusher,
+                &retention,
+                &backpressure,
+                &branches,
+            );
+
+            let DatabaseContext { store, view, tasks, services } = context;
+            Self {
+                versions,
+                listings,
+                pending_holds,
+                retention,
+                branches,
+                maintenance,
+                start_time: tokio::time::Instant::now(),
+                services,
+                view,
+                shutdown: OnceLock::new(),
+                store,
+                limits,
+                settings,
+                writer,
+                streams,
+                backpressure,
+                flusher,
+                revocations,
+                tasks,
+                manifest,
+                queue,
+            }
         });
-        attachment.refresh_limits();
+        attachment.limits.refresh_limits();
         attachment
     }
 
@@ -150,11 +186,20 @@ impl Attachment {
         self.shutdown.get().is_none()
     }
 
-    pub(crate) fn record_background_error(&self, activity: &str, error: &ApiError) {
-        if self.is_active() {
-            tracing::warn!(database_id = %self.get_id(), %error, "{activity} failed");
-            self.store.counters.background_errors.add(1);
-            *self.last_error.lock() = Some(format!("{activity}: {error}"));
+    pub fn get_generation(&self) -> Generation {
+        self.store.generation
+    }
+
+    /// Returns `None` after the shutdown.
+    pub fn get_usage(&self) -> Option<OwnUsage> {
+        self.manifest.usage.compute_usage(&self.manifest.peek_committed().stored.manifest)
+    }
+
+    /// Returns once the source of a move, which knows no later revocation, serves no more reads. Its
+    /// read period began before this attachment.
+    pub async fn wait_for_earlier_read_periods(&self) {
+        if self.get_generation() > Generation::ZERO.next() {
+            sleep_until(self.get_start_time() + MAX_READ_PERIOD).await;
         }
     }
 }

@@ -43,8 +43,6 @@ use crate::{
     view::{DatabaseView, durable_state::DurableState},
 };
 
-const INGEST_TIMEOUT: Duration = Duration::from_secs(3);
-const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(11);
 /// A slow or stuck release gives up its permit after this long, so that it delays no other.
 const RELEASE_PERMIT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -140,7 +138,7 @@ impl Attachment {
     }
 
     pub(crate) fn has_large_final_flush(&self) -> bool {
-        self.admission.lock().memory.get_byte_count() > MAX_FOREGROUND_FLUSH_BYTES
+        self.queue.get_unflushed_bytes() > MAX_FOREGROUND_FLUSH_BYTES
     }
 
     /// Waits for step 4 and the read period of a shutdown that has begun. Returns its mode if step 4
@@ -191,9 +189,9 @@ impl Attachment {
         let Shutdown { mode, progress, .. } = self.get_shutdown();
         let (store, database_id) = (&self.store, self.get_id());
         self.view.get_request_scope().cancel();
-        self.scopes.maintenance.cancel();
-        let frozen = self.close_ingest(matches!(mode, ShutdownMode::Release { .. })).await;
-        self.scopes.flush.cancel();
+        self.tasks.scopes.maintenance.cancel();
+        let frozen = self.queue.close_ingest(matches!(mode, ShutdownMode::Release { .. })).await;
+        self.tasks.scopes.flush.cancel();
 
         // After a panic in step 4, the remaining steps must still run.
         let handover = AssertUnwindSafe(self.hand_over(mode, frozen)).catch_unwind();
@@ -209,7 +207,7 @@ impl Attachment {
             Ok(()) => self.services.log.mark_covered(database_id, store.generation, Coverage::All),
             Err(error) => {
                 tracing::warn!(%database_id, %error, "shutting down without a handover");
-                let version = self.manifest.load().stored.manifest.version;
+                let version = self.manifest.peek_committed().stored.manifest.version;
                 self.services.failures.manifest_versions.lock().insert(database_id, version);
             }
         }
@@ -229,35 +227,9 @@ impl Attachment {
             store.counters.stuck_shutdowns.add(1);
         }
         self.view.drop_map();
-        self.admission.lock().memory.release_bytes(u64::MAX);
+        self.queue.release_unflushed_bytes(u64::MAX);
         store.dispose_of_directory(keeps_local_files).await;
         store.counters.shutdowns.add(1);
-    }
-
-    /// Step 3. Returns the state at the final freeze, or `None` if a commit is stuck half applied.
-    async fn close_ingest(self: &Arc<Self>, waits_for_commits: bool) -> Option<DurableState> {
-        let barrier = {
-            let mut admission = self.admission.lock();
-            admission.is_closed = true;
-            self.enqueue(&mut admission, None)
-        };
-        if waits_for_commits {
-            let _ = timeout(INGEST_TIMEOUT, barrier).await;
-        }
-        let final_freeze = async {
-            loop {
-                if let Some(mut applied) = self.applied.try_lock() {
-                    applied.is_closed = true;
-                    applied.freeze_layer();
-                    return applied.frozen.clone();
-                }
-                sleep(Duration::from_millis(1)).await;
-            }
-        };
-        let frozen = timeout(APPLY_TIMEOUT, final_freeze).await.ok();
-        self.admission.lock().refuse_queued_entries();
-        self.scopes.ingest.cancel();
-        frozen
     }
 
     /// Step 4.
@@ -302,7 +274,7 @@ impl Attachment {
     /// Waits for the memory of the files that the final flush buffers. They are a copy of the memory
     /// layers, which after a store outage are too large to be copied all at once.
     async fn acquire_final_flush_memory(&self) -> Permit {
-        let unflushed_bytes = self.admission.lock().memory.get_byte_count();
+        let unflushed_bytes = self.queue.get_unflushed_bytes();
         let byte_count = unflushed_bytes.min(self.store.config.get_max_buffered_file_bytes());
         let consumer = self.store.get_consumer(Priority::Handover);
         let (pool, reserve) = (&self.store.memory, &self.services.final_flush_reserve);
@@ -338,7 +310,7 @@ impl Attachment {
         store.reach_failpoint("shutdown.before_final_flush").await?;
         let has_refused_commit = self.get_admitted_lsn() > frozen.commit.lsn;
         let mut may_have_orphans = store.may_leave_objects(map) || has_refused_commit;
-        let mut current = self.manifest.load().stored.clone();
+        let mut current = self.manifest.peek_committed().stored.clone();
         let (mut flushed, mut memory) = (None, Some(memory));
         while current.manifest.is_owned_in(store.generation) {
             let start_lsn = current.manifest.flushed.lsn;
@@ -361,14 +333,14 @@ impl Attachment {
                 // generation. Only layers of an earlier generation prove no manifest out of date.
                 manifest.generation = store.generation.next().next();
             }
-            self.record_usage(&mut manifest);
+            self.manifest.usage.record_usage(&mut manifest);
             // The CAS of a streamed commit may have landed without having been published here.
             if frozen.commit.lsn > start_lsn {
                 manifest.flushed = frozen.commit;
             }
             manifest.writer_epochs.clone_from(&frozen.writer_epochs);
-            self.store_digests(&mut manifest);
-            self.store_pending_holds(&mut manifest);
+            self.queue.store_digests(&mut manifest);
+            self.pending_holds.store_pending_holds(&mut manifest);
             // A failed upload of the final flush has scheduled a sweep, which the successor inherits.
             may_have_orphans |= store.objects.lock().sweeps.has_early_sweep();
             manifest.may_have_orphans |= may_have_orphans;

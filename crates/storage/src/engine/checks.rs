@@ -76,10 +76,10 @@ impl StorageEngine {
     fn check_attachment(&self, attachment: &Arc<Attachment>) -> usize {
         self.files.counters.attachment_checks.add(1);
         let (now, had_request) = (Instant::now(), attachment.store.activity.start_check());
-        attachment.check_maintenance();
-        attachment.refresh_limits();
-        attachment.check_unsaved_usage(SCAN_INTERVAL);
-        attachment.sample_rates(SCAN_INTERVAL);
+        attachment.maintenance.check_maintenance();
+        attachment.limits.refresh_limits();
+        attachment.manifest.check_unsaved_usage(SCAN_INTERVAL);
+        attachment.maintenance.check_cached_versions(SCAN_INTERVAL);
         let idle_duration = match had_request {
             true => Duration::ZERO,
             false => attachment.compute_idle_duration().min(MAX_CHECK_INTERVAL),

@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use super::checks::SCAN_INTERVAL;
-use crate::{Attachment, StorageEngine};
+use crate::StorageEngine;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -120,7 +120,7 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
 async fn start_flushes(engine: &StorageEngine) {
     let (layers, now) = (&engine.attachments.open_layers, Instant::now());
     for database_id in layers.list_overdue_databases(now) {
-        engine.get_attachment(database_id).inspect(Attachment::start_flush);
+        engine.get_attachment(database_id).inspect(|it| it.flusher.start_flush());
         consume_budget().await;
     }
     let (open_bytes, limit_bytes) = (
@@ -135,7 +135,7 @@ async fn start_flushes(engine: &StorageEngine) {
         if layers.get_byte_count() <= target_bytes {
             return;
         }
-        engine.get_attachment(database_id).inspect(Attachment::start_flush);
+        engine.get_attachment(database_id).inspect(|it| it.flusher.start_flush());
         consume_budget().await;
     }
 }

@@ -44,7 +44,6 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-pub use self::checks::DatabaseLoads;
 use self::{
     housekeeping::run_housekeeping,
     moves::Redirects,
@@ -52,10 +51,12 @@ use self::{
     takeover::{Takeover, create_not_found_error, create_not_owner_error},
 };
 use crate::{
-    Attachment, EngineStatistics, MemoryReservation, Result, SigningKeyCheck, StorageConfig,
-    attachment::{ATTACHMENT_BASE_BYTES, AttachmentServices, ShutdownMode},
+    Attachment, EngineStatistics, MemoryReservation, Result, StorageConfig,
+    attachment::{ATTACHMENT_BASE_BYTES, ShutdownMode},
+    services::{AttachmentServices, SigningKeyCheck},
 };
 
+pub use self::checks::DatabaseLoads;
 /// More concurrent attaches than sustain this rate are no faster, and their new connections delay the
 /// commit log. See `journal/fleet-runs.md`.
 const MAX_ATTACHES_PER_S: f64 = 8000.0;

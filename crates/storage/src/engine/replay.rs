@@ -16,7 +16,7 @@ use pagestore_types::{Commit, CommitHasher, CommitInfo, RecordBatch, Timestamp};
 
 use super::attempt_error::AttemptError;
 use crate::{
-    attachment::CommitDigests,
+    ingest::commit_digests::CommitDigests,
     view::{
         DatabaseView,
         applier::{DurableEntry, LogApplier},

@@ -34,9 +34,10 @@ use super::{
 };
 use crate::{
     AttachMode, Attachment, Result,
-    attachment::{
-        AttachmentServices, CommitDigests, CommittedManifest, expire_whole_files, get_coverage,
-    },
+    history::retention::expire_whole_files,
+    ingest::commit_digests::CommitDigests,
+    metadata::manifest_update::{CommittedManifest, get_coverage},
+    services::AttachmentServices,
     view::applier::LogApplier,
 };
 
@@ -314,10 +315,10 @@ impl Takeover {
             digests,
         );
         if may_have_lost_holds {
-            attachment.start_hold_resend_period();
+            attachment.pending_holds.start_hold_resend_period();
         }
-        attachment.load_resend_period();
-        attachment.start_generation_copy();
+        attachment.pending_holds.load_resend_period();
+        attachment.manifest.start_generation_copy();
         Ok(attachment)
     }
 

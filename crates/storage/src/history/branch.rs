@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use pagestore_layer_store::{FLUSH_TASK, Priority};
+use pagestore_layer_store::{FLUSH_TASK, LayerStore, Priority};
 use pagestore_manifest::{
     BranchReferences, MAX_BRANCH_COUNT, Manifest, NewDatabase, create_derived_manifest,
 };
@@ -24,8 +24,18 @@ use pagestore_types::{
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::versions::VersionQueries;
 use crate::{
-    Result, attachment::Attachment, ingest::flush::FlushTarget, view::read::create_expired_error,
+    Result,
+    context::DatabaseContext,
+    ingest::{
+        flush::{FlushTarget, Flusher},
+        writer::generate_epoch_above,
+    },
+    metadata::{manifest_update::ManifestWriter, ownership::confirm_durable_state},
+    services::AttachmentServices,
+    tasks::TaskSupervisor,
+    view::{DatabaseView, read::create_expired_error},
 };
 
 /// It exceeds the time between two attempts of the controller.
@@ -41,7 +51,7 @@ struct BranchPoint {
 /// The creations that have needed a flush, with the time of their last attempt. A retry must not flush
 /// later commits: with a slow flush, every attempt would outlast the timeout of its caller.
 #[derive(Default)]
-pub(crate) struct RecentBranchPoints(Mutex<BTreeMap<DatabaseId, (BranchPoint, Instant)>>);
+struct RecentBranchPoints(Mutex<BTreeMap<DatabaseId, (BranchPoint, Instant)>>);
 
 impl RecentBranchPoints {
     fn get_point(&self, branch_id: DatabaseId) -> Option<BranchPoint> {
@@ -70,12 +80,48 @@ impl ReferenceSearchSchedule {
         *self.earliest_time.lock() = Some(Instant::now() + delay);
     }
 
-    fn is_allowed(&self) -> bool {
+    pub fn has_new_branch(&self) -> bool {
+        self.has_new_branch.load(Ordering::Relaxed)
+    }
+
+    pub fn is_allowed(&self) -> bool {
         self.earliest_time.lock().is_none_or(|time| time <= Instant::now())
     }
 }
 
-impl Attachment {
+/// The branches of one database.
+pub struct Branches {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    tasks: Arc<TaskSupervisor>,
+    services: Arc<AttachmentServices>,
+    manifest: Arc<ManifestWriter>,
+    flusher: Arc<Flusher>,
+    versions: Arc<VersionQueries>,
+    reference_searches: ReferenceSearchSchedule,
+    recent_branch_points: RecentBranchPoints,
+}
+
+impl Branches {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        manifest: &Arc<ManifestWriter>,
+        flusher: &Arc<Flusher>,
+        versions: &Arc<VersionQueries>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            tasks: context.tasks.clone(),
+            services: context.services.clone(),
+            manifest: manifest.clone(),
+            flusher: flusher.clone(),
+            versions: versions.clone(),
+            reference_searches: Default::default(),
+            recent_branch_points: Default::default(),
+        })
+    }
+
     /// Stores the first manifest of `branch_id`, for `server` to attach, unless it has one. Without a
     /// `query`, the branch has every commit that was acknowledged before the first call for `branch_id`.
     pub async fn create_branch(
@@ -94,43 +140,31 @@ impl Attachment {
             (None, None) => BranchPoint::default(),
         };
         let flush = async {
-            let lsn = point.commit.map_or(self.get_durable_lsn(), |commit| commit.lsn);
+            let lsn = point.commit.map_or(self.view.get_durable_lsn(), |commit| commit.lsn);
             if lsn <= self.view.load_map()?.flushed.lsn {
                 return Ok(());
             }
             self.recent_branch_points.record_attempt(branch_id, point.clone());
-            self.flush_to_target(point.flush_target.clone()).await
+            self.flusher.flush_to_target(point.flush_target.clone()).await
         };
         // The CAS that adds the id also proves that no other server had attached the database.
         tokio::try_join!(biased; self.add_branch_id(branch_id), flush)?;
 
-        let epoch = self.generate_first_epoch(self.view.get_durable_state().get_writer_epoch());
+        let epoch = generate_epoch_above(
+            &self.store.process.environment,
+            self.view.get_durable_state().get_writer_epoch(),
+        );
         let branch = NewDatabase { id: branch_id, server, epoch };
         let task = self.clone().store_branch_manifest(branch, point.commit);
-        self.run_task(&self.scopes.maintenance, Priority::Handover, FLUSH_TASK, task).await
-    }
-
-    pub fn get_name_version(&self) -> u64 {
-        self.manifest.load().stored.manifest.name_version
-    }
-
-    /// Makes clients stop trusting a name that they have looked up at a lower `name_version`.
-    pub async fn raise_name_version(self: &Arc<Self>, name_version: u64) -> Result<()> {
-        self.view.ensure_active()?;
-        self.update_settings(move |manifest| {
-            manifest.name_version = manifest.name_version.max(name_version);
-            Ok(())
-        })
-        .await?;
-        let attachment = self.clone();
-        let copy = async move { attachment.store_current_copy(Priority::Foreground).await };
-        self.run_task(&self.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy).await
+        self.tasks
+            .run_task(&self.tasks.scopes.maintenance, Priority::Handover, FLUSH_TASK, task)
+            .await
     }
 
     async fn select_branch_commit(&self, query: VersionQuery) -> Result<CommitInfo> {
         if let VersionQuery::Lsn(lsn) = query
-            && lsn > self.get_durable_lsn()
-            && lsn > self.confirm_durable_state().await?.commit.lsn
+            && lsn > self.view.get_durable_lsn()
+            && lsn > confirm_durable_state(&self.view, &self.services.log).await?.commit.lsn
         {
             return Err(self.view.create_not_durable_error(lsn));
         }
@@ -138,7 +172,7 @@ impl Attachment {
             |commit: CommitInfo| commit.lsn == Lsn::ZERO && matches!(query, VersionQuery::Time(_));
         let mut commit = self.view.search_version(query).await?;
         if is_before_first_commit(commit) {
-            commit = self.find_version(query).await?;
+            commit = self.versions.find_version(query).await?;
         }
         if is_before_first_commit(commit) {
             return Err(ApiError::lsn_expired("the requested time is before the first commit"));
@@ -160,9 +194,12 @@ impl Attachment {
             }
             *search_time = Some(Instant::now());
         }
-        let attachment = self.clone();
-        let search = async move { attachment.find_branch_references().await };
-        match self.run_task(&self.scopes.maintenance, Priority::Compaction, "branch", search).await
+        let branches = self.clone();
+        let search = async move { branches.find_branch_references().await };
+        match self
+            .tasks
+            .run_task(&self.tasks.scopes.maintenance, Priority::Compaction, "branch", search)
+            .await
         {
             Err(error) if error.is_retryable() => Err(error),
             _ => self.store_branch_id(branch_id).await,
@@ -170,7 +207,7 @@ impl Attachment {
     }
 
     async fn store_branch_id(self: &Arc<Self>, branch_id: DatabaseId) -> Result<()> {
-        let attachment = self.clone();
+        let branches = self.clone();
         let add_id = move |manifest: &mut Manifest| {
             manifest.branch_ids.insert(branch_id);
             if manifest.branch_ids.len() > MAX_BRANCH_COUNT {
@@ -180,13 +217,16 @@ impl Attachment {
             Ok(())
         };
         let update = async move {
-            let outcome = attachment
+            let outcome = branches
+                .manifest
                 .update_manifest(Priority::Foreground, Vec::new(), Vec::new(), add_id)
                 .await;
-            attachment.reference_searches.has_new_branch.store(true, Ordering::Relaxed);
+            branches.reference_searches.has_new_branch.store(true, Ordering::Relaxed);
             outcome
         };
-        self.run_task(&self.scopes.maintenance, Priority::Foreground, "branch", update).await
+        self.tasks
+            .run_task(&self.tasks.scopes.maintenance, Priority::Foreground, "branch", update)
+            .await
     }
 
     async fn store_branch_manifest(
@@ -202,33 +242,17 @@ impl Attachment {
             }
             let layers = map.list_version_files(commit.lsn);
             let descriptors = layers.iter().map(|layer| &layer.descriptor);
-            self.manifest.load().stored.manifest.create_branch(branch, commit, descriptors)
+            self.manifest.peek_committed().stored.manifest.create_branch(
+                branch,
+                commit,
+                descriptors,
+            )
         };
         self.store.reach_failpoint("branch.before_manifest").await?;
         let (bucket, _guard) = self.store.enter_bucket(Priority::Handover, "create manifest")?;
         let creation = create_derived_manifest(bucket, manifest);
-        tokio::try_join!(biased; creation, self.store_current_copy(Priority::Handover)).map(drop)
-    }
-
-    /// Makes an attach notice a manifest that has lost a branch id or a name version by going back.
-    pub(crate) async fn store_current_copy(&self, priority: Priority) -> Result<()> {
-        self.store.store_manifest_copy(priority, &self.manifest.load_full().stored.manifest).await
-    }
-
-    /// Like [`Self::store_current_copy`], and leaves no older copy from which a recovery could take the
-    /// previous settings.
-    pub(crate) async fn replace_copies(&self, priority: Priority) -> Result<()> {
-        self.store_current_copy(priority).await?;
-        self.store.discard_obsolete_copies(priority).await
-    }
-
-    /// Returns whether objects are waiting for their deletion, and it may be tried now.
-    pub(crate) fn is_deletion_due(&self) -> bool {
-        let searches = &self.reference_searches;
-        let objects = self.store.objects.lock();
-        let has_work = searches.has_new_branch.load(Ordering::Relaxed) || objects.needs_cleanup();
-        has_work
-            && (searches.is_allowed() || self.manifest.load().stored.manifest.branch_ids.is_empty())
+        tokio::try_join!(biased; creation, self.manifest.store_current_copy(Priority::Handover))
+            .map(drop)
     }
 
     /// Returns references that include every layer which was dropped before this call and is still
@@ -237,7 +261,7 @@ impl Attachment {
         let (searches, min_delay) =
             (&self.reference_searches, self.store.config.orphan_sweep_delay);
         searches.has_new_branch.store(false, Ordering::Relaxed);
-        let committed = self.manifest.load_full();
+        let committed = self.manifest.load_committed();
         if committed.stored.manifest.branch_ids.is_empty() {
             return Ok(BranchReferences::default());
         }
@@ -248,11 +272,16 @@ impl Attachment {
             BranchReferences::load(bucket, &committed.stored.manifest).await?
         };
         searches.set_delay(references.repetition_delay.max(min_delay));
-        self.update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
-            manifest.branch_ids.retain(|id| !references.purged_branch_ids.contains(id));
-            Ok(())
-        })
-        .await?;
+        self.manifest
+            .update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
+                manifest.branch_ids.retain(|id| !references.purged_branch_ids.contains(id));
+                Ok(())
+            })
+            .await?;
         Ok(references)
+    }
+
+    pub(crate) fn get_search_schedule(&self) -> &ReferenceSearchSchedule {
+        &self.reference_searches
     }
 }

@@ -3,14 +3,20 @@
 //! The indexes of the layers name every page that was ever written. If the caller cannot read all of
 //! that history, the pages are read too, and the result depends only on the version that it lists.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pagestore_layer_store::{BlockProvider, CacheProvider};
+use pagestore_layer_store::{BlockProvider, CacheProvider, LayerStore};
 use pagestore_types::{ErrorCode, Lsn, VersionQuery, WrittenPages};
 use tokio::time::Instant;
 
-use crate::{Result, attachment::Attachment, view::read::create_expired_error};
+use crate::{
+    Result,
+    context::DatabaseContext,
+    ingest::queue::IngestQueue,
+    metadata::manifest_update::ManifestWriter,
+    view::{DatabaseView, read::create_expired_error},
+};
 
 /// A database with more unflushed bytes runs one search at a time.
 const MAX_UNLOCKED_LISTING_BYTES: u64 = 256 << 10;
@@ -27,7 +33,31 @@ fn round_end_page(first_page: u64, end_page: u64) -> u64 {
     end_page >> bit_index << bit_index
 }
 
-impl Attachment {
+/// Runs the listings of one database.
+pub struct PageListings {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    manifest: Arc<ManifestWriter>,
+    queue: Arc<IngestQueue>,
+    /// Held by a listing that sorts the pages of large memory layers.
+    listing_lock: tokio::sync::Mutex<()>,
+}
+
+impl PageListings {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        manifest: &Arc<ManifestWriter>,
+        queue: &Arc<IngestQueue>,
+    ) -> Self {
+        Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            manifest: manifest.clone(),
+            queue: queue.clone(),
+            listing_lock: Default::default(),
+        }
+    }
+
     /// Returns the next pages from `first_page` on that may have content at the durable `lsn`.
     pub async fn list_written_pages(&self, first_page: u64, lsn: Lsn) -> Result<WrittenPages> {
         self.list_readable_pages(first_page, lsn, Lsn::ZERO).await
@@ -40,7 +70,7 @@ impl Attachment {
         lsn: Lsn,
         hidden_lsn: Lsn,
     ) -> Result<WrittenPages> {
-        let is_branch = self.manifest.load().stored.manifest.branch_point.is_some();
+        let is_branch = self.manifest.peek_committed().stored.manifest.branch_point.is_some();
         match is_branch || hidden_lsn > Lsn::ZERO {
             true => self.list_nonzero_pages(first_page, lsn).await,
             false => self.search_written_pages(first_page, lsn).await,
@@ -50,11 +80,11 @@ impl Attachment {
     /// The ranges of the result are empty only if its `end_page` is `u64::MAX`.
     async fn search_written_pages(&self, mut first_page: u64, lsn: Lsn) -> Result<WrittenPages> {
         self.view.ensure_active()?;
-        if lsn > self.get_durable_lsn() {
+        if lsn > self.view.get_durable_lsn() {
             return Err(self.view.create_not_durable_error(lsn));
         }
         // A search copies the page numbers of a memory layer, a fraction of what that is charged.
-        let _guard = if self.admission.lock().memory.get_byte_count() > MAX_UNLOCKED_LISTING_BYTES {
+        let _guard = if self.queue.get_unflushed_bytes() > MAX_UNLOCKED_LISTING_BYTES {
             self.view.wait_while_active(self.listing_lock.lock(), Duration::MAX).await?
         } else {
             None

@@ -5,18 +5,26 @@
 //! A release stores them. An attachment that ends without one loses them, so the next one expires
 //! nothing until their clients have had the time to send them again.
 
-use std::{sync::OnceLock, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
+use pagestore_layer_store::LayerStore;
 use pagestore_manifest::{Manifest, VersionHold};
-use pagestore_types::{Lsn, Timestamp};
+use pagestore_types::{ApiError, Lsn, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    attachment::{Attachment, TokenValidity},
-    history::retention::get_max_hold_count,
+    Result,
+    context::DatabaseContext,
+    metadata::{manifest_update::ManifestWriter, tokens::TokenValidity},
+    view::read::create_expired_error,
 };
 
+/// The limit for database tokens. The admin token has as many again, which they cannot take.
+const MAX_VERSION_HOLD_COUNT: usize = 64;
 const HOLD_RESEND_PERIOD: Duration = Duration::from_secs(10);
 /// The resolution of the store's clock, by which the cluster time of a server can shift.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
@@ -37,14 +45,6 @@ struct State {
     last_request_number: u64,
 }
 
-#[derive(Default)]
-pub(crate) struct PendingHolds {
-    state: Mutex<State>,
-    resend_deadline: OnceLock<Instant>,
-    /// By this time, the hold that continues the previous attachment's suspension has ended.
-    stored_deadline: OnceLock<Instant>,
-}
-
 #[derive(Clone, Copy)]
 pub(crate) struct HoldRequest {
     hold_id: u64,
@@ -53,31 +53,67 @@ pub(crate) struct HoldRequest {
     entry_number: Option<u64>,
 }
 
+fn get_max_hold_count(token: Option<TokenValidity>) -> usize {
+    if token.is_some() { MAX_VERSION_HOLD_COUNT } else { 2 * MAX_VERSION_HOLD_COUNT }
+}
+
+/// Replaces the hold with the same id. After an error, `manifest` has lost no unexpired hold.
+pub(super) fn insert_hold(
+    manifest: &mut Manifest,
+    hold: VersionHold,
+    token: Option<TokenValidity>,
+    now: Timestamp,
+) -> Result<()> {
+    if hold.lsn < manifest.oldest_lsn {
+        return Err(create_expired_error(hold.lsn, manifest.oldest_lsn));
+    }
+    let is_kept = |other: &VersionHold| other.id != hold.id && other.expiration_time > now;
+    let (reserved_id, max_count) = (manifest.get_undelete_hold_id(), get_max_hold_count(token));
+    let others = manifest.version_holds.iter().filter(|it| is_kept(it) && it.id != reserved_id);
+    if others.count() >= max_count {
+        let message = format!("the database has the limit of {max_count} version holds");
+        return Err(ApiError::throttled(message));
+    }
+    manifest.retain_holds(is_kept);
+    manifest.version_holds.push(hold);
+    if let Some(token) = token {
+        manifest.hold_token_generations.insert(hold.id, token.generation);
+        manifest.hold_signing_key_ids.extend(token.signing_key_id.map(|id| (hold.id, id)));
+    }
+    Ok(())
+}
+
 fn merge_holds(hold: VersionHold, other: VersionHold) -> VersionHold {
     let expiration_time = hold.expiration_time.max(other.expiration_time);
     VersionHold { lsn: hold.lsn.min(other.lsn), expiration_time, ..hold }
 }
 
-impl PendingHolds {
-    /// A stored request supersedes those that arrived before it. A refused one withdraws only itself.
-    pub(crate) fn finish_request(&self, request: HoldRequest, is_stored: bool) {
-        self.state.lock().holds.retain_mut(|entry| {
-            entry.request_count -=
-                u64::from(request.entry_number == Some(entry.first_request_number));
-            let is_superseded = is_stored
-                && entry.hold.id == request.hold_id
-                && entry.last_request_number <= request.number;
-            entry.request_count > 0 && !is_superseded
-        });
-    }
+/// The holds of one database that the manifest may lack.
+pub(crate) struct PendingHolds {
+    store: Arc<LayerStore>,
+    manifest: Arc<ManifestWriter>,
+    state: Mutex<State>,
+    resend_deadline: OnceLock<Instant>,
+    /// By this time, the hold that continues the previous attachment's suspension has ended.
+    stored_deadline: OnceLock<Instant>,
 }
 
-impl Attachment {
+impl PendingHolds {
+    pub(crate) fn new(context: &DatabaseContext, manifest: &Arc<ManifestWriter>) -> Arc<Self> {
+        Arc::new(Self {
+            store: context.store.clone(),
+            manifest: manifest.clone(),
+            state: Mutex::default(),
+            resend_deadline: OnceLock::new(),
+            stored_deadline: OnceLock::new(),
+        })
+    }
+
     fn is_hold_acceptable(&self, manifest: &Manifest, entry: &PendingHold, now: Timestamp) -> bool {
         entry.hold.expiration_time > now
             && entry.hold.lsn >= manifest.oldest_lsn
             && entry.hold.id != manifest.get_undelete_hold_id()
-            && self.check_token(manifest, entry.token).is_ok()
+            && self.manifest.check_token(manifest, entry.token).is_ok()
     }
 
     /// Makes `hold` pending, unless the request `is_release` or exceeds the limit on holds.
@@ -88,8 +124,8 @@ impl Attachment {
         is_release: bool,
         now: Timestamp,
     ) -> HoldRequest {
-        let manifest = &self.manifest.load().stored.manifest;
-        let State { holds, last_request_number } = &mut *self.pending_holds.state.lock();
+        let manifest = &self.manifest.peek_committed().stored.manifest;
+        let State { holds, last_request_number } = &mut *self.state.lock();
         *last_request_number += 1;
         let number = *last_request_number;
         let mut request = HoldRequest { hold_id: hold.id, number, entry_number: None };
@@ -118,7 +154,7 @@ impl Attachment {
 
     /// Returns the lowest LSN that a hold which is not stored may need, or `Lsn::MAX`.
     pub(crate) fn get_pending_held_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
-        if self.pending_holds.resend_deadline.get().is_some_and(|&end| Instant::now() < end) {
+        if self.resend_deadline.get().is_some_and(|&end| Instant::now() < end) {
             return manifest.oldest_lsn;
         }
         self.get_lowest_requested_lsn(manifest, now)
@@ -126,7 +162,7 @@ impl Attachment {
 
     /// Returns the lowest LSN of the pending holds that this attachment has received, or `Lsn::MAX`.
     pub(crate) fn get_lowest_requested_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
-        let state = self.pending_holds.state.lock();
+        let state = self.state.lock();
         let entries = state.holds.iter().filter(|it| self.is_hold_acceptable(manifest, it, now));
         entries.map(|entry| entry.hold.lsn).min().unwrap_or(Lsn::MAX)
     }
@@ -135,7 +171,7 @@ impl Attachment {
     pub(crate) fn store_pending_holds(&self, manifest: &mut Manifest) {
         let now = self.store.process.environment.get_cluster_time().earliest;
         self.store_resend_period(manifest, now);
-        for entry in &self.pending_holds.state.lock().holds {
+        for entry in &self.state.lock().holds {
             if !self.is_hold_acceptable(manifest, entry, now) {
                 continue;
             }
@@ -144,14 +180,14 @@ impl Attachment {
             match manifest.version_holds.iter_mut().find(is_same) {
                 Some(stored) => *stored = merge_holds(*stored, entry.hold),
                 // Its request would also have been refused at the limit on holds.
-                None => _ = self.insert_hold(manifest, entry.hold, entry.token, now),
+                None => _ = insert_hold(manifest, entry.hold, entry.token, now),
             }
         }
     }
 
     /// Continues the suspension in the next attachment, as the hold that stands for the retention.
     fn store_resend_period(&self, manifest: &mut Manifest, now: Timestamp) {
-        let deadline = self.pending_holds.resend_deadline.get();
+        let deadline = self.resend_deadline.get();
         let Some(duration) = deadline.and_then(|end| end.checked_duration_since(Instant::now()))
         else {
             return;
@@ -169,12 +205,12 @@ impl Attachment {
 
     /// Suspends the expiry of history, because the previous attachment may have lost pending holds.
     pub(crate) fn start_hold_resend_period(&self) {
-        self.pending_holds.resend_deadline.get_or_init(|| Instant::now() + HOLD_RESEND_PERIOD);
+        self.resend_deadline.get_or_init(|| Instant::now() + HOLD_RESEND_PERIOD);
     }
 
     /// Records the end of a suspension that the previous attachment has stored.
     pub(crate) fn load_resend_period(&self) {
-        let manifest = &self.manifest.load().stored.manifest;
+        let manifest = &self.manifest.peek_committed().stored.manifest;
         let now = self.store.process.environment.get_cluster_time().earliest;
         // A longer hold with this id is that of an undelete.
         let duration = (manifest.version_holds.iter())
@@ -182,17 +218,28 @@ impl Attachment {
             .map(|hold| Duration::from_micros(hold.expiration_time.0 - now.0))
             .filter(|&duration| duration <= HOLD_RESEND_PERIOD + 2 * MAX_CLOCK_ERROR);
         if let Some(duration) = duration {
-            _ = self.pending_holds.stored_deadline.set(Instant::now() + duration + MAX_CLOCK_ERROR);
+            _ = self.stored_deadline.set(Instant::now() + duration + MAX_CLOCK_ERROR);
         }
     }
 
     /// Waits for the end of either suspension, if the database has a retention.
     pub(crate) async fn wait_for_resent_holds(&self) {
-        let has_retention = self.manifest.load().stored.manifest.retention_s.is_some();
-        let PendingHolds { resend_deadline, stored_deadline, .. } = &self.pending_holds;
-        let deadline = resend_deadline.get().max(stored_deadline.get());
+        let has_retention = self.manifest.peek_committed().stored.manifest.retention_s.is_some();
+        let deadline = self.resend_deadline.get().max(self.stored_deadline.get());
         if let Some(&deadline) = deadline.filter(|_| has_retention) {
             sleep_until(deadline).await;
         }
+    }
+
+    /// A stored request supersedes those that arrived before it. A refused one withdraws only itself.
+    pub(crate) fn finish_request(&self, request: HoldRequest, is_stored: bool) {
+        self.state.lock().holds.retain_mut(|entry| {
+            entry.request_count -=
+                u64::from(request.entry_number == Some(entry.first_request_number));
+            let is_superseded = is_stored
+                && entry.hold.id == request.hold_id
+                && entry.last_request_number <= request.number;
+            entry.request_count > 0 && !is_superseded
+        });
     }
 }

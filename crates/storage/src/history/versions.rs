@@ -3,16 +3,20 @@
 //! An answer that depends on where the log ends is wrong if this server has lost the database, so
 //! it is first confirmed with the commit log (I2).
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use pagestore_types::{
-    ApiError, ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
-};
+use pagestore_layer_store::LayerStore;
+use pagestore_types::{ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery, WriterEpoch};
 
 use crate::{
     Result,
-    attachment::Attachment,
+    context::DatabaseContext,
+    metadata::{
+        limits::LimitEnforcer, manifest_update::ManifestWriter, ownership::confirm_durable_state,
+    },
+    services::AttachmentServices,
     view::{
+        DatabaseView,
         durable_state::DurableState,
         epoch_history::{has_version, may_have_forgotten},
     },
@@ -46,38 +50,46 @@ impl ChangeQuery {
     }
 }
 
-impl Attachment {
-    /// Returns the durable state, having confirmed that no other attachment had taken over when
-    /// this call began: the log was unsealed and this attachment active at some later time.
-    pub(crate) async fn confirm_durable_state(&self) -> Result<DurableState> {
-        self.view.ensure_active()?;
-        tokio::select! {
-            biased;
-            () = self.view.get_request_scope().cancelled() => {}
-            outcome = self.services.log.confirm_ownership() => outcome.map_err(|error| {
-                ApiError::unavailable(format!("cannot confirm the durable LSN: {error}"))
-            })?,
-        }
-        let state = self.view.get_durable_state();
-        self.view.ensure_active().map(|()| state)
+/// Answers the queries on the log of an owned database.
+pub struct VersionQueries {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    services: Arc<AttachmentServices>,
+    manifest: Arc<ManifestWriter>,
+    limits: Arc<LimitEnforcer>,
+}
+
+impl VersionQueries {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        manifest: &Arc<ManifestWriter>,
+        limits: &Arc<LimitEnforcer>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            services: context.services.clone(),
+            manifest: manifest.clone(),
+            limits: limits.clone(),
+        })
     }
 
     pub async fn get_status(&self) -> Result<DatabaseStatus> {
-        Ok(self.create_status(&self.confirm_durable_state().await?))
+        Ok(self.create_status(&confirm_durable_state(&self.view, &self.services.log).await?))
     }
 
     pub(crate) fn create_status(&self, durable: &DurableState) -> DatabaseStatus {
-        let manifest = &self.manifest.load().stored.manifest;
+        let manifest = &self.manifest.peek_committed().stored.manifest;
         DatabaseStatus {
-            id: self.get_id(),
+            id: self.store.database_id,
             generation: self.store.generation,
-            page_size: self.get_page_size(),
+            page_size: self.store.page_size,
             page_count: durable.commit.page_count,
             durable_lsn: durable.commit.lsn,
             oldest_lsn: manifest.oldest_lsn.min(durable.commit.lsn),
             retention_s: manifest.retention_s,
             retention_version: manifest.retention_version,
-            limits: self.get_limits(),
+            limits: self.limits.get_limits(),
             branch_point: manifest.branch_point,
             name_version: manifest.name_version,
             writer_epoch: durable.get_writer_epoch(),
@@ -87,8 +99,10 @@ impl Attachment {
     /// Returns the last durable commit at or before an LSN or a time.
     pub async fn find_version(&self, query: VersionQuery) -> Result<CommitInfo> {
         match query {
-            VersionQuery::Lsn(lsn) if lsn <= self.get_durable_lsn() => self.view.ensure_active()?,
-            _ => drop(self.confirm_durable_state().await?),
+            VersionQuery::Lsn(lsn) if lsn <= self.view.get_durable_lsn() => {
+                self.view.ensure_active()?
+            }
+            _ => drop(confirm_durable_state(&self.view, &self.services.log).await?),
         }
         self.view.search_version(query).await
     }
@@ -103,7 +117,7 @@ impl Attachment {
         // A former owner does not know later versions either, and must not report them as discarded.
         let is_start_unknown = query.is_start_unknown(&self.view.get_durable_state());
         if !query.may_lag || is_start_unknown {
-            self.confirm_durable_state().await?;
+            confirm_durable_state(&self.view, &self.services.log).await?;
         }
         self.view.ensure_active()?;
         let durable = self.view.get_durable_state();
@@ -130,7 +144,7 @@ impl Attachment {
         }
         let end = (durable.commit, writer_epoch);
         // Compaction can merge the last commits of a parent with those of its branch.
-        let branch_point = self.manifest.load().stored.manifest.branch_point;
+        let branch_point = self.manifest.peek_committed().stored.manifest.branch_point;
         let hidden_lsn = query.hidden_lsn.max(branch_point.map_or(Lsn::ZERO, |point| point.lsn));
         self.view.search_changes(map, (hidden_lsn, query.after_lsn), end).await
     }

@@ -6,8 +6,6 @@ use std::collections::VecDeque;
 use pagestore_manifest::Manifest;
 use pagestore_types::{CommitDigest, Lsn};
 
-use crate::attachment::Attachment;
-
 /// Each adds about 12 bytes to every write of the manifest.
 const FLUSHED_DIGEST_COUNT: usize = 256;
 
@@ -54,11 +52,5 @@ impl CommitDigests {
         self.trim_digests(manifest.flushed.lsn);
         let flushed_count = self.count_through(manifest.flushed.lsn);
         manifest.commit_digests = self.0.range(..flushed_count).copied().collect();
-    }
-}
-
-impl Attachment {
-    pub(crate) fn store_digests(&self, manifest: &mut Manifest) {
-        self.admission.lock().digests.store_digests(manifest);
     }
 }

@@ -17,151 +17,51 @@ use std::{
     time::Duration,
 };
 
-use futures::future::OptionFuture;
 use pagestore_layer_store::{
-    FLUSH_TASK, LargeCommit, Layer, MAX_STREAM_BYTES, OutputOptions, Priority, Uploader,
+    FLUSH_TASK, LargeCommit, Layer, LayerStore, MAX_STREAM_BYTES, OutputOptions, Priority, Uploader,
 };
 use pagestore_layers::MemoryLayer;
+use pagestore_manifest::Manifest;
 use pagestore_types::{
     ApiError, CommitDigest, CommitHasher, CommitHeader, CommitInfo, Lsn, MAX_STREAM_PART_BYTES,
     RecordBatch, StreamId, StreamState, WriterEpoch,
 };
 use tokio::{
-    sync::{Mutex, Notify, mpsc, watch},
+    sync::mpsc,
     time::{Instant, timeout},
 };
 
+use super::{
+    backpressure::Backpressure,
+    flush::Flusher,
+    queue::IngestQueue,
+    resend::ResendChecker,
+    stream_state::{CommitStream, create_part_refusal},
+};
 use crate::{
     Result,
-    attachment::Attachment,
+    context::DatabaseContext,
     ingest::{
-        queue::AdmissionState,
         resend::RecordComparison,
         stream_memory::{CHECK_INTERVAL, MIN_PART_BYTES, Part, Slice, StreamMemory},
     },
-    metadata::revocation::check_token_generation,
+    metadata::{
+        limits::LimitEnforcer, manifest_update::ManifestWriter, tokens::check_token_generation,
+    },
+    tasks::TaskSupervisor,
+    view::DatabaseView,
 };
 
 /// A stream is dropped if its next part does not arrive within this time.
 const PART_TIMEOUT: Duration = Duration::from_secs(60);
-/// A part waits this long for an earlier one that has not arrived. Otherwise the parts behind refused ones
-/// would fill the server's memory for waiting requests.
-const GAP_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_QUEUED_PART_COUNT: usize = 8;
 /// A request waits this long for the stream's task. The client then repeats it.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-
-pub(crate) struct CommitStream {
-    id: StreamId,
-    epoch: WriterEpoch,
-    header: CommitHeader,
-    /// That of the database token that has begun the stream.
-    token_generation: Option<u64>,
-    /// `None` follows the last part.
-    parts: mpsc::Sender<Option<Part>>,
-    progress: watch::Sender<Progress>,
-    /// Held while the next part waits for a slot of `parts` and for memory.
-    next_part_lock: Mutex<()>,
-    replacement_signal: Notify,
-}
-
-impl AdmissionState {
-    /// Ends the stream, which another write has superseded.
-    #[inline]
-    pub(crate) fn end_stream(&mut self) {
-        if let Some(stream) = self.stream.take() {
-            stream.replacement_signal.notify_one();
-        }
-    }
-
-    pub(crate) fn end_revoked_streams(&mut self, token_generation: u64) {
-        let is_revoked = |stream: &mut Arc<CommitStream>| {
-            stream.token_generation.is_some_and(|generation| generation < token_generation)
-        };
-        for slot in [&mut self.stream, &mut self.resent_stream] {
-            slot.take_if(is_revoked).inspect(|stream| stream.replacement_signal.notify_one());
-        }
-    }
-
-    pub(crate) fn has_open_stream(&self) -> bool {
-        let mut streams = self.stream.iter().chain(&self.resent_stream);
-        streams.any(|stream| stream.progress.borrow().outcome.is_none())
-    }
-
-    fn end_resent_stream(&mut self) {
-        if let Some(stream) = self.resent_stream.take() {
-            stream.replacement_signal.notify_one();
-        }
-    }
-}
 
 /// What the task of a resent stream needs to know of the stored commit.
 struct StoredCommit {
     digest: Option<CommitDigest>,
     durable_lsn: Lsn,
-}
-
-#[derive(Default)]
-struct Progress {
-    part_count: u64,
-    is_complete: bool,
-    is_merge_queued: bool,
-    outcome: Option<Result<StreamState>>,
-}
-
-impl CommitStream {
-    fn get_state(&self) -> Result<StreamState> {
-        self.progress.borrow().outcome.clone().unwrap_or(Ok(StreamState::Open))
-    }
-
-    /// Queues a part, or the end of the stream, once all earlier parts are queued.
-    /// Only the next part waits for memory, so that no later one takes what it needs.
-    async fn queue_part(
-        &self,
-        memory: StreamMemory<'_>,
-        index: u64,
-        batch: Option<RecordBatch>,
-    ) -> Result<()> {
-        let is_due =
-            |it: &Progress| it.part_count >= index || it.is_complete || it.outcome.is_some();
-        let (mut progress, is_end) = (self.progress.subscribe(), batch.is_none());
-        while timeout(GAP_TIMEOUT, progress.wait_for(is_due)).await.is_err() {
-            if !is_end && self.next_part_lock.try_lock().is_ok() {
-                return Err(create_part_refusal(index));
-            }
-        }
-        let is_next = |it: &Progress| it.part_count == index && !it.is_complete;
-        if is_next(&self.progress.borrow()) {
-            let _guard = self.next_part_lock.lock().await;
-            let Ok(slot) = self.parts.reserve().await else { return Ok(()) };
-            let part = OptionFuture::from(batch.map(|it| memory.acquire_for_part(it))).await;
-            self.progress.send_modify(|progress| {
-                // After the outcome, nothing would take the part and its memory out of the queue.
-                if is_next(progress) && progress.outcome.is_none() {
-                    progress.part_count += u64::from(!is_end);
-                    progress.is_complete = is_end;
-                    slot.send(part);
-                }
-            });
-        }
-        let Progress { part_count, ref outcome, .. } = *self.progress.borrow();
-        match is_end {
-            _ if outcome.is_some() => Ok(()),
-            true if index != part_count => Err(ApiError::invalid_argument(format!(
-                "part_count is {index}, but the stream has {part_count} parts"
-            ))),
-            false if index >= part_count => Err(ApiError::invalid_argument(format!(
-                "part_index is {index}, but the stream has ended with part_count {part_count}"
-            ))),
-            _ => Ok(()),
-        }
-    }
-}
-
-fn create_part_refusal(index: u64) -> ApiError {
-    ApiError::throttled(format!(
-        "part_index {index} waits for the earlier parts, or for the memory of streams"
-    ))
 }
 
 fn create_idle_error() -> ApiError {
@@ -172,9 +72,44 @@ fn create_superseded_error() -> ApiError {
     ApiError::unavailable("another write has superseded the commit stream")
 }
 
-impl Attachment {
+/// Receives the streamed commits of one database.
+pub struct CommitStreams {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    tasks: Arc<TaskSupervisor>,
+    manifest: Arc<ManifestWriter>,
+    limits: Arc<LimitEnforcer>,
+    queue: Arc<IngestQueue>,
+    backpressure: Arc<Backpressure>,
+    flusher: Arc<Flusher>,
+    resends: Arc<ResendChecker>,
+}
+
+impl CommitStreams {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        manifest: &Arc<ManifestWriter>,
+        limits: &Arc<LimitEnforcer>,
+        queue: &Arc<IngestQueue>,
+        backpressure: &Arc<Backpressure>,
+        flusher: &Arc<Flusher>,
+        resends: &Arc<ResendChecker>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            tasks: context.tasks.clone(),
+            manifest: manifest.clone(),
+            limits: limits.clone(),
+            queue: queue.clone(),
+            backpressure: backpressure.clone(),
+            flusher: flusher.clone(),
+            resends: resends.clone(),
+        })
+    }
+
     /// Begins a stream, which replaces any other. A commit that does not continue the log gets the
-    /// answer that [`Self::submit_commit`] would give, after its last part if that depends on its records.
+    /// answer that `submit_commit` would give, after its last part if that depends on its records.
     pub async fn begin_stream(
         self: &Arc<Self>,
         id: StreamId,
@@ -201,14 +136,14 @@ impl Attachment {
             (stream.id, stream.epoch, stream.header) == (id, epoch, header)
         };
         let check = {
-            let mut admission = self.admission.lock();
+            let mut admission = self.queue.lock_admission();
             self.view.ensure_active()?;
             admission.ensure_not_paused()?;
             if admission.is_next_commit(epoch, header.previous_lsn) {
                 if let Some(stream) = admission.stream.as_ref().filter(is_repeated) {
                     return stream.get_state();
                 }
-                self.check_size_limit(&admission, header.page_count)?;
+                self.limits.check_size_limit(admission.last_page_count, header.page_count)?;
                 self.limits.check_ingest_rate()?;
                 admission.end_stream();
                 admission.end_resent_stream();
@@ -216,14 +151,14 @@ impl Attachment {
                     Some(self.start_stream(id, epoch, header, token_generation, None));
                 return Ok(StreamState::Open);
             }
-            self.create_resend_check(&mut admission, epoch, header)?
+            self.resends.create_resend_check(&mut admission, epoch, header)?
         };
         let digest = check.stored_digest;
-        let durable_lsn = self.check_resent_header(check).await?;
+        let durable_lsn = self.resends.check_resent_header(check).await?;
         if digest.is_some_and(|digest| Some(digest.hash) == hash) {
             return Ok(StreamState::Committed { durable_lsn });
         }
-        let mut admission = self.admission.lock();
+        let mut admission = self.queue.lock_admission();
         let stream = admission.resent_stream.as_ref().filter(is_repeated);
         if stream.is_none_or(|stream| stream.get_state() != Ok(StreamState::Open)) {
             admission.end_resent_stream();
@@ -276,7 +211,7 @@ impl Attachment {
 
     fn find_stream(&self, id: StreamId) -> Result<Option<Arc<CommitStream>>> {
         self.view.ensure_active()?;
-        let admission = self.admission.lock();
+        let admission = self.queue.lock_admission();
         let mut streams = admission.resent_stream.iter().chain(&admission.stream);
         Ok(streams.find(|stream| stream.id == id).cloned())
     }
@@ -301,14 +236,14 @@ impl Attachment {
             next_part_lock,
             replacement_signal,
         });
-        let (attachment, task_stream) = (self.clone(), stream.clone());
+        let (streams, task_stream) = (self.clone(), stream.clone());
         let task = async move {
             let outcome = match stored {
-                None => attachment.store_stream(&task_stream, &mut receiver).await,
+                None => streams.store_stream(&task_stream, &mut receiver).await,
                 Some(stored) => tokio::select! {
                     biased;
                     () = task_stream.replacement_signal.notified() => Err(create_superseded_error()),
-                    result = attachment.compare_stream(header, stored, &mut receiver) => result,
+                    result = streams.compare_stream(header, stored, &mut receiver) => result,
                 },
             };
             let outcome = match outcome {
@@ -318,7 +253,7 @@ impl Attachment {
             };
             task_stream.progress.send_modify(|progress| progress.outcome = Some(outcome));
         };
-        self.spawn_task(&self.scopes.maintenance, Priority::Flush, FLUSH_TASK, task);
+        self.tasks.spawn_task(&self.tasks.scopes.maintenance, Priority::Flush, FLUSH_TASK, task);
         stream
     }
 
@@ -329,7 +264,7 @@ impl Attachment {
         stored: StoredCommit,
         parts: &mut mpsc::Receiver<Option<Part>>,
     ) -> Result<Lsn> {
-        let mut comparison = RecordComparison::new(self, header, stored.digest);
+        let mut comparison = RecordComparison::new(&self.resends, header, stored.digest);
         let (mut byte_count, mut part_index) = (0, 0);
         while let Some((batch, _permits)) =
             timeout(PART_TIMEOUT, parts.recv()).await.map_err(|_| create_idle_error())?.flatten()
@@ -377,35 +312,42 @@ impl Attachment {
         };
         self.store.reach_failpoint("stream.before_manifest").await?;
         // A flush that has loaded the map would store its own flushed commit over this one.
-        let _flusher = self.flush_lock.lock().await;
+        let _flusher = self.flusher.lock_flushes().await;
         {
-            let mut admission = self.admission.lock();
-            if !self.is_active()
+            let mut admission = self.queue.lock_admission();
+            if !self.view.is_active()
                 || !admission.is_next_commit(stream.epoch, stream.header.previous_lsn)
             {
                 return Err(create_superseded_error());
             }
-            self.check_size_limit(&admission, commit.page_count)?;
+            self.limits.check_size_limit(admission.last_page_count, commit.page_count)?;
             admission.is_paused = true;
             admission.digests.record_digest(stream.header.previous_lsn, hasher.compute_digest());
         }
-        let update = self.update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
+        let add_commit = |manifest: &mut Manifest| {
             // A later token that continues the stream may begin it again.
             check_token_generation(manifest, stream.token_generation)
                 .map_err(|_| create_superseded_error())?;
             manifest.flushed = commit;
-            self.store_digests(manifest);
+            self.queue.store_digests(manifest);
             Ok(())
-        });
+        };
+        let publish_commit = |commit| self.queue.publish_streamed_commit(commit);
+        let update = self.manifest.update_manifest_and_publish(
+            Priority::Flush,
+            layers,
+            Vec::new(),
+            add_commit,
+            publish_commit,
+        );
         // After an error, either no CAS was sent or shutdown has begun.
         let outcome = update.await;
-        self.admission.lock().is_paused = false;
+        self.queue.lock_admission().is_paused = false;
         self.store.memory.flushed.notify_waiters();
         outcome?;
         self.view.get_traffic().ingested_bytes.add(byte_count);
         self.store.counters.ingested_bytes.add(byte_count);
-        self.update_read_depth();
-        self.schedule_maintenance();
+        self.flusher.report_new_layers();
         self.view.ensure_active().map(|()| commit.lsn)
     }
 
@@ -418,7 +360,7 @@ impl Attachment {
     ) -> Result<(CommitInfo, Vec<Arc<Layer>>, u64)> {
         let header = stream.header;
         let (store, CommitHeader { previous_lsn, lsn, page_count }) = (&self.store, header);
-        let scope = self.scopes.maintenance.clone();
+        let scope = self.tasks.scopes.maintenance.clone();
         let options =
             OutputOptions { scope, priority: Priority::Flush, is_urgent: false, is_cached: true };
         let mut large_commit = LargeCommit::new(store, options.clone(), (previous_lsn, lsn));
@@ -452,10 +394,10 @@ impl Attachment {
         }
         let now = store.process.environment.get_cluster_time().earliest;
 
-        self.wait_for_ingest_capacity(0).await;
-        let barrier = self.enqueue(&mut self.admission.lock(), None);
+        self.backpressure.wait_for_ingest_capacity(0).await;
+        let barrier = self.queue.enqueue(&mut self.queue.lock_admission(), None);
         barrier.await?;
-        self.flush().await?;
+        self.flusher.flush().await?;
         stream.progress.send_modify(|progress| progress.is_merge_queued = true);
         let _permits = memory.acquire_for_merge(byte_count).await;
         stream.progress.send_modify(|progress| progress.is_merge_queued = false);

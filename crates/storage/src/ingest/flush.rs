@@ -7,21 +7,27 @@
 //!   freeze is never left without a task.
 
 use std::{
-    sync::{Arc, OnceLock, atomic::Ordering},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
 use futures::future::OptionFuture;
-use pagestore_layer_store::{FLUSH_TASK, FileMap, OutputOptions, Priority, RunWriter};
+use pagestore_layer_store::{FLUSH_TASK, FileMap, LayerStore, OutputOptions, Priority, RunWriter};
 use pagestore_layers::MemoryContent;
 use pagestore_platform::Backoff;
 use pagestore_types::Lsn;
 use tokio::sync::oneshot;
 
+use super::queue::IngestQueue;
 use crate::{
     Result,
-    attachment::Attachment,
-    view::{durable_state::DurableState, epoch_history::select_flushed_epochs},
+    context::DatabaseContext,
+    metadata::manifest_update::ManifestWriter,
+    tasks::{Callback, TaskSupervisor},
+    view::{DatabaseView, durable_state::DurableState, epoch_history::select_flushed_epochs},
 };
 
 pub(crate) type FlushTarget = Arc<OnceLock<DurableState>>;
@@ -39,7 +45,38 @@ pub(crate) fn iter_frozen_contents(
     layers.map(|layer| layer.get_frozen_content())
 }
 
-impl Attachment {
+/// Schedules and runs the flushes of one database.
+pub struct Flusher {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    tasks: Arc<TaskSupervisor>,
+    manifest: Arc<ManifestWriter>,
+    queue: Arc<IngestQueue>,
+    flush_lock: tokio::sync::Mutex<()>,
+    is_flush_scheduled: AtomicBool,
+    /// Starts the maintenance that new deltas may need.
+    handle_new_layers: Callback,
+}
+
+impl Flusher {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        manifest: &Arc<ManifestWriter>,
+        queue: &Arc<IngestQueue>,
+        handle_new_layers: Callback,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            tasks: context.tasks.clone(),
+            manifest: manifest.clone(),
+            queue: queue.clone(),
+            flush_lock: Default::default(),
+            is_flush_scheduled: AtomicBool::new(false),
+            handle_new_layers,
+        })
+    }
+
     /// Stores everything that is durable now in layer files.
     pub async fn flush(self: &Arc<Self>) -> Result<()> {
         self.flush_to_target(FlushTarget::default()).await
@@ -48,20 +85,16 @@ impl Attachment {
     /// Stores everything that was durable at the first call with a clone of `target`.
     pub(crate) async fn flush_to_target(self: &Arc<Self>, target: FlushTarget) -> Result<()> {
         self.view.ensure_active()?;
-        let attachment = self.clone();
+        let flusher = self.clone();
         let (mut caller, _receiver) = oneshot::channel::<()>();
         let flush = async move {
-            let target = target.get_or_init(|| {
-                let mut applied = attachment.applied.lock();
-                applied.freeze_layer();
-                applied.frozen.clone()
-            });
+            let target = target.get_or_init(|| flusher.queue.freeze_open_layer());
             // The background task takes over if this flush fails, or its caller stops waiting.
-            let outcome = attachment.flush_through(target, Some(&mut caller)).await;
-            attachment.schedule_flush();
+            let outcome = flusher.flush_through(target, Some(&mut caller)).await;
+            flusher.schedule_flush();
             outcome
         };
-        self.run_task(&self.scopes.flush, Priority::Flush, FLUSH_TASK, flush).await
+        self.tasks.run_task(&self.tasks.scopes.flush, Priority::Flush, FLUSH_TASK, flush).await
     }
 
     /// Once `caller` is closed, it starts no further flush.
@@ -70,7 +103,7 @@ impl Attachment {
         target: &DurableState,
         mut caller: Option<&mut oneshot::Sender<()>>,
     ) -> Result<()> {
-        while !target.is_covered_by(&self.manifest.load().stored.manifest) {
+        while !target.is_covered_by(&self.manifest.peek_committed().stored.manifest) {
             let cancellation = OptionFuture::from(caller.as_mut().map(|caller| caller.closed()));
             let _flusher = tokio::select! {
                 biased;
@@ -87,11 +120,7 @@ impl Attachment {
         // During an outage, further frozen layers would only lengthen reads.
         let is_blocked =
             self.store.memory.has_store_outage() && self.is_flush_scheduled.load(Ordering::SeqCst);
-        if !is_blocked
-            && self.is_active()
-            && let Some(mut applied) = self.applied.try_lock()
-        {
-            applied.freeze_layer();
+        if !is_blocked && self.view.is_active() && self.queue.try_freeze_open_layer() {
             self.schedule_flush();
         }
     }
@@ -99,7 +128,7 @@ impl Attachment {
     pub(crate) fn schedule_flush(self: &Arc<Self>) {
         if !self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
             let task = self.clone().run_flushes();
-            self.spawn_task(&self.scopes.flush, Priority::Flush, FLUSH_TASK, task);
+            self.tasks.spawn_task(&self.tasks.scopes.flush, Priority::Flush, FLUSH_TASK, task);
         }
     }
 
@@ -108,15 +137,17 @@ impl Attachment {
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(5));
         loop {
-            let target = self.applied.lock().frozen.clone();
+            let target = self.queue.get_frozen_state();
             if let Err(error) = self.flush_through(&target, None).await {
-                self.record_background_error("flush", &error);
+                self.tasks.record_background_error("flush", &error);
                 backoff.sleep().await;
                 continue;
             }
             self.is_flush_scheduled.store(false, Ordering::SeqCst);
-            let is_done =
-                self.applied.lock().frozen.is_covered_by(&self.manifest.load().stored.manifest);
+            let is_done = self
+                .queue
+                .get_frozen_state()
+                .is_covered_by(&self.manifest.peek_committed().stored.manifest);
             if is_done || self.is_flush_scheduled.swap(true, Ordering::SeqCst) {
                 return;
             }
@@ -127,7 +158,7 @@ impl Attachment {
     /// holds `flush_lock`.
     async fn flush_oldest_layers(self: &Arc<Self>) -> Result<()> {
         let store = &self.store;
-        let frozen = self.applied.lock().frozen.clone();
+        let frozen = self.queue.get_frozen_state();
         let map = self.view.load_map()?;
         let max_bytes = store.config.get_max_buffered_file_bytes();
         let (mut contents, mut byte_count) = (Vec::new(), 0);
@@ -143,27 +174,36 @@ impl Attachment {
         let buffer =
             store.memory.acquire_file_buffer(store.get_consumer(Priority::Flush), byte_count).await;
         self.store.reach_failpoint("flush.before_upload").await?;
-        let scope = self.scopes.flush.clone();
+        let scope = self.tasks.scopes.flush.clone();
         let options =
             OutputOptions { scope, priority: Priority::Flush, is_urgent: false, is_cached: true };
         let layers = RunWriter::write_memory_layers(&self.store, options, &map, &contents).await?;
         drop((buffer, contents, map));
         self.store.reach_failpoint("flush.before_manifest").await?;
-        self.update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
-            manifest.flushed = flushed;
-            manifest.writer_epochs = select_flushed_epochs(&frozen.writer_epochs);
-            self.store_digests(manifest);
-            Ok(())
-        })
-        .await?;
+        self.manifest
+            .update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
+                manifest.flushed = flushed;
+                manifest.writer_epochs = select_flushed_epochs(&frozen.writer_epochs);
+                self.queue.store_digests(manifest);
+                Ok(())
+            })
+            .await?;
 
-        self.admission.lock().memory.release_bytes(memory_bytes);
+        self.queue.release_unflushed_bytes(memory_bytes);
         store.memory.flushed.notify_waiters();
         if byte_count > 0 {
             store.counters.flushes.add(1);
-            self.update_read_depth();
-            self.schedule_maintenance();
+            self.report_new_layers();
         }
         Ok(())
+    }
+
+    /// No flush runs while the result is held, except the final one of a shutdown.
+    pub(crate) async fn lock_flushes(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.flush_lock.lock().await
+    }
+
+    pub(super) fn report_new_layers(&self) {
+        (self.handle_new_layers)();
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagestore_layer_store::{ChunkMerger, Priority, ScanProvider};
+use pagestore_layer_store::{ChunkMerger, LayerStore, Priority, ScanProvider};
 use pagestore_layers::IndexEntry;
 use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::{
@@ -17,10 +17,16 @@ use pagestore_types::{
 };
 use rustc_hash::FxHashMap;
 
+use super::{
+    flush::Flusher,
+    queue::{IngestQueue, admission::AdmissionState, commit_ticket::CommitTicket},
+};
 use crate::{
     Result,
-    attachment::{Attachment, CommitTicket},
-    ingest::queue::AdmissionState,
+    context::DatabaseContext,
+    metadata::ownership::confirm_durable_state,
+    services::{AttachmentServices, BYTES_PER_CHECK},
+    view::DatabaseView,
 };
 
 /// The records of a batch are sorted by page in groups of this length.
@@ -28,8 +34,6 @@ const GROUP_LENGTH: usize = 1 << 15;
 const MAX_CONCURRENT_PAGE_COUNT: usize = 16;
 /// The memory of a page that is known to equal the stored one.
 const BYTES_PER_PAGE: u64 = 96;
-/// The memory of a check's task and of its barrier.
-pub(crate) const BYTES_PER_CHECK: u64 = 2048;
 
 /// The end of the log when a request arrived, and what was known then about the commit at its LSN.
 pub(crate) struct ResendCheck {
@@ -52,22 +56,45 @@ fn create_comparison_error(lsn: Lsn, cause: &str) -> ApiError {
     ))
 }
 
-impl Attachment {
+/// Compares resent commits with the log of one database.
+pub(crate) struct ResendChecker {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    services: Arc<AttachmentServices>,
+    queue: Arc<IngestQueue>,
+    flusher: Arc<Flusher>,
+}
+
+impl ResendChecker {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        queue: &Arc<IngestQueue>,
+        flusher: &Arc<Flusher>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            services: context.services.clone(),
+            queue: queue.clone(),
+            flusher: flusher.clone(),
+        })
+    }
+
     pub(crate) fn create_resend_check(
-        self: &Arc<Self>,
+        &self,
         admission: &mut AdmissionState,
         epoch: WriterEpoch,
         header: CommitHeader,
     ) -> Result<ResendCheck> {
         admission.ensure_queue_capacity()?;
         let resource = &self.services.resend_checks;
-        let consumer = Consumer::new(WorkClass::Commit, self.get_id());
+        let consumer = Consumer::new(WorkClass::Commit, self.store.database_id);
         let permit = resource.try_acquire(consumer, BYTES_PER_CHECK);
         let _memory = permit.ok_or_else(|| resource.record_refusal())?;
         let stored_digest =
             admission.digests.find_digest(header.lsn).filter(|it| it.lsn <= admission.last_lsn);
         Ok(ResendCheck {
-            barrier: self.enqueue(admission, None),
+            barrier: self.queue.enqueue(admission, None),
             epoch,
             header,
             stored_digest,
@@ -89,13 +116,13 @@ impl Attachment {
             commit.batches = Vec::new();
         }
         let memory = self.reserve_comparison_memory(commit.get_byte_count() as u64)?;
-        let attachment = self.clone();
+        let checker = self.clone();
         let compare = async move {
-            let (_memory, durable_lsn) = (memory, attachment.check_resent_header(check).await?);
+            let (_memory, durable_lsn) = (memory, checker.check_resent_header(check).await?);
             if !may_be_stored || stored_digest.is_some_and(|stored| stored != digest) {
                 return Err(create_conflict_error(header));
             } else if stored_digest.is_none() {
-                let mut comparison = RecordComparison::new(&attachment, header, None);
+                let mut comparison = RecordComparison::new(&checker, header, None);
                 for batch in &commit.batches {
                     comparison.add_batch(batch).await?;
                 }
@@ -122,7 +149,7 @@ impl Attachment {
 
     fn reserve_comparison_memory(&self, byte_count: u64) -> Result<Permit> {
         let resource = &self.store.memory.large_commits;
-        let consumer = Consumer::new(WorkClass::Commit, self.get_id());
+        let consumer = Consumer::new(WorkClass::Commit, self.store.database_id);
         if byte_count == 0 {
             return Ok(resource.force_acquire(consumer, 0));
         }
@@ -135,7 +162,7 @@ impl Attachment {
         let ResendCheck { barrier, epoch, header, stored_digest, _memory } = check;
         let CommitHeader { previous_lsn, lsn, page_count } = header;
         let end_lsn = barrier.await?;
-        let durable = self.confirm_durable_state().await?;
+        let durable = confirm_durable_state(&self.view, &self.services.log).await?;
         let epoch_start_lsn = durable.check_epoch(epoch)?;
         if (epoch_start_lsn..lsn).contains(&previous_lsn) && lsn <= end_lsn {
             let find_commit = |lsn| self.view.search_version(VersionQuery::Lsn(lsn));
@@ -167,7 +194,7 @@ impl Attachment {
 
 /// Compares validated records, which arrive in order, with the stored commit of the same header.
 pub(crate) struct RecordComparison<'a> {
-    attachment: &'a Arc<Attachment>,
+    checker: &'a ResendChecker,
     header: CommitHeader,
     stored_digest: Option<CommitDigest>,
     hasher: CommitHasher,
@@ -179,12 +206,12 @@ pub(crate) struct RecordComparison<'a> {
 
 impl<'a> RecordComparison<'a> {
     pub fn new(
-        attachment: &'a Arc<Attachment>,
+        checker: &'a ResendChecker,
         header: CommitHeader,
         stored_digest: Option<CommitDigest>,
     ) -> Self {
         Self {
-            attachment,
+            checker,
             header,
             stored_digest,
             hasher: CommitHasher::new(header),
@@ -227,7 +254,7 @@ impl<'a> RecordComparison<'a> {
         let (page, CommitHeader { previous_lsn, lsn, .. }) = (records[0].page, self.header);
         let stored = self.read_page(page, lsn).await?;
         // Records that only overwrite leave their own result as it is, so they can still prove a conflict.
-        let has_expired = previous_lsn < self.attachment.view.load_map()?.oldest_lsn;
+        let has_expired = previous_lsn < self.checker.view.load_map()?.oldest_lsn;
         let reads_page = |record: &Record| {
             matches!(record.operation, Operation::Add { .. } | Operation::Copy { .. })
         };
@@ -245,9 +272,9 @@ impl<'a> RecordComparison<'a> {
     }
 
     async fn read_page(&self, page: u64, lsn: Lsn) -> Result<Bytes> {
-        match self.attachment.view.read_page(page, lsn).await {
+        match self.checker.view.read_page(page, lsn).await {
             Err(error) if error.code == ErrorCode::PageOutOfRange => {
-                Ok(vec![0; self.attachment.get_page_size().as_usize()].into())
+                Ok(vec![0; self.checker.store.page_size.as_usize()].into())
             }
             Err(error) if error.code == ErrorCode::LsnExpired => {
                 Err(create_comparison_error(self.header.lsn, &error.message))
@@ -263,18 +290,18 @@ impl<'a> RecordComparison<'a> {
 
     /// Returns whether the stored commit has changed a page for which no record was added.
     async fn has_other_changed_page(&self) -> Result<bool> {
-        let (attachment, CommitHeader { previous_lsn, lsn, .. }) = (self.attachment, self.header);
-        if attachment.view.load_map()?.flushed.lsn < lsn {
-            attachment.flush().await?;
+        let (checker, CommitHeader { previous_lsn, lsn, .. }) = (self.checker, self.header);
+        if checker.view.load_map()?.flushed.lsn < lsn {
+            checker.flusher.flush().await?;
         }
         let deltas = {
-            let map = attachment.view.load_map()?;
+            let map = checker.view.load_map()?;
             if previous_lsn < map.oldest_lsn {
                 return Err(self.create_expiry_error());
             }
             Vec::from_iter(map.iter_deltas_across(previous_lsn).cloned())
         };
-        let store = &attachment.store;
+        let store = &checker.store;
         let max_file_bytes = deltas.iter().map(|layer| layer.descriptor.byte_count).max();
         let consumer = store.get_consumer(Priority::Foreground);
         let _buffer = store.memory.acquire_file_buffer(consumer, max_file_bytes.unwrap_or(0)).await;
@@ -301,8 +328,8 @@ impl<'a> RecordComparison<'a> {
 
     fn reserve_memory(&mut self) -> Result<()> {
         let byte_count = self.pages.len() as u64 * BYTES_PER_PAGE
-            + self.differing_page_count * u64::from(self.attachment.get_page_size());
-        let max_bytes = self.attachment.store.config.get_large_commit_bytes() / 4;
+            + self.differing_page_count * u64::from(self.checker.store.page_size);
+        let max_bytes = self.checker.store.config.get_large_commit_bytes() / 4;
         if byte_count > max_bytes {
             let cause = format!("it has no digest, and its pages need more than {max_bytes} bytes");
             return Err(create_comparison_error(self.header.lsn, &cause));
@@ -310,7 +337,7 @@ impl<'a> RecordComparison<'a> {
         if byte_count > self.memory.as_ref().map_or(0, Permit::get_cost) {
             self.memory = None;
             let byte_count = byte_count.next_power_of_two().min(max_bytes);
-            self.memory = Some(self.attachment.reserve_comparison_memory(byte_count)?);
+            self.memory = Some(self.checker.reserve_comparison_memory(byte_count)?);
         }
         Ok(())
     }

@@ -7,21 +7,35 @@
 use std::sync::Arc;
 
 use pagestore_commit_log::LogPayload;
+use pagestore_layer_store::LayerStore;
 use pagestore_layers::MemoryLayer;
 use pagestore_manifest::{compute_epoch_bound, generate_first_epoch, has_had_no_writer};
+use pagestore_platform::Environment;
 use pagestore_types::{
     ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterEpochStart, WriterToken,
 };
 use tokio::sync::oneshot;
 
+use super::{
+    backpressure::Backpressure,
+    queue::{
+        IngestQueue,
+        admission::{AdmissionState, NextWriter, PendingEpoch},
+        commit_ticket::CommitTicket,
+    },
+    resend::ResendChecker,
+    throttling::THROTTLED_RETRY_AFTER_MS,
+};
 use crate::{
     Result,
-    attachment::{Attachment, CommitTicket},
-    ingest::{backpressure::ThrottlingCause, queue::AdmissionState},
-    view::epoch_history::{get_last_epoch, record_writer_epoch},
+    context::DatabaseContext,
+    metadata::{limits::LimitEnforcer, ownership::confirm_durable_state},
+    services::AttachmentServices,
+    view::{
+        DatabaseView,
+        epoch_history::{get_last_epoch, record_writer_epoch},
+    },
 };
-
-const THROTTLED_RETRY_AFTER_MS: u32 = 20;
 
 /// The state in which a new writer may fence the current one.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,73 +62,71 @@ impl WriterCondition {
     }
 }
 
-/// An epoch that has been admitted. It may be used once `durability` has resolved.
-#[derive(Debug)]
-pub struct PendingEpoch {
-    pub epoch: WriterEpoch,
-    pub durability: CommitTicket,
+/// Returns the first epoch of an attachment or a branch.
+pub(crate) fn generate_epoch_above(
+    environment: &Environment,
+    last_epoch: WriterEpoch,
+) -> WriterEpoch {
+    generate_first_epoch(
+        last_epoch,
+        environment.get_cluster_time().earliest,
+        environment.generate_u64(),
+    )
 }
 
-/// The caller of [`Attachment::wait_for_admission`].
-pub(crate) struct NextWriter {
-    token: Option<WriterToken>,
-    reply: oneshot::Sender<PendingEpoch>,
+/// Opens the writers of one database, and admits their commits.
+pub struct CommitWriter {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    services: Arc<AttachmentServices>,
+    limits: Arc<LimitEnforcer>,
+    queue: Arc<IngestQueue>,
+    backpressure: Arc<Backpressure>,
+    resends: Arc<ResendChecker>,
 }
 
-impl AdmissionState {
-    /// Returns whether a commit of `epoch` after `previous_lsn` would continue the log.
-    pub(crate) fn is_next_commit(&self, epoch: WriterEpoch, previous_lsn: Lsn) -> bool {
-        epoch != WriterEpoch::ZERO
-            && epoch == get_last_epoch(&self.writer_epochs)
-            && previous_lsn == self.last_lsn
-    }
-
-    fn find_epoch(&self, token: WriterToken) -> Option<WriterEpoch> {
-        self.writer_epochs.iter().find(|start| start.token == token).map(|start| start.epoch)
-    }
-
-    pub(crate) fn ensure_not_paused(&self) -> Result<()> {
-        if self.is_paused {
-            let error = ApiError::throttled(ThrottlingCause::StreamedCommit.to_string());
-            return Err(error.with_retry_after_ms(THROTTLED_RETRY_AFTER_MS));
+impl CommitWriter {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        limits: &Arc<LimitEnforcer>,
+        queue: &Arc<IngestQueue>,
+        backpressure: &Arc<Backpressure>,
+        resends: &Arc<ResendChecker>,
+    ) -> Self {
+        Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            services: context.services.clone(),
+            limits: limits.clone(),
+            queue: queue.clone(),
+            backpressure: backpressure.clone(),
+            resends: resends.clone(),
         }
-        Ok(())
     }
 
-    /// Bounds the barriers and epochs in the queue, which stay there if their request is cancelled.
-    pub(crate) fn ensure_queue_capacity(&self) -> Result<()> {
-        if self.is_queue_full() {
-            let error = ApiError::throttled(ThrottlingCause::Queue.to_string());
-            return Err(error.with_retry_after_ms(THROTTLED_RETRY_AFTER_MS));
-        }
-        Ok(())
-    }
-}
-
-impl Attachment {
     /// Starts a new writer epoch, unless `token` has started one already. Returns the epoch and
     /// the durable LSN.
-    pub async fn open_writer(self: &Arc<Self>, token: WriterToken) -> Result<(WriterEpoch, Lsn)> {
+    pub async fn open_writer(&self, token: WriterToken) -> Result<(WriterEpoch, Lsn)> {
         self.open_writer_if(token, WriterCondition::default()).await
     }
 
     /// Like [`Self::open_writer`], but it starts no epoch unless `condition` holds.
     pub async fn open_writer_if(
-        self: &Arc<Self>,
+        &self,
         token: WriterToken,
         condition: WriterCondition,
     ) -> Result<(WriterEpoch, Lsn)> {
         let (epoch, is_new, ticket) = {
-            let mut admission = self.admission.lock();
-            if admission.is_closed || !self.is_active() {
+            let mut admission = self.queue.lock_admission();
+            if admission.is_closed || !self.view.is_active() {
                 return Err(self.store.create_refusal());
             }
             admission.ensure_not_paused()?;
             admission.ensure_queue_capacity()?;
             if let Some(epoch) = admission.find_epoch(token) {
-                (Ok(epoch), false, self.enqueue(&mut admission, None))
-            } else if let Err(error) = condition.check_state(self.get_id(), &admission) {
-                (Err(error), false, self.enqueue(&mut admission, None))
+                (Ok(epoch), false, self.queue.enqueue(&mut admission, None))
+            } else if let Err(error) = condition.check_state(self.store.database_id, &admission) {
+                (Err(error), false, self.queue.enqueue(&mut admission, None))
             } else {
                 let PendingEpoch { epoch, durability } = self.start_epoch(&mut admission, token);
                 (Ok(epoch), true, durability)
@@ -124,54 +136,45 @@ impl Attachment {
         if is_new {
             return Ok((epoch?, durable_lsn));
         }
-        let (durable, epoch) = (self.confirm_durable_state().await?, epoch?);
+        let (durable, epoch) =
+            (confirm_durable_state(&self.view, &self.services.log).await?, epoch?);
         durable.check_epoch(epoch).map(|_| (epoch, durable.commit.lsn))
     }
 
-    pub(crate) fn generate_first_epoch(&self, last_epoch: WriterEpoch) -> WriterEpoch {
-        let environment = &self.store.process.environment;
-        generate_first_epoch(
-            last_epoch,
-            environment.get_cluster_time().earliest,
-            environment.generate_u64(),
-        )
-    }
-
-    fn start_epoch(
-        self: &Arc<Self>,
-        admission: &mut AdmissionState,
-        token: WriterToken,
-    ) -> PendingEpoch {
+    fn start_epoch(&self, admission: &mut AdmissionState, token: WriterToken) -> PendingEpoch {
         let last_epoch = get_last_epoch(&admission.writer_epochs);
         let epoch = match std::mem::replace(&mut admission.has_opened_writer, true) {
             true => last_epoch.next(),
             // A manifest that release 0.2.0 or 0.3.0 has rebuilt lacks the earlier epochs.
             false if last_epoch == WriterEpoch::ZERO => {
                 let now = self.store.process.environment.get_cluster_time().earliest;
-                self.generate_first_epoch(compute_epoch_bound(self.get_generation(), now))
+                generate_epoch_above(
+                    &self.store.process.environment,
+                    compute_epoch_bound(self.store.generation, now),
+                )
             }
-            false => self.generate_first_epoch(last_epoch),
+            false => generate_epoch_above(&self.store.process.environment, last_epoch),
         };
         let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };
         admission.end_stream();
         record_writer_epoch(Arc::make_mut(&mut admission.writer_epochs), start);
-        let durability = self.enqueue(admission, Some((LogPayload::WriterEpoch(start), 0)));
+        let durability = self.queue.enqueue(admission, Some((LogPayload::WriterEpoch(start), 0)));
         PendingEpoch { epoch, durability }
     }
 
     /// Returns the last admitted epoch, which may never become durable.
     pub fn get_admitted_epoch(&self) -> WriterEpoch {
-        get_last_epoch(&self.admission.lock().writer_epochs)
+        get_last_epoch(&self.queue.lock_admission().writer_epochs)
     }
 
     /// Returns the LSN of the last admitted commit, which may never become durable.
     pub fn get_admitted_lsn(&self) -> Lsn {
-        self.admission.lock().last_lsn
+        self.queue.lock_admission().last_lsn
     }
 
     /// Returns the epoch that `token` has started. It may not be durable yet.
     pub fn find_writer_epoch(&self, token: WriterToken) -> Option<WriterEpoch> {
-        self.admission.lock().find_epoch(token)
+        self.queue.lock_admission().find_epoch(token)
     }
 
     /// Waits until a commit above `lsn` has been admitted, or until another call replaces this one.
@@ -184,7 +187,7 @@ impl Attachment {
         token: Option<WriterToken>,
     ) -> Result<Option<PendingEpoch>> {
         let (reply, pending_epoch) = oneshot::channel();
-        match &mut *self.admission.lock() {
+        match &mut *self.queue.lock_admission() {
             admission if admission.last_lsn > lsn => return Ok(None),
             admission => admission.next_writer = Some(Box::new(NextWriter { token, reply })),
         }
@@ -196,11 +199,7 @@ impl Attachment {
     }
 
     /// Admits a commit. Calls are ordered as they are made, not as their tickets are polled.
-    pub fn submit_commit(
-        self: &Arc<Self>,
-        epoch: WriterEpoch,
-        commit: Commit,
-    ) -> Result<CommitTicket> {
+    pub fn submit_commit(&self, epoch: WriterEpoch, commit: Commit) -> Result<CommitTicket> {
         let store = &self.store;
         let (byte_count, max_bytes) =
             (commit.get_byte_count() as u64, store.config.max_commit_bytes);
@@ -209,11 +208,11 @@ impl Attachment {
             return Err(ApiError::too_large(message));
         }
         // Such a commit is a resend or a conflict, even if its `lsn` is not above `previous_lsn`.
-        let is_within_log = commit.lsn <= self.get_durable_lsn();
+        let is_within_log = commit.lsn <= self.view.get_durable_lsn();
         if !is_within_log {
             commit.validate_lsns()?;
         }
-        let record_count = commit.validate_records(self.get_page_size())?;
+        let record_count = commit.validate_records(self.store.page_size)?;
         let peak_bytes = MemoryLayer::estimate_max_bytes(&commit, record_count as u64);
         let max_memory_bytes = store.config.get_max_commit_memory_bytes();
         if peak_bytes > max_memory_bytes && !is_within_log {
@@ -225,21 +224,22 @@ impl Attachment {
         let digest = commit.compute_digest();
         let wall_time = store.process.environment.get_cluster_time().earliest;
 
-        let mut admission = self.admission.lock();
-        if admission.is_closed || !self.is_active() {
+        let mut admission = self.queue.lock_admission();
+        if admission.is_closed || !self.view.is_active() {
             return Err(self.store.create_refusal());
         }
         admission.ensure_not_paused()?;
         if is_within_log || !admission.is_next_commit(epoch, commit.previous_lsn) {
-            let check = self.create_resend_check(&mut admission, epoch, commit.get_header())?;
+            let check =
+                self.resends.create_resend_check(&mut admission, epoch, commit.get_header())?;
             let may_be_stored = commit.lsn <= admission.last_lsn
                 && epoch == get_last_epoch(&admission.writer_epochs);
             drop(admission);
-            return self.start_resend_check(check, commit, digest, may_be_stored);
+            return self.resends.start_resend_check(check, commit, digest, may_be_stored);
         }
-        self.check_size_limit(&admission, commit.page_count)?;
+        self.limits.check_size_limit(admission.last_page_count, commit.page_count)?;
         self.limits.check_ingest_rate()?;
-        let charge = match self.find_throttling_cause(&admission, byte_count) {
+        let charge = match self.backpressure.find_throttling_cause(&admission, byte_count) {
             Some(cause) => Err(cause.to_string()),
             None => admission
                 .memory
@@ -260,7 +260,7 @@ impl Attachment {
         admission.digests.record_digest(commit.previous_lsn, digest);
         admission.end_stream();
         let payload = LogPayload::Commit { commit: Arc::new(commit), time };
-        let ticket = self.enqueue(&mut admission, Some((payload, peak_bytes)));
+        let ticket = self.queue.enqueue(&mut admission, Some((payload, peak_bytes)));
         if let Some(writer) = admission.next_writer.take()
             && let Some(token) = writer.token.filter(|_| !writer.reply.is_closed())
             && admission.find_epoch(token).is_none()

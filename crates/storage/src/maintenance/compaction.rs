@@ -10,14 +10,17 @@
 
 use std::{
     ops::RangeInclusive,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
 use futures::future::join_all;
 use pagestore_layer_store::{
-    BlockProvider, COMPACTION_TASK, ChunkMerger, FileMap, Layer, OutputOptions, Priority,
-    RunWriter, ScanProvider, Uploader,
+    BlockProvider, COMPACTION_TASK, ChunkMerger, FileMap, Layer, LayerStore, OutputOptions,
+    Priority, RunWriter, ScanProvider, Uploader,
 };
 use pagestore_layers::{
     BlockSource, CommitTable, CompactionJob, PageVersion, PartitionPlanner, RunPosition,
@@ -29,7 +32,16 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
-use crate::{Result, attachment::Attachment};
+use super::rewrite::{prune_layer, rewrite_layer};
+use crate::{
+    Result,
+    context::DatabaseContext,
+    ingest::{backpressure::Backpressure, flush::Flusher},
+    metadata::manifest_update::ManifestWriter,
+    services::AttachmentServices,
+    tasks::TaskSupervisor,
+    view::DatabaseView,
+};
 
 /// A batch is full at this many times the target layer size, which bounds the time of a step.
 const BATCH_LAYER_COUNT: u64 = 4;
@@ -38,7 +50,7 @@ const INDEX_BLOCKS_PER_STEP: usize = 512;
 /// How long a step waits for a flush, after which its images read their pages from the files.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub(crate) type Jobs<'a> = Box<dyn Iterator<Item = CompactionJob<Layer>> + 'a>;
+pub(super) type Jobs<'a> = Box<dyn Iterator<Item = CompactionJob<Layer>> + 'a>;
 
 type Versions = FxHashMap<u64, PageVersion>;
 
@@ -53,23 +65,53 @@ struct Batch {
     _permit: Permit,
 }
 
-impl Attachment {
+/// Runs the compaction jobs of one database.
+pub(super) struct Compactor {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    tasks: Arc<TaskSupervisor>,
+    services: Arc<AttachmentServices>,
+    manifest: Arc<ManifestWriter>,
+    backpressure: Arc<Backpressure>,
+    flusher: Arc<Flusher>,
+    /// The last compaction failed on a damaged object, so throttling commits cannot help it.
+    is_blocked_by_damage: AtomicBool,
+}
+
+impl Compactor {
+    pub(super) fn new(
+        context: &DatabaseContext,
+        manifest: &Arc<ManifestWriter>,
+        backpressure: &Arc<Backpressure>,
+        flusher: &Arc<Flusher>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            tasks: context.tasks.clone(),
+            services: context.services.clone(),
+            manifest: manifest.clone(),
+            backpressure: backpressure.clone(),
+            flusher: flusher.clone(),
+            is_blocked_by_damage: AtomicBool::new(false),
+        })
+    }
+
     /// Runs the first jobs that `plan` returns. Returns whether there was one.
-    pub(crate) async fn run_planned_jobs(
+    pub(super) async fn run_planned_jobs(
         self: &Arc<Self>,
         plan: impl Fn(&FileMap) -> Jobs<'_>,
     ) -> Result<bool> {
         if plan(&*self.view.load_map()?).next().is_none() {
             return Ok(false);
         }
-        let step_start_s = &self.maintenance.step_start_s;
-        step_start_s.store(self.store.disk_cache.get_clock_s().max(1), Relaxed);
+        self.backpressure.start_compaction_step();
         // The jobs are planned again because the wait may be long, and a job pins its input.
         let consumer = self.store.get_consumer(Priority::Compaction);
         let permit = self.services.compactions.acquire(consumer, 1).await;
         // Between two flushes, the maintained versions are those of the flushed LSN.
         let flush_guard = match self.store.get_maintained_page_reads_per_s() {
-            Some(_) => timeout(FLUSH_TIMEOUT, self.flush_lock.lock()).await.ok(),
+            Some(_) => timeout(FLUSH_TIMEOUT, self.flusher.lock_flushes()).await.ok(),
             None => None,
         };
         let mut map = self.view.load_map()?;
@@ -78,7 +120,12 @@ impl Attachment {
         let (mut batches, spare_jobs) = self.create_batches(&map, plan(&map), permit);
         let run_batch = |batch| {
             let task = self.clone().run_batch(map.clone(), batch, spare_jobs.clone());
-            self.run_task(&self.scopes.maintenance, Priority::Compaction, COMPACTION_TASK, task)
+            self.tasks.run_task(
+                &self.tasks.scopes.maintenance,
+                Priority::Compaction,
+                COMPACTION_TASK,
+                task,
+            )
         };
         if flush_guard.is_some() {
             for batch in &mut batches {
@@ -88,7 +135,7 @@ impl Attachment {
         let tasks = Vec::from_iter(batches.into_iter().map(run_batch));
         drop((map, flush_guard, spare_jobs));
         let outcomes: Result<Vec<()>> = join_all(tasks).await.into_iter().collect();
-        step_start_s.store(0, Relaxed);
+        self.backpressure.end_compaction_step();
         Ok(!outcomes?.is_empty())
     }
 
@@ -180,20 +227,20 @@ impl Attachment {
                 }
                 CompactionJob::Rewrite { input } => {
                     let lsn_range = (input.descriptor.start_lsn, input.descriptor.end_lsn);
-                    self.rewrite_layer(&input, lsn_range, &mut uploader).await?;
+                    rewrite_layer(store, &input, lsn_range, &mut uploader).await?;
                     removed.push(input);
                 }
                 CompactionJob::Split { inputs, lsn } => {
                     for input in &inputs {
                         let delta = &input.descriptor;
                         for lsn_range in [(delta.start_lsn, lsn), (lsn, delta.end_lsn)] {
-                            self.rewrite_layer(input, lsn_range, &mut uploader).await?;
+                            rewrite_layer(store, input, lsn_range, &mut uploader).await?;
                         }
                     }
                     removed.extend(inputs);
                 }
                 CompactionJob::Prune { input } => {
-                    if self.prune_layer(&map, &input, &mut uploader).await? {
+                    if prune_layer(store, &map, &input, &mut uploader).await? {
                         removed.push(input);
                     }
                 }
@@ -202,7 +249,7 @@ impl Attachment {
         let added = uploader.finish().await?;
         drop((map, buffer));
         store.reach_failpoint("compaction.before_manifest").await?;
-        self.update_manifest(Priority::Compaction, added, removed, |_| Ok(())).await?;
+        self.manifest.update_manifest(Priority::Compaction, added, removed, |_| Ok(())).await?;
         superseded.iter().for_each(Layer::mark_as_superseded);
         store.counters.merges.add(merge_count);
         store.counters.images.add(image_count);
@@ -211,7 +258,7 @@ impl Attachment {
     }
 
     fn create_uploader(&self) -> Uploader<'_> {
-        let scope = self.scopes.maintenance.clone();
+        let scope = self.tasks.scopes.maintenance.clone();
         let options = OutputOptions {
             scope,
             priority: Priority::Compaction,
@@ -330,6 +377,23 @@ impl Attachment {
             first_page = next_page;
             provider.drop_windows_below(first_page);
         }
+    }
+
+    pub(super) fn set_blocked_by_damage(&self, is_blocked: bool) {
+        self.is_blocked_by_damage.store(is_blocked, Ordering::Relaxed);
+    }
+
+    /// Tells the backpressure how far compaction is behind.
+    pub(super) fn update_read_depth(&self) {
+        let config = &self.store.config;
+        let Ok(map) = self.view.load_map() else { return };
+        let read_depth = map.get_read_depth();
+        let is_reducible = config.max_concurrent_compactions > 0
+            && !self.is_blocked_by_damage.load(Ordering::Relaxed)
+            && (read_depth < config.compaction.get_max_read_depth()
+                || config.compaction.is_in_debt(&map));
+        let read_depth = if is_reducible { read_depth } else { 0 };
+        self.backpressure.set_reducible_read_depth(read_depth);
     }
 }
 

@@ -1,18 +1,38 @@
 //! Erases the expired data that shares a file with retained commits, or a partition with damage.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use pagestore_layer_store::FileMap;
 use pagestore_layers::{CompactionJob, LayerHandle};
 use pagestore_manifest::LayerDescriptor;
 use pagestore_types::{ErrorCode, Lsn};
 
-use crate::{Result, attachment::Attachment};
+use super::compaction::Compactor;
+use crate::{Result, context::DatabaseContext, view::DatabaseView};
 
-impl Attachment {
+/// Runs the steps of an erasure.
+pub(super) struct Eraser {
+    view: Arc<DatabaseView>,
+    compactor: Arc<Compactor>,
+    /// No delta has commits on both sides of this LSN, and none will.
+    split_lsn: AtomicU64,
+}
+
+impl Eraser {
+    pub(super) fn new(context: &DatabaseContext, compactor: &Arc<Compactor>) -> Self {
+        Self {
+            view: context.view.clone(),
+            compactor: compactor.clone(),
+            split_lsn: AtomicU64::new(0),
+        }
+    }
+
     /// Runs one step of splits at `erasure_lsn`, and returns whether there was one.
-    pub(crate) async fn split_expiring_deltas(self: &Arc<Self>, erasure_lsn: Lsn) -> Result<bool> {
-        let (map, split_lsn) = (self.view.load_map()?, &self.maintenance.split_lsn);
+    pub(super) async fn split_expiring_deltas(&self, erasure_lsn: Lsn) -> Result<bool> {
+        let (map, split_lsn) = (self.view.load_map()?, &self.split_lsn);
         let lsn = erasure_lsn.min(map.oldest_lsn);
         // The search visits every partition.
         if lsn.0 <= split_lsn.load(Relaxed) || !map.has_expired_history() {
@@ -25,7 +45,7 @@ impl Attachment {
             split_lsn.store(lsn.0, Relaxed);
             return Ok(false);
         }
-        self.run_planned_jobs(|map| Box::new(map.plan_splits(lsn))).await
+        self.compactor.run_planned_jobs(|map| Box::new(map.plan_splits(lsn))).await
     }
 
     /// Returns the map as if garbage collection had examined no file.
@@ -37,17 +57,15 @@ impl Attachment {
 
     /// Tries an image of each partition in which damage blocks garbage collection, and returns whether
     /// one succeeded. The files that an unreadable page needs stay, so a restored object repairs it.
-    pub(crate) async fn create_images_above_damage(
-        self: &Arc<Self>,
-        erasure_lsn: Lsn,
-    ) -> Result<bool> {
+    pub(super) async fn create_images_above_damage(&self, erasure_lsn: Lsn) -> Result<bool> {
         let map = self.load_uncollected_map()?;
         let (partitions, lsn) = (map.list_blocked_partitions(erasure_lsn), map.oldest_lsn);
         drop(map);
         let mut has_succeeded = false;
         for pages in partitions {
             let create_job = || CompactionJob::Image { pages: pages.clone(), lsn };
-            match self.run_planned_jobs(|_| Box::new(std::iter::once(create_job()))).await {
+            match self.compactor.run_planned_jobs(|_| Box::new(std::iter::once(create_job()))).await
+            {
                 Err(error) if error.code == ErrorCode::DataCorrupt => {}
                 outcome => has_succeeded |= outcome?,
             }
@@ -59,7 +77,7 @@ impl Attachment {
     }
 
     /// Returns the arguments for [`Self::prune_file`], oldest first. They pin no object.
-    pub(crate) fn list_prunable_files(&self, erasure_lsn: Lsn) -> Result<Vec<LayerDescriptor>> {
+    pub(super) fn list_prunable_files(&self, erasure_lsn: Lsn) -> Result<Vec<LayerDescriptor>> {
         let map = self.load_uncollected_map()?;
         if !map.has_expired_history() {
             return Ok(Vec::new());
@@ -69,8 +87,8 @@ impl Attachment {
     }
 
     /// Later files go first, since their new images make the records in earlier ones unused.
-    pub(crate) async fn prune_file(self: &Arc<Self>, file: &LayerDescriptor) -> Result<()> {
-        let step = self.run_planned_jobs(|map| {
+    pub(super) async fn prune_file(&self, file: &LayerDescriptor) -> Result<()> {
+        let step = self.compactor.run_planned_jobs(|map| {
             let input = map.find_file(file).filter(|layer| !layer.is_damaged()).cloned();
             Box::new(input.map(|input| CompactionJob::Prune { input }).into_iter())
         });

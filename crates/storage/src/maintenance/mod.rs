@@ -1,7 +1,8 @@
 //! Background work on layer files: compaction, erasure, garbage collection and eviction.
 
-pub(crate) mod compaction;
-pub(crate) mod erasure;
-pub(crate) mod rewrite;
+mod compaction;
+mod erasure;
+mod garbage_collection;
+mod rewrite;
 pub(crate) mod scheduler;
-pub(crate) mod upgrade;
+mod upgrade;

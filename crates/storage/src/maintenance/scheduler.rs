@@ -9,19 +9,34 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use futures::{StreamExt, stream};
-use pagestore_layer_store::{COMPACTION_TASK, FileMap, Layer, Priority};
+use pagestore_layer_store::{COMPACTION_TASK, FileMap, Layer, LayerStore, Priority};
 use pagestore_layers::{CompactionPolicy, LayerHandle};
-use pagestore_manifest::Manifest;
 use pagestore_platform::Backoff;
 use pagestore_types::{ErrorCode, Lsn};
 
-use crate::{Result, attachment::Attachment, maintenance::compaction::Jobs};
+use super::{
+    compaction::Compactor,
+    erasure::Eraser,
+    garbage_collection::GarbageCollector,
+    upgrade::{has_version_1_layer, rewrite_version_1_layers},
+};
+use crate::{
+    Result,
+    context::DatabaseContext,
+    history::{branch::Branches, retention::Retention},
+    ingest::{backpressure::Backpressure, flush::Flusher},
+    maintenance::compaction::Jobs,
+    metadata::manifest_update::ManifestWriter,
+    services::AttachmentServices,
+    tasks::TaskSupervisor,
+    view::DatabaseView,
+};
 
 const EVICTION_CONCURRENCY: usize = 16;
 
@@ -53,69 +68,6 @@ impl JobState {
     }
 }
 
-#[derive(Default)]
-pub(crate) struct MaintenanceState {
-    /// Indexed by [`Job`].
-    jobs: [JobState; 2],
-    /// The read depth, or 0 if compaction cannot reduce it.
-    reducible_read_depth: AtomicUsize,
-    /// The last compaction failed on a damaged object, so throttling commits cannot help it.
-    is_blocked_by_damage: AtomicBool,
-    /// The erasure period at the last check, or 0.
-    erasure_period_index: AtomicU64,
-    is_erasure_requested: AtomicBool,
-    /// Overwritten data through this LSN is removed, however little it is.
-    erasure_lsn: AtomicU64,
-    /// The erasure through `erasure_lsn` has yet to handle the partitions with damage.
-    is_damage_check_due: AtomicBool,
-    /// No delta has commits on both sides of this LSN, and none will.
-    pub split_lsn: AtomicU64,
-    /// The map has been searched for layers of version 1, which are rewritten.
-    has_checked_layer_versions: AtomicBool,
-    /// The clock of the disk cache at the start of the running step of compaction, or 0.
-    pub step_start_s: AtomicU32,
-}
-
-impl MaintenanceState {
-    pub fn new(manifest: &Manifest) -> Self {
-        let state = Self::default();
-        let compaction = state.get_job(Job::Compaction);
-        compaction.is_requested.store(!manifest.layers.is_empty(), Ordering::Relaxed);
-        state
-    }
-
-    pub fn get_reducible_read_depth(&self) -> usize {
-        self.reducible_read_depth.load(Ordering::Relaxed)
-    }
-
-    /// Returns whether a job is requested or running, or has been cancelled by the shutdown.
-    pub fn has_job(&self) -> bool {
-        self.jobs.iter().any(JobState::is_pending)
-    }
-
-    /// Returns the last erasure period whose erasure has ended, and the LSN that it has reached.
-    pub fn get_erasure_progress(&self) -> (Option<u64>, Lsn) {
-        let period_index =
-            Some(self.erasure_period_index.load(Ordering::Relaxed)).filter(|&it| it > 0);
-        let erasure_lsn = Lsn(self.erasure_lsn.load(Ordering::Relaxed));
-        let may_be_unfinished = self.is_erasure_requested.load(Ordering::Relaxed)
-            || (erasure_lsn > Lsn::ZERO && self.get_job(Job::Compaction).is_pending());
-        match may_be_unfinished {
-            true => (period_index.map(|index| index - 1), Lsn::ZERO),
-            false => (period_index, erasure_lsn),
-        }
-    }
-
-    /// Makes the next check start an erasure if `period_index` is an earlier period.
-    pub fn set_erasure_period_index(&self, period_index: u64) {
-        self.erasure_period_index.store(period_index, Ordering::Relaxed);
-    }
-
-    fn get_job(&self, job: Job) -> &JobState {
-        &self.jobs[job as usize]
-    }
-}
-
 fn plan_jobs(
     policy: CompactionPolicy,
     map: &FileMap,
@@ -138,23 +90,86 @@ fn plan_jobs(
     }
 }
 
-impl Attachment {
+/// Schedules the background jobs of one database.
+pub struct Maintenance {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    tasks: Arc<TaskSupervisor>,
+    services: Arc<AttachmentServices>,
+    manifest: Arc<ManifestWriter>,
+    flusher: Arc<Flusher>,
+    retention: Arc<Retention>,
+    compactor: Arc<Compactor>,
+    eraser: Eraser,
+    collector: GarbageCollector,
+    /// Indexed by [`Job`].
+    jobs: [JobState; 2],
+    /// The erasure period at the last check, or 0.
+    erasure_period_index: AtomicU64,
+    is_erasure_requested: AtomicBool,
+    /// Overwritten data through this LSN is removed, however little it is.
+    erasure_lsn: AtomicU64,
+    /// The erasure through `erasure_lsn` has yet to handle the partitions with damage.
+    is_damage_check_due: AtomicBool,
+    /// The map has been searched for layers of version 1, which are rewritten.
+    has_checked_layer_versions: AtomicBool,
+}
+
+impl Maintenance {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        manifest: &Arc<ManifestWriter>,
+        flusher: &Arc<Flusher>,
+        retention: &Arc<Retention>,
+        backpressure: &Arc<Backpressure>,
+        branches: &Arc<Branches>,
+    ) -> Arc<Self> {
+        let compactor = Compactor::new(context, manifest, backpressure, flusher);
+        let jobs: [JobState; 2] = Default::default();
+        let has_new_layers = !manifest.peek_committed().stored.manifest.layers.is_empty();
+        jobs[Job::Compaction as usize].is_requested.store(has_new_layers, Ordering::Relaxed);
+        Arc::new(Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            tasks: context.tasks.clone(),
+            services: context.services.clone(),
+            manifest: manifest.clone(),
+            flusher: flusher.clone(),
+            retention: retention.clone(),
+            eraser: Eraser::new(context, &compactor),
+            collector: GarbageCollector::new(context, manifest, branches),
+            compactor,
+            jobs,
+            erasure_period_index: Default::default(),
+            is_erasure_requested: Default::default(),
+            erasure_lsn: Default::default(),
+            is_damage_check_due: Default::default(),
+            has_checked_layer_versions: Default::default(),
+        })
+    }
+
     /// Flushes, merges all that can be merged, makes an image of every changed partition, and
     /// collects garbage. It reads damaged layers again, since they may have been restored.
     pub async fn compact(self: &Arc<Self>) -> Result<()> {
-        self.flush().await?;
-        let attachment = self.clone();
+        self.flusher.flush().await?;
+        let maintenance = self.clone();
         let compaction = async move {
-            attachment.wait_for_resent_holds().await;
-            let flushed_lsn = attachment.view.load_map()?.flushed.lsn;
-            attachment.view.load_map()?.iter_files().for_each(|layer| layer.set_damaged(false));
-            attachment.maintenance.is_erasure_requested.store(true, Ordering::Relaxed);
-            attachment.clean_up_objects(true).await?;
-            let damage_outcome = attachment.compact_around_damage(flushed_lsn).await?;
-            attachment.reference_searches.set_delay(Duration::ZERO);
-            attachment.clean_up_objects(false).await.and(damage_outcome)
+            maintenance.retention.wait_for_suspension_end().await;
+            let flushed_lsn = maintenance.view.load_map()?.flushed.lsn;
+            maintenance.view.load_map()?.iter_files().for_each(|layer| layer.set_damaged(false));
+            maintenance.is_erasure_requested.store(true, Ordering::Relaxed);
+            maintenance.clean_up_objects(true).await?;
+            let damage_outcome = maintenance.compact_around_damage(flushed_lsn).await?;
+            maintenance.collector.end_search_delay();
+            maintenance.clean_up_objects(false).await.and(damage_outcome)
         };
-        self.run_task(&self.scopes.maintenance, Priority::Compaction, COMPACTION_TASK, compaction)
+        self.tasks
+            .run_task(
+                &self.tasks.scopes.maintenance,
+                Priority::Compaction,
+                COMPACTION_TASK,
+                compaction,
+            )
             .await
     }
 
@@ -169,7 +184,7 @@ impl Attachment {
             }
             (damage_outcome, damaged_count) = (damage_outcome.and(Err(error)), count);
             // The error may have interrupted the pruning.
-            self.maintenance.is_damage_check_due.store(true, Ordering::Relaxed);
+            self.is_damage_check_due.store(true, Ordering::Relaxed);
         }
         Ok(damage_outcome)
     }
@@ -188,7 +203,9 @@ impl Attachment {
             store.discard_versions();
             Ok(())
         };
-        self.run_task(&self.scopes.maintenance, Priority::Compaction, "eviction", eviction).await
+        self.tasks
+            .run_task(&self.tasks.scopes.maintenance, Priority::Compaction, "eviction", eviction)
+            .await
     }
 
     fn select_policy(&self, map: &FileMap) -> CompactionPolicy {
@@ -199,32 +216,19 @@ impl Attachment {
         }
     }
 
-    pub(crate) fn update_read_depth(&self) {
-        let config = &self.store.config;
-        let Ok(map) = self.view.load_map() else { return };
-        let read_depth = map.get_read_depth();
-        let is_reducible = config.max_concurrent_compactions > 0
-            && !self.maintenance.is_blocked_by_damage.load(Ordering::Relaxed)
-            && (read_depth < config.compaction.get_max_read_depth()
-                || config.compaction.is_in_debt(&map));
-        let read_depth = if is_reducible { read_depth } else { 0 };
-        self.maintenance.reducible_read_depth.store(read_depth, Ordering::Relaxed);
-    }
-
     /// Starts the jobs that have anything to do.
     pub(crate) fn check_maintenance(self: &Arc<Self>) {
-        let state = &self.maintenance;
-        if let Some(index) = self.get_erasure_period_index()
-            && ![0, index].contains(&state.erasure_period_index.swap(index, Ordering::Relaxed))
+        if let Some(index) = self.retention.get_erasure_period_index()
+            && ![0, index].contains(&self.erasure_period_index.swap(index, Ordering::Relaxed))
         {
-            state.is_erasure_requested.store(true, Ordering::Relaxed);
+            self.is_erasure_requested.store(true, Ordering::Relaxed);
             self.schedule_job(Job::Compaction);
         }
-        if state.get_job(Job::Compaction).is_requested.load(Ordering::Relaxed)
-            || self.has_expired_file()
-            || self.has_hold_of_removed_key()
-            || (!state.has_checked_layer_versions.swap(true, Ordering::Relaxed)
-                && self.has_version_1_layer())
+        if self.get_job(Job::Compaction).is_requested.load(Ordering::Relaxed)
+            || self.retention.has_expired_file()
+            || self.manifest.has_hold_of_removed_key()
+            || (!self.has_checked_layer_versions.swap(true, Ordering::Relaxed)
+                && has_version_1_layer(&self.view))
         {
             self.schedule_job(Job::Compaction);
         }
@@ -232,27 +236,34 @@ impl Attachment {
     }
 
     fn check_cleanup(self: &Arc<Self>) {
-        if self.is_deletion_due() || self.store.is_orphan_sweep_due() {
+        if self.collector.is_deletion_due() || self.store.is_orphan_sweep_due() {
             self.schedule_job(Job::Cleanup);
         }
     }
 
-    pub(crate) fn schedule_maintenance(self: &Arc<Self>) {
+    /// Follows a flush or a streamed commit.
+    pub(crate) fn handle_new_layers(self: &Arc<Self>) {
+        self.compactor.update_read_depth();
         self.schedule_job(Job::Compaction);
     }
 
     fn schedule_job(self: &Arc<Self>, job: Job) {
-        let state = self.maintenance.get_job(job);
+        let state = self.get_job(job);
         state.is_requested.store(true, Ordering::SeqCst);
         if !state.is_running.swap(true, Ordering::SeqCst) {
             let task = self.clone().run_job(job);
-            self.spawn_task(&self.scopes.maintenance, Priority::Compaction, job.get_name(), task);
+            self.tasks.spawn_task(
+                &self.tasks.scopes.maintenance,
+                Priority::Compaction,
+                job.get_name(),
+                task,
+            );
         }
     }
 
     async fn run_job(self: Arc<Self>, job: Job) {
-        self.services.failures.panic_backoffs.wait_for_delay(self.get_id()).await;
-        let (state, environment) = (self.maintenance.get_job(job), &self.store.process.environment);
+        self.services.failures.panic_backoffs.wait_for_delay(self.store.database_id).await;
+        let (state, environment) = (self.get_job(job), &self.store.process.environment);
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(200), Duration::from_secs(30));
         while state.is_requested.swap(false, Ordering::SeqCst) {
@@ -263,12 +274,12 @@ impl Attachment {
             if let Job::Compaction = job {
                 let is_blocked =
                     outcome.as_ref().is_err_and(|error| error.code == ErrorCode::DataCorrupt);
-                self.maintenance.is_blocked_by_damage.store(is_blocked, Ordering::Relaxed);
+                self.compactor.set_blocked_by_damage(is_blocked);
             }
             // A layer may have been found damaged, by this job or by a read.
-            self.update_read_depth();
+            self.compactor.update_read_depth();
             if let Err(error) = outcome {
-                self.record_background_error(job.get_name(), &error);
+                self.tasks.record_background_error(job.get_name(), &error);
                 state.is_requested.store(true, Ordering::SeqCst);
                 backoff.sleep().await;
             }
@@ -279,7 +290,7 @@ impl Attachment {
     /// Runs jobs until the policies are satisfied. With `forced_lsn`, it goes on until everything
     /// through that LSN is below an image.
     async fn run_compaction_steps(self: &Arc<Self>, forced_lsn: Option<Lsn>) -> Result<()> {
-        let (config, state) = (&self.store.config, &self.maintenance);
+        let config = &self.store.config;
         let is_compaction_enabled = forced_lsn.is_some() || config.max_concurrent_compactions > 0;
         // History that cannot be expired does not stop compaction.
         let mut expiry_outcome = Ok(());
@@ -287,44 +298,52 @@ impl Attachment {
         // A backlog leaves every second step to an erasure that is due.
         let mut prefers_erasure = true;
         loop {
-            let _step = state.get_job(Job::Compaction).lock.lock().await;
-            let is_erasure_due = state.is_erasure_requested.load(Ordering::Relaxed);
+            let _step = self.get_job(Job::Compaction).lock.lock().await;
+            let is_erasure_due = self.is_erasure_requested.load(Ordering::Relaxed);
             if expiry_outcome.is_ok()
-                && (is_erasure_due || self.has_expired_file() || self.has_hold_of_removed_key())
+                && (is_erasure_due
+                    || self.retention.has_expired_file()
+                    || self.manifest.has_hold_of_removed_key())
             {
-                expiry_outcome = self.expire_history().await;
+                expiry_outcome = self.retention.expire_history().await;
             }
-            if forced_lsn.is_some() || (is_erasure_due && self.has_branch_point_expired()) {
+            if forced_lsn.is_some() || (is_erasure_due && self.retention.has_branch_point_expired())
+            {
                 // From now on, erasing the parent's history takes precedence over sharing its files.
                 self.view.update_map(|map| map.branch_lsn = Lsn::ZERO);
             }
             if is_erasure_due && expiry_outcome.is_ok() {
-                state.erasure_lsn.store(self.view.load_map()?.oldest_lsn.0, Ordering::Relaxed);
-                state.is_erasure_requested.store(false, Ordering::Relaxed);
-                state.is_damage_check_due.store(is_compaction_enabled, Ordering::Relaxed);
+                self.erasure_lsn.store(self.view.load_map()?.oldest_lsn.0, Ordering::Relaxed);
+                self.is_erasure_requested.store(false, Ordering::Relaxed);
+                self.is_damage_check_due.store(is_compaction_enabled, Ordering::Relaxed);
                 // Earlier collections have tolerated small amounts of garbage.
                 self.view.update_map(|map| map.collected_lsn = Lsn::ZERO);
             }
-            let erasure_lsn = Lsn(state.erasure_lsn.load(Ordering::Relaxed));
+            let erasure_lsn = Lsn(self.erasure_lsn.load(Ordering::Relaxed));
             let erasure_lsn = erasure_lsn.max(forced_lsn.unwrap_or_default());
             prefers_erasure = !prefers_erasure && forced_lsn.is_none() && erasure_lsn > Lsn::ZERO;
-            let jobs = self.run_planned_jobs(|map| {
+            let jobs = self.compactor.run_planned_jobs(|map| {
                 plan_jobs(self.select_policy(map), map, forced_lsn, erasure_lsn, prefers_erasure)
             });
             let mut has_run_job = is_compaction_enabled
-                && (self.split_expiring_deltas(erasure_lsn).await? || jobs.await?);
+                && (self.eraser.split_expiring_deltas(erasure_lsn).await? || jobs.await?);
             if let Some(file) = prunable_files.pop() {
-                self.prune_file(&file).await?;
+                self.eraser.prune_file(&file).await?;
                 has_run_job = true;
-            } else if !has_run_job && state.is_damage_check_due.swap(false, Ordering::Relaxed) {
-                has_run_job = self.create_images_above_damage(erasure_lsn).await?;
-                prunable_files = self.list_prunable_files(erasure_lsn)?;
+            } else if !has_run_job && self.is_damage_check_due.swap(false, Ordering::Relaxed) {
+                has_run_job = self.eraser.create_images_above_damage(erasure_lsn).await?;
+                prunable_files = self.eraser.list_prunable_files(erasure_lsn)?;
                 has_run_job |= !prunable_files.is_empty();
             }
             let has_run_job = has_run_job
                 || (is_compaction_enabled
-                    && self.rewrite_version_1_layers(forced_lsn.is_some()).await?);
-            self.drop_garbage(erasure_lsn).await?;
+                    && rewrite_version_1_layers(
+                        &self.compactor,
+                        &self.manifest,
+                        forced_lsn.is_some(),
+                    )
+                    .await?);
+            self.collector.drop_garbage(erasure_lsn).await?;
             self.check_cleanup();
             if !has_run_job {
                 return expiry_outcome;
@@ -335,11 +354,56 @@ impl Attachment {
     async fn clean_up_objects(self: &Arc<Self>, is_sweep_forced: bool) -> Result<()> {
         let is_sweep_due =
             !is_sweep_forced && self.store.is_orphan_sweep_due() && self.store.claim_sweep();
-        let _step = self.maintenance.get_job(Job::Cleanup).lock.lock().await;
-        self.delete_unused_objects().await?;
+        let _step = self.get_job(Job::Cleanup).lock.lock().await;
+        self.collector.delete_unused_objects().await?;
         if is_sweep_forced || is_sweep_due {
-            self.sweep_orphans().await?;
+            self.collector.sweep_orphans().await?;
         }
         Ok(())
+    }
+
+    /// Returns whether a job is requested or running, or has been cancelled by the shutdown.
+    pub(crate) fn has_job(&self) -> bool {
+        self.jobs.iter().any(JobState::is_pending)
+    }
+
+    /// Returns the last erasure period whose erasure has ended, and the LSN that it has reached.
+    pub(crate) fn get_erasure_progress(&self) -> (Option<u64>, Lsn) {
+        let period_index =
+            Some(self.erasure_period_index.load(Ordering::Relaxed)).filter(|&it| it > 0);
+        let erasure_lsn = Lsn(self.erasure_lsn.load(Ordering::Relaxed));
+        let may_be_unfinished = self.is_erasure_requested.load(Ordering::Relaxed)
+            || (erasure_lsn > Lsn::ZERO && self.get_job(Job::Compaction).is_pending());
+        match may_be_unfinished {
+            true => (period_index.map(|index| index - 1), Lsn::ZERO),
+            false => (period_index, erasure_lsn),
+        }
+    }
+
+    /// Makes the next check start an erasure if `period_index` is an earlier period.
+    pub(crate) fn set_erasure_period_index(&self, period_index: u64) {
+        self.erasure_period_index.store(period_index, Ordering::Relaxed);
+    }
+
+    fn get_job(&self, job: Job) -> &JobState {
+        &self.jobs[job as usize]
+    }
+    /// Samples the traffic, and fills the cache if flushes start to maintain its versions.
+    /// `interval` is the time since the last call.
+    pub(crate) fn check_cached_versions(self: &Arc<Self>, interval: Duration) {
+        if self.view.sample_rates(interval) {
+            let (view, services) = (self.view.clone(), self.services.clone());
+            let consumer = self.store.get_consumer(Priority::Compaction);
+            let task = async move {
+                let _permit = services.compactions.acquire(consumer, 1).await;
+                view.load_maintained_versions().await;
+            };
+            self.tasks.spawn_task(
+                &self.tasks.scopes.maintenance,
+                Priority::Compaction,
+                "cache fill",
+                task,
+            );
+        }
     }
 }

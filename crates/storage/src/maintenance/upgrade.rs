@@ -8,21 +8,23 @@ use std::sync::Arc;
 use pagestore_layer_store::Layer;
 use pagestore_layers::{CompactionJob, LayerHandle};
 
-use crate::{Result, attachment::Attachment};
+use super::compaction::Compactor;
+use crate::{Result, metadata::manifest_update::ManifestWriter, view::DatabaseView};
 
-impl Attachment {
-    pub(crate) fn has_version_1_layer(&self) -> bool {
-        self.view.peek_map().as_ref().is_some_and(|map| map.iter_version_1_files().next().is_some())
-    }
+pub(super) fn has_version_1_layer(view: &DatabaseView) -> bool {
+    view.peek_map().as_ref().is_some_and(|map| map.iter_version_1_files().next().is_some())
+}
 
-    /// Runs one step of rewrites, and returns whether there was one. Unless `is_forced`, the files of
-    /// a parent stay shared, because each of its branches would make a copy.
-    pub(crate) async fn rewrite_version_1_layers(
-        self: &Arc<Self>,
-        is_forced: bool,
-    ) -> Result<bool> {
-        let committed = self.manifest.load_full();
-        self.run_planned_jobs(|map| {
+/// Runs one step of rewrites, and returns whether there was one. Unless `is_forced`, the files of
+/// a parent stay shared, because each of its branches would make a copy.
+pub(super) async fn rewrite_version_1_layers(
+    compactor: &Arc<Compactor>,
+    manifest: &ManifestWriter,
+    is_forced: bool,
+) -> Result<bool> {
+    let committed = manifest.load_committed();
+    compactor
+        .run_planned_jobs(|map| {
             let committed = committed.clone();
             let is_due = move |layer: &&Arc<Layer>| {
                 let descriptor = &layer.descriptor;
@@ -35,5 +37,4 @@ impl Attachment {
             Box::new(layers.map(|input| CompactionJob::Rewrite { input }))
         })
         .await
-    }
 }

@@ -1,6 +1,6 @@
 //! Enforces the limits that an operator has set for a database, or else for the cluster.
 //!
-//! The limits in force are a copy, which [`Attachment::refresh_limits`] replaces after either source
+//! The limits in force are a copy, which [`LimitEnforcer::refresh_limits`] replaces after either source
 //! has changed. A read of a database without a read limit costs one load of a flag.
 
 use std::{
@@ -11,24 +11,18 @@ use std::{
     time::Duration,
 };
 
-use pagestore_manifest::Manifest;
+use pagestore_layer_store::LayerStore;
 use pagestore_scheduler::TokenBucket;
-use pagestore_types::{ApiError, DatabaseLimits, DatabaseSettings};
+use pagestore_types::{ApiError, DatabaseLimits};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
-use crate::{Result, attachment::Attachment, ingest::queue::AdmissionState};
+use super::manifest_update::ManifestWriter;
+use crate::{Result, context::DatabaseContext, services::AttachmentServices};
 
 /// A database that was idle may use this much of its rate at once.
 const BURST_DURATION: Duration = Duration::from_secs(1);
 /// A client that is told to wait no longer than this notices a raised limit soon.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-
-#[derive(Default)]
-pub(crate) struct LimitState {
-    has_read_limit: AtomicBool,
-    enforced: Mutex<EnforcedLimits>,
-}
 
 #[derive(Default)]
 struct EnforcedLimits {
@@ -68,92 +62,68 @@ fn change_rate(bucket: &mut TokenBucket, old_limit: Option<u64>, new_limit: Opti
     }
 }
 
-impl LimitState {
-    pub fn check_ingest_rate(&self) -> Result<(), RateExcess> {
-        let EnforcedLimits { limits, ingest, .. } = &mut *self.enforced.lock();
-        check_rate(ingest, "max_ingest_bytes_per_s", limits.max_ingest_bytes_per_s)
-    }
-
-    /// A commit is never split, so a large one is admitted whole and delays those after it.
-    pub fn charge_ingest(&self, byte_count: u64) {
-        let mut enforced = self.enforced.lock();
-        if enforced.limits.max_ingest_bytes_per_s.is_some() {
-            enforced.ingest.charge_cost(byte_count);
-        }
-    }
+/// The limits in force, and how much of each rate is used.
+pub struct LimitEnforcer {
+    store: Arc<LayerStore>,
+    services: Arc<AttachmentServices>,
+    manifest: Arc<ManifestWriter>,
+    has_read_limit: AtomicBool,
+    enforced: Mutex<EnforcedLimits>,
 }
 
-impl Attachment {
-    pub fn get_settings(&self) -> DatabaseSettings {
-        self.manifest.load().stored.manifest.settings
-    }
-
-    /// Stores new settings in the manifest.
-    pub async fn change_settings(
-        self: &Arc<Self>,
-        change: impl FnOnce(&mut DatabaseSettings) + Send + 'static,
-    ) -> Result<()> {
-        let queue = &self.history_update_queues.settings;
-        self.change_manifest_settings(queue, move |manifest| change(&mut manifest.settings)).await
-    }
-
-    pub(crate) async fn change_manifest_settings(
-        self: &Arc<Self>,
-        queue: &Arc<Semaphore>,
-        change: impl FnOnce(&mut Manifest) + Send + 'static,
-    ) -> Result<()> {
-        self.view.ensure_active()?;
-        self.update_history_settings(queue, move |manifest| {
-            change(manifest);
-            Ok(())
+impl LimitEnforcer {
+    pub(crate) fn new(context: &DatabaseContext, manifest: &Arc<ManifestWriter>) -> Arc<Self> {
+        Arc::new(Self {
+            store: context.store.clone(),
+            services: context.services.clone(),
+            manifest: manifest.clone(),
+            has_read_limit: AtomicBool::new(false),
+            enforced: Mutex::default(),
         })
-        .await
-    }
-
-    pub fn get_generation(&self) -> pagestore_types::Generation {
-        self.manifest.load().stored.manifest.generation
     }
 
     /// Returns the limits in force.
     pub fn get_limits(&self) -> DatabaseLimits {
-        self.limits.enforced.lock().limits
+        self.enforced.lock().limits
     }
 
     pub(crate) fn refresh_limits(&self) {
-        let mut enforced = self.limits.enforced.lock();
-        let limits =
-            self.get_settings().limits.with_defaults(**self.services.default_limits.load());
+        let mut enforced = self.enforced.lock();
+        let limits = self
+            .manifest
+            .peek_committed()
+            .stored
+            .manifest
+            .settings
+            .limits
+            .with_defaults(**self.services.default_limits.load());
         let old_limits = std::mem::replace(&mut enforced.limits, limits);
         if old_limits != limits {
             let EnforcedLimits { reads, ingest, .. } = &mut *enforced;
             change_rate(reads, old_limits.max_reads_per_s, limits.max_reads_per_s);
             change_rate(ingest, old_limits.max_ingest_bytes_per_s, limits.max_ingest_bytes_per_s);
-            self.limits.has_read_limit.store(limits.max_reads_per_s.is_some(), Relaxed);
+            self.has_read_limit.store(limits.max_reads_per_s.is_some(), Relaxed);
         }
     }
 
     /// Charges a client's request for `page_count` pages against `max_reads_per_s`, or refuses it.
     #[inline]
     pub fn charge_reads(&self, page_count: usize) -> Result<()> {
-        if !self.limits.has_read_limit.load(Relaxed) {
+        if !self.has_read_limit.load(Relaxed) {
             return Ok(());
         }
-        let EnforcedLimits { limits, reads, .. } = &mut *self.limits.enforced.lock();
+        let EnforcedLimits { limits, reads, .. } = &mut *self.enforced.lock();
         check_rate(reads, "max_reads_per_s", limits.max_reads_per_s)?;
         reads.charge_cost(page_count as u64);
         Ok(())
     }
 
-    /// Refuses a commit that grows the database to `page_count` pages, if those exceed `max_size_bytes`.
-    pub(crate) fn check_size_limit(
-        &self,
-        admission: &AdmissionState,
-        page_count: u64,
-    ) -> Result<()> {
-        let page_size = u64::from(self.get_page_size());
+    /// Refuses a commit that grows the database from `last_page_count` to `page_count` pages, if those exceed `max_size_bytes`.
+    pub(crate) fn check_size_limit(&self, last_page_count: u64, page_count: u64) -> Result<()> {
+        let page_size = u64::from(self.store.page_size);
         match self.get_limits().max_size_bytes {
             Some(max_size_bytes)
-                if page_count > (max_size_bytes / page_size).max(admission.last_page_count) =>
+                if page_count > (max_size_bytes / page_size).max(last_page_count) =>
             {
                 Err(ApiError::too_large(format!(
                     "page_count {page_count} at page_size {page_size} exceeds the database's limit \
@@ -161,6 +131,19 @@ impl Attachment {
                 )))
             }
             _ => Ok(()),
+        }
+    }
+
+    pub(crate) fn check_ingest_rate(&self) -> Result<(), RateExcess> {
+        let EnforcedLimits { limits, ingest, .. } = &mut *self.enforced.lock();
+        check_rate(ingest, "max_ingest_bytes_per_s", limits.max_ingest_bytes_per_s)
+    }
+
+    /// A commit is never split, so a large one is admitted whole and delays those after it.
+    pub(crate) fn charge_ingest(&self, byte_count: u64) {
+        let mut enforced = self.enforced.lock();
+        if enforced.limits.max_ingest_bytes_per_s.is_some() {
+            enforced.ingest.charge_cost(byte_count);
         }
     }
 }

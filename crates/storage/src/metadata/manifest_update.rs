@@ -9,19 +9,24 @@
 
 use std::{sync::Arc, time::Duration};
 
+use arc_swap::{ArcSwap, Guard};
 use futures::future::join_all;
 use pagestore_commit_log::Coverage;
-use pagestore_layer_store::{FLUSH_TASK, Layer, Priority};
+use pagestore_layer_store::{FLUSH_TASK, Layer, LayerStore, Priority};
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerEdit, LayerList, Manifest, ManifestError, StoredManifest,
     replace_manifest,
 };
 use pagestore_platform::Backoff;
-use pagestore_types::envelope::StoredFormat;
+use pagestore_types::{ApiError, CommitInfo, envelope::StoredFormat};
 
+use super::{
+    tokens::{TokenValidity, check_token_generation},
+    usage::UsageMeter,
+};
 use crate::{
-    Result,
-    attachment::{Attachment, ShutdownMode},
+    Result, context::DatabaseContext, services::AttachmentServices, tasks::TaskSupervisor,
+    view::DatabaseView,
 };
 
 const MAX_CONCURRENT_LIST_UPLOADS: usize = 64;
@@ -40,19 +45,72 @@ pub(crate) fn get_coverage(manifest: &Manifest) -> Coverage {
     }
 }
 
-impl Attachment {
+/// The stored manifest of an owned database, and the only way to change it before shutdown.
+pub(crate) struct ManifestWriter {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    tasks: Arc<TaskSupervisor>,
+    services: Arc<AttachmentServices>,
+    committed: ArcSwap<CommittedManifest>,
+    /// Held from the choice of the next manifest until its layer map is published.
+    update_lock: tokio::sync::Mutex<()>,
+    /// Every update stores it.
+    pub usage: UsageMeter,
+}
+
+impl ManifestWriter {
+    pub(crate) fn new(context: &DatabaseContext, committed: CommittedManifest) -> Arc<Self> {
+        Arc::new(Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            tasks: context.tasks.clone(),
+            services: context.services.clone(),
+            usage: UsageMeter::new(context.view.clone(), committed.stored.manifest.usage),
+            committed: ArcSwap::from_pointee(committed),
+            update_lock: Default::default(),
+        })
+    }
+
+    /// Returns the last stored manifest without counting a reference.
+    #[inline]
+    pub(crate) fn peek_committed(&self) -> Guard<Arc<CommittedManifest>> {
+        self.committed.load()
+    }
+
+    pub(crate) fn load_committed(&self) -> Arc<CommittedManifest> {
+        self.committed.load_full()
+    }
+
+    /// No update runs while the result is held.
+    pub(crate) async fn lock_updates(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.update_lock.lock().await
+    }
+
     /// Stores a manifest with `added` instead of `removed` and with `change` applied. It must run
     /// in a task that only shutdown cancels.
     pub(crate) async fn update_manifest(
-        self: &Arc<Self>,
+        &self,
         priority: Priority,
         added: Vec<Arc<Layer>>,
         removed: Vec<Arc<Layer>>,
         change: impl FnOnce(&mut Manifest) -> Result<()>,
     ) -> Result<()> {
+        self.update_manifest_and_publish(priority, added, removed, change, drop).await
+    }
+
+    /// Like [`Self::update_manifest`]. If `change` adds a streamed commit, `publish_commit` gets that as
+    /// soon as the map has it.
+    pub(crate) async fn update_manifest_and_publish(
+        &self,
+        priority: Priority,
+        added: Vec<Arc<Layer>>,
+        removed: Vec<Arc<Layer>>,
+        change: impl FnOnce(&mut Manifest) -> Result<()>,
+        publish_commit: impl FnOnce(CommitInfo),
+    ) -> Result<()> {
         let store = &self.store;
-        let _updater = self.manifest_lock.lock().await;
-        let current = self.manifest.load_full();
+        let _updater = self.update_lock.lock().await;
+        let current = self.load_committed();
         let (mut manifest, mut catalog) =
             (current.stored.manifest.clone(), current.catalog.clone());
         let ended_ids = self.list_holds_of_removed_keys(&manifest);
@@ -70,7 +128,7 @@ impl Attachment {
         if manifest == current.stored.manifest {
             return Ok(());
         }
-        self.record_usage(&mut manifest);
+        self.usage.record_usage(&mut manifest);
         store.objects.lock().has_unfinished_update = true;
         self.store_layer_lists(priority, &new_lists).await?;
 
@@ -80,13 +138,13 @@ impl Attachment {
 
         let committed = Arc::new(CommittedManifest { stored, catalog });
         let manifest = &committed.stored.manifest;
-        let has_streamed_commit = manifest.flushed.lsn > self.get_durable_lsn();
+        let has_streamed_commit = manifest.flushed.lsn > self.view.get_durable_lsn();
         if has_streamed_commit {
             self.store_copy_with_retries(priority, manifest).await?;
         }
         self.view.apply_manifest(manifest, added, &removed);
         if has_streamed_commit {
-            self.publish_streamed_commit(manifest.flushed);
+            publish_commit(manifest.flushed);
         }
         let _ = store.reach_failpoint("manifest.after_publish").await;
         self.services.log.mark_covered(store.database_id, store.generation, get_coverage(manifest));
@@ -97,15 +155,15 @@ impl Attachment {
         objects.deletable_keys.extend(dropped_lists);
         objects.has_unfinished_update = false;
         // Whoever sees these keys must also see the manifest that has dropped them.
-        self.manifest.store(committed.clone());
+        self.committed.store(committed.clone());
         Ok(())
     }
 
     /// Commits wait for the copy, so it is stored at once, while the store is known to be available.
     pub(crate) fn start_generation_copy(self: &Arc<Self>) {
-        let (attachment, priority) = (self.clone(), Priority::Handover);
-        let copy = async move { _ = attachment.ensure_generation_copy(priority).await };
-        self.spawn_task(&self.scopes.maintenance, priority, FLUSH_TASK, copy);
+        let (writer, priority) = (self.clone(), Priority::Handover);
+        let copy = async move { _ = writer.ensure_generation_copy(priority).await };
+        self.tasks.spawn_task(&self.tasks.scopes.maintenance, priority, FLUSH_TASK, copy);
     }
 
     /// Stores a copy of the manifest unless this generation has one. Fails only once shutdown has begun.
@@ -113,7 +171,7 @@ impl Attachment {
         if self.store.has_generation_copy() {
             return Ok(());
         }
-        let current = self.manifest.load_full();
+        let current = self.load_committed();
         self.store_copy_with_retries(priority, &current.stored.manifest).await
     }
 
@@ -122,7 +180,7 @@ impl Attachment {
         let mut backoff = self.create_update_backoff();
         while let Err(error) = self.store.store_manifest_copy(priority, manifest).await {
             self.view.ensure_active()?;
-            self.record_background_error("manifest update", &error);
+            self.tasks.record_background_error("manifest update", &error);
             backoff.sleep().await;
         }
         Ok(())
@@ -137,7 +195,7 @@ impl Attachment {
     }
 
     async fn store_layer_lists(&self, priority: Priority, lists: &[Arc<LayerList>]) -> Result<()> {
-        let get_key = |list: &Arc<LayerList>| LayerList::get_key(self.get_id(), list.name);
+        let get_key = |list: &Arc<LayerList>| LayerList::get_key(self.store.database_id, list.name);
         for group in lists.chunks(MAX_CONCURRENT_LIST_UPLOADS) {
             let upload = |index: usize| async move {
                 self.store
@@ -155,7 +213,7 @@ impl Attachment {
     }
 
     async fn replace_manifest(
-        self: &Arc<Self>,
+        &self,
         priority: Priority,
         current: &StoredManifest,
         next: Manifest,
@@ -166,18 +224,82 @@ impl Attachment {
             match replace_manifest(bucket, current, next.clone()).await {
                 Ok(CasOutcome::Written(stored)) => return Ok(stored),
                 Err(ManifestError::Bucket(error)) => {
-                    self.record_background_error("manifest update", &error.into());
+                    self.tasks.record_background_error("manifest update", &error.into());
                 }
                 outcome => {
                     if let Err(error) = outcome {
-                        self.record_background_error("manifest update", &error.into());
+                        self.tasks.record_background_error("manifest update", &error.into());
                     }
-                    self.start_shutdown(ShutdownMode::Abandon);
+                    self.tasks.abandon_attachment();
                     return Err(self.store.create_refusal());
                 }
             }
             drop(guard);
             backoff.sleep().await;
         }
+    }
+
+    /// Stores the usage if that is due. `interval` is the time since the last call.
+    pub(crate) fn check_unsaved_usage(self: &Arc<Self>, interval: Duration) {
+        if self.usage.is_save_due(self.peek_committed().stored.manifest.usage, interval) {
+            let writer = self.clone();
+            self.tasks.spawn_task(
+                &self.tasks.scopes.flush,
+                Priority::Compaction,
+                "usage",
+                async move {
+                    let record_usage = |manifest: &mut Manifest| {
+                        writer.usage.record_usage(manifest);
+                        Ok(())
+                    };
+                    let update = writer.update_manifest(
+                        Priority::Compaction,
+                        Vec::new(),
+                        Vec::new(),
+                        record_usage,
+                    );
+                    if let Err(error) = update.await {
+                        writer.tasks.record_background_error("usage update", &error);
+                    }
+                },
+            );
+        }
+    }
+
+    /// Makes an attach notice a manifest that has lost a branch id or a name version by going back.
+    pub(crate) async fn store_current_copy(&self, priority: Priority) -> Result<()> {
+        self.store.store_manifest_copy(priority, &self.load_committed().stored.manifest).await
+    }
+
+    /// Like [`Self::store_current_copy`], and leaves no older copy from which a recovery could take the
+    /// previous settings.
+    pub(crate) async fn replace_copies(&self, priority: Priority) -> Result<()> {
+        self.store_current_copy(priority).await?;
+        self.store.discard_obsolete_copies(priority).await
+    }
+
+    /// Fails if `token` is revoked, or its signing key is removed. `None` is the admin token.
+    pub(crate) fn check_token(
+        &self,
+        manifest: &Manifest,
+        token: Option<TokenValidity>,
+    ) -> Result<()> {
+        let key_id = token.and_then(|token| token.signing_key_id);
+        if key_id.is_some_and(|id| !(self.services.is_signing_key_accepted)(id)) {
+            return Err(ApiError::unauthenticated("the token is not valid for this cluster"));
+        }
+        check_token_generation(manifest, token.map(|token| token.generation))
+    }
+
+    /// Returns the ids of the holds whose tokens a rotation of the admin token has ended.
+    pub(crate) fn list_holds_of_removed_keys(&self, manifest: &Manifest) -> Vec<u64> {
+        (manifest.hold_signing_key_ids.iter())
+            .filter(|&(_, &key_id)| !(self.services.is_signing_key_accepted)(key_id))
+            .map(|(&hold_id, _)| hold_id)
+            .collect()
+    }
+
+    pub(crate) fn has_hold_of_removed_key(&self) -> bool {
+        !self.list_holds_of_removed_keys(&self.peek_committed().stored.manifest).is_empty()
     }
 }

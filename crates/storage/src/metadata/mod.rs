@@ -2,5 +2,7 @@
 
 pub(crate) mod limits;
 pub(crate) mod manifest_update;
-pub(crate) mod revocation;
+pub(crate) mod ownership;
+pub(crate) mod settings;
+pub(crate) mod tokens;
 pub(crate) mod usage;

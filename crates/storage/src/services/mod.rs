@@ -1,5 +1,8 @@
 //! What the attachments of a server share, apart from their files.
 
+pub(crate) mod open_layers;
+pub(crate) mod panic_backoff;
+
 use std::{
     collections::BTreeMap,
     sync::{Arc, atomic::AtomicU64},
@@ -12,11 +15,8 @@ use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
-use super::{SigningKeyCheck, panic_backoff::PanicBackoffs};
-use crate::{
-    StorageConfig,
-    ingest::{open_layers::OpenLayers, resend::BYTES_PER_CHECK},
-};
+use self::{open_layers::OpenLayers, panic_backoff::PanicBackoffs};
+use crate::StorageConfig;
 
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
 const MAX_FOREGROUND_HANDOVER_COUNT: u64 = 16;
@@ -24,6 +24,12 @@ const MAX_FOREGROUND_HANDOVER_COUNT: u64 = 16;
 const MAX_CONCURRENT_RELEASES: u64 = 256;
 /// A pipelining writer resends up to 1,024 commits after a reconnection.
 const MIN_RESEND_CHECK_COUNT: u64 = 2048;
+
+/// The memory of a resend check's task and of its barrier.
+pub(crate) const BYTES_PER_CHECK: u64 = 2048;
+
+/// Returns whether the server accepts the database tokens that the key with this id has signed.
+pub type SigningKeyCheck = Arc<dyn Fn(u32) -> bool + Send + Sync>;
 
 pub(crate) struct AttachmentServices {
     pub log: CommitLog,

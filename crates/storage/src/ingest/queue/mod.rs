@@ -4,7 +4,7 @@
 //! Invariants:
 //! - Entries are appended to the log and to `queue` under the `admission` lock, so both have the
 //!   same order. At most one ingest task runs. It takes entries from the front, and while there is
-//!   none, [tickets](super::commit_ticket) do. Both hold the `applied` lock to take one.
+//!   none, [tickets](commit_ticket) do. Both hold the `applied` lock to take one.
 //! - An entry is applied only after it is durable (I1), and acknowledged only after the durable
 //!   LSN has been published.
 //! - Nothing is admitted once `is_closed` is set. Nothing is published or acknowledged once the
@@ -12,22 +12,33 @@
 //! - The `applied` lock is held from applying an entry until it is published, so a freeze, which
 //!   also takes it, never sees a commit that is applied but may still be refused.
 
-use std::{collections::VecDeque, sync::Arc};
+pub(crate) mod admission;
+pub(crate) mod commit_ticket;
 
-use pagestore_commit_log::{DurabilityTicket, LogEntry, LogPayload};
+use std::{sync::Arc, time::Duration};
+
+use pagestore_commit_log::{LogEntry, LogPayload};
 use pagestore_layer_store::{LayerStore, Priority};
-use pagestore_scheduler::TokenBucket;
-use pagestore_types::{CommitInfo, Lsn, Timestamp, WriterEpochStart};
-use tokio::{sync::oneshot, task::yield_now, time::Instant};
+use pagestore_manifest::Manifest;
+use pagestore_types::CommitInfo;
+use parking_lot::Mutex;
+use tokio::{
+    task::yield_now,
+    time::{Instant, sleep, timeout},
+};
 
+use self::{
+    admission::{AdmissionState, LoggedEntry, QueuedEntry},
+    commit_ticket::CommitTicket,
+};
+use super::commit_digests::CommitDigests;
 use crate::{
-    Result,
-    attachment::{Attachment, CommitDigests, CommitTicket, ShutdownMode},
-    ingest::{
-        backpressure::{MAX_QUEUED_ENTRY_COUNT, UnflushedMemory},
-        open_layers::OpenPeriod,
-    },
+    context::DatabaseContext,
+    metadata::manifest_update::ManifestWriter,
+    services::{AttachmentServices, open_layers::OpenPeriod},
+    tasks::{Callback, TaskSupervisor},
     view::{
+        DatabaseView,
         applier::{DurableEntry, IndexedCommit, LogApplier},
         durable_state::DurableState,
     },
@@ -44,137 +55,71 @@ const INGEST_SLICE_BYTES: u64 = 64 << 10;
 const MAX_TICKET_COMMIT_BYTES: u64 = 32 << 10;
 const MAX_TICKET_ENTRY_COUNT: usize = 16;
 
+const INGEST_TIMEOUT: Duration = Duration::from_secs(3);
+const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
+
 const APPLY_FAILPOINT: &str = "ingest.before_apply";
 
-pub(crate) struct LoggedEntry {
-    pub payload: LogPayload,
-    /// The memory that was charged at its admission.
-    pub charged_bytes: u64,
-    pub durability: DurabilityTicket,
-}
-
-struct QueuedEntry {
-    /// `None` for a barrier, and after the ingest task has taken it.
-    logged: Option<LoggedEntry>,
-    reply: oneshot::Sender<Result<Lsn>>,
-}
-
-/// The end of the log, including entries that are not durable yet.
-pub(crate) struct AdmissionState {
-    pub is_closed: bool,
-    pub has_opened_writer: bool,
-    /// The last commit stream that was begun.
-    pub stream: Option<Arc<super::commit_stream::CommitStream>>,
-    /// The last stream that was begun for a stored commit, with which it is compared.
-    pub resent_stream: Option<Arc<super::commit_stream::CommitStream>>,
-    /// Nothing is appended to the log, because the manifest CAS of a streamed commit is in flight.
-    pub is_paused: bool,
-    pub last_lsn: Lsn,
-    /// Is dropped when `last_lsn` rises. It exists only while something waits for that.
-    pub next_writer: Option<Box<super::writer::NextWriter>>,
-    pub last_time: Timestamp,
-    pub last_page_count: u64,
-    pub writer_epochs: Arc<Vec<WriterEpochStart>>,
-    pub digests: CommitDigests,
-    /// Covers the queue and the memory layers.
-    pub memory: UnflushedMemory,
-    /// Slows the sender down while flushes or compactions are behind.
-    pub pacer: TokenBucket,
-    queue: VecDeque<QueuedEntry>,
-    /// How many entries have left `queue`, which is the number of the entry at its front.
-    front_number: u64,
-    has_ingest_task: bool,
-}
-
-impl AdmissionState {
-    pub fn new(store: &LayerStore, durable: &DurableState, digests: CommitDigests) -> Self {
-        Self {
-            is_closed: false,
-            has_opened_writer: false,
-            stream: None,
-            resent_stream: None,
-            is_paused: false,
-            last_lsn: durable.commit.lsn,
-            next_writer: None,
-            last_time: durable.commit.time,
-            last_page_count: durable.commit.page_count,
-            writer_epochs: durable.writer_epochs.clone(),
-            digests,
-            memory: UnflushedMemory::new(store),
-            pacer: TokenBucket::default(),
-            queue: VecDeque::new(),
-            front_number: 0,
-            has_ingest_task: false,
-        }
-    }
-
-    pub fn has_queued_entries(&self) -> bool {
-        !self.queue.is_empty()
-    }
-
-    pub fn is_queue_full(&self) -> bool {
-        self.queue.len() >= MAX_QUEUED_ENTRY_COUNT
-    }
-
-    /// Returns the entry `number`, unless it has left the queue or the ingest task is responsible for it.
-    pub fn get_unattended_entry(&mut self, number: u64) -> Option<&mut LoggedEntry> {
-        let index = number.checked_sub(self.front_number).filter(|_| !self.has_ingest_task)?;
-        self.queue.get_mut(index as usize)?.logged.as_mut()
-    }
-
-    /// Takes the front entry, while [`Self::get_unattended_entry`] has the entry `last_number`.
-    pub fn take_unattended_entry(&mut self, last_number: u64) -> Option<LoggedEntry> {
-        self.get_unattended_entry(last_number)?;
-        self.queue.front_mut()?.logged.take()
-    }
-
-    /// Before the queue grows, removes the barriers for which nothing waits. The front entry stays,
-    /// because the ingest task may have taken its payload.
-    fn remove_abandoned_barriers(&mut self) {
-        let length = self.queue.len();
-        // Tickets find their entries by number only while no ingest task runs.
-        if self.has_ingest_task && length == self.queue.capacity() {
-            let mut is_front = true;
-            self.queue.retain(|entry| {
-                std::mem::take(&mut is_front) || entry.logged.is_some() || !entry.reply.is_closed()
-            });
-            self.front_number += (length - self.queue.len()) as u64;
-            self.queue.reserve(self.queue.len());
-        }
-    }
-
-    /// Refuses every queued entry. They may still become durable, which their senders find out
-    /// from the next attachment.
-    pub fn refuse_queued_entries(&mut self) {
-        self.queue = VecDeque::new();
-    }
-}
-
-pub(crate) struct AppliedState {
-    pub is_closed: bool,
-    pub applier: LogApplier,
+struct AppliedState {
+    is_closed: bool,
+    applier: LogApplier,
     /// The durable state at the last freeze, which is what a flush stores.
-    pub frozen: DurableState,
+    frozen: DurableState,
     open_period: Option<OpenPeriod>,
 }
 
 impl AppliedState {
-    pub fn new(applier: LogApplier) -> Self {
+    fn new(applier: LogApplier) -> Self {
         let frozen = applier.get_view().get_durable_state();
         Self { is_closed: false, applier, frozen, open_period: None }
     }
 
-    pub fn freeze_layer(&mut self) {
+    fn freeze_layer(&mut self) {
         self.applier.freeze_layer();
         self.open_period = None;
         self.frozen = self.applier.get_view().get_durable_state();
     }
 }
 
-impl Attachment {
+/// The entries of one database from their admission until their acknowledgement.
+///
+/// Lock order: `applied`, then `admission` or the map lock of the view. None is held across an await.
+pub(crate) struct IngestQueue {
+    store: Arc<LayerStore>,
+    view: Arc<DatabaseView>,
+    tasks: Arc<TaskSupervisor>,
+    services: Arc<AttachmentServices>,
+    manifest: Arc<ManifestWriter>,
+    admission: Mutex<AdmissionState>,
+    applied: Mutex<AppliedState>,
+    /// Is called when the open layer has been frozen because it is full.
+    schedule_flush: Callback,
+}
+
+impl IngestQueue {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        manifest: &Arc<ManifestWriter>,
+        applier: LogApplier,
+        digests: CommitDigests,
+        schedule_flush: Callback,
+    ) -> Arc<Self> {
+        let durable = context.view.get_durable_state();
+        Arc::new(Self {
+            store: context.store.clone(),
+            view: context.view.clone(),
+            tasks: context.tasks.clone(),
+            services: context.services.clone(),
+            manifest: manifest.clone(),
+            admission: Mutex::new(AdmissionState::new(&context.store, &durable, digests)),
+            applied: Mutex::new(AppliedState::new(applier)),
+            schedule_flush,
+        })
+    }
+
     /// Queues a payload with the memory that was charged for it, or a barrier. The ticket resolves
     /// once it and every earlier entry have been applied.
-    pub(crate) fn enqueue(
+    pub(super) fn enqueue(
         self: &Arc<Self>,
         admission: &mut AdmissionState,
         payload: Option<(LogPayload, u64)>,
@@ -188,7 +133,7 @@ impl Attachment {
         admission.remove_abandoned_barriers();
         let is_small =
             matches!(payload, Some((LogPayload::Commit { .. }, ..=MAX_TICKET_COMMIT_BYTES)));
-        let (database_id, generation) = (self.get_id(), self.store.generation);
+        let (database_id, generation) = (self.store.database_id, self.store.generation);
         let logged = payload.map(|(payload, charged_bytes)| {
             let entry = LogEntry { database_id, generation, payload: payload.clone() };
             LoggedEntry { payload, charged_bytes, durability: self.services.log.append(entry) }
@@ -209,16 +154,17 @@ impl Attachment {
     }
 
     /// Only the ingest task performs the failpoint, which may block its thread.
-    pub(crate) fn has_apply_failpoint(&self) -> bool {
-        self.store.process.environment.failpoints.is_armed(APPLY_FAILPOINT, Some(self.get_id()))
+    fn has_apply_failpoint(&self) -> bool {
+        let failpoints = &self.store.process.environment.failpoints;
+        failpoints.is_armed(APPLY_FAILPOINT, Some(self.store.database_id))
     }
 
     /// Makes the ingest task responsible for the queue, until that is empty.
-    pub(crate) fn start_ingest_task(self: &Arc<Self>, admission: &mut AdmissionState) {
+    fn start_ingest_task(self: &Arc<Self>, admission: &mut AdmissionState) {
         if !admission.queue.is_empty() && !std::mem::replace(&mut admission.has_ingest_task, true) {
             // If the gate is closed, shutdown is about to refuse the queue.
             let task = self.clone().run_ingest();
-            self.spawn_task(&self.scopes.ingest, Priority::Foreground, "ingest", task);
+            self.tasks.spawn_task(&self.tasks.scopes.ingest, Priority::Foreground, "ingest", task);
         }
     }
 
@@ -234,10 +180,11 @@ impl Attachment {
             let Some(logged) = take_front_entry() else { return };
             let (mut payload, mut charged_bytes, mut indexed_commit) = (None, 0, None);
             if let Some(logged) = logged {
-                let is_durable = self.ensure_generation_copy(Priority::Foreground).await.is_ok()
-                    && logged.durability.await.is_ok();
+                let is_durable =
+                    self.manifest.ensure_generation_copy(Priority::Foreground).await.is_ok()
+                        && logged.durability.await.is_ok();
                 if !is_durable || self.store.reach_failpoint(APPLY_FAILPOINT).await.is_err() {
-                    self.start_shutdown(ShutdownMode::Abandon);
+                    self.tasks.abandon_attachment();
                     return;
                 }
                 (payload, charged_bytes) = (Some(logged.payload), logged.charged_bytes);
@@ -265,7 +212,7 @@ impl Attachment {
     }
 
     /// Completes the entry at the front of the queue. Returns `false` if ingest is closed.
-    pub(crate) fn apply_and_acknowledge(
+    fn apply_and_acknowledge(
         self: &Arc<Self>,
         applied: &mut AppliedState,
         payload: Option<LogPayload>,
@@ -301,7 +248,7 @@ impl Attachment {
                     store.process.environment.apply_jitter(store.config.max_unflushed_age);
                 OpenPeriod::start(
                     &self.services.open_layers,
-                    self.get_id(),
+                    self.store.database_id,
                     Instant::now() + max_age,
                 )
             });
@@ -326,17 +273,22 @@ impl Attachment {
             || open_bytes >= Some(store.config.get_max_open_bytes_per_database())
         {
             applied.freeze_layer();
-            self.schedule_flush();
+            (self.schedule_flush)();
         } else if !long_pages.is_empty() {
             // In the foreground, because a preempted replay would hold the layer's lock against ingest.
             let task = self.view.clone().replay_long_pages(long_pages);
-            self.spawn_task(self.view.get_request_scope(), Priority::Foreground, "replay", task);
+            self.tasks.spawn_task(
+                self.view.get_request_scope(),
+                Priority::Foreground,
+                "replay",
+                task,
+            );
         }
         true
     }
 
     /// Makes `commit`, which the stored manifest and the map have, the end of the log.
-    pub(crate) fn publish_streamed_commit(&self, commit: CommitInfo) {
+    pub(super) fn publish_streamed_commit(&self, commit: CommitInfo) {
         let mut applied = self.applied.lock();
         if applied.is_closed {
             return;
@@ -352,5 +304,87 @@ impl Attachment {
         };
         drop(publication);
         applied.freeze_layer();
+    }
+
+    pub(super) fn lock_admission(&self) -> parking_lot::MutexGuard<'_, AdmissionState> {
+        self.admission.lock()
+    }
+
+    /// Freezes the open layer, and returns the state that a flush of it stores.
+    pub(super) fn freeze_open_layer(&self) -> DurableState {
+        let mut applied = self.applied.lock();
+        applied.freeze_layer();
+        applied.frozen.clone()
+    }
+
+    /// Returns `false`, and freezes nothing, while an entry is being applied.
+    pub(super) fn try_freeze_open_layer(&self) -> bool {
+        self.applied.try_lock().map(|mut applied| applied.freeze_layer()).is_some()
+    }
+
+    pub(super) fn get_frozen_state(&self) -> DurableState {
+        self.applied.lock().frozen.clone()
+    }
+
+    /// It waits for no lock, and returns `true` while an entry is being applied.
+    pub(crate) fn may_have_open_layer(&self) -> bool {
+        self.applied.try_lock().is_none_or(|applied| applied.applier.has_open_layer())
+    }
+
+    pub(crate) fn has_open_stream(&self) -> bool {
+        self.admission.lock().has_open_stream()
+    }
+
+    pub(crate) fn has_queued_entries(&self) -> bool {
+        self.admission.lock().has_queued_entries()
+    }
+
+    pub(crate) fn get_unflushed_bytes(&self) -> u64 {
+        self.admission.lock().memory.get_byte_count()
+    }
+
+    pub(crate) fn release_unflushed_bytes(&self, byte_count: u64) {
+        self.admission.lock().memory.release_bytes(byte_count);
+    }
+
+    pub(crate) fn store_digests(&self, manifest: &mut Manifest) {
+        self.admission.lock().digests.store_digests(manifest);
+    }
+
+    /// Ends the streams of tokens below `token_generation`. The ticket resolves after all admitted entries.
+    pub(crate) fn end_revoked_streams(self: &Arc<Self>, token_generation: u64) -> CommitTicket {
+        let mut admission = self.admission.lock();
+        admission.end_revoked_streams(token_generation);
+        self.enqueue(&mut admission, None)
+    }
+
+    /// Step 3 of a shutdown. Returns the state at the final freeze,
+    /// or `None` if a commit is stuck half applied.
+    pub(crate) async fn close_ingest(
+        self: &Arc<Self>,
+        waits_for_commits: bool,
+    ) -> Option<DurableState> {
+        let barrier = {
+            let mut admission = self.admission.lock();
+            admission.is_closed = true;
+            self.enqueue(&mut admission, None)
+        };
+        if waits_for_commits {
+            let _ = timeout(INGEST_TIMEOUT, barrier).await;
+        }
+        let final_freeze = async {
+            loop {
+                if let Some(mut applied) = self.applied.try_lock() {
+                    applied.is_closed = true;
+                    applied.freeze_layer();
+                    return applied.frozen.clone();
+                }
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let frozen = timeout(APPLY_TIMEOUT, final_freeze).await.ok();
+        self.admission.lock().refuse_queued_entries();
+        self.tasks.scopes.ingest.cancel();
+        frozen
     }
 }

@@ -16,14 +16,15 @@ use std::{
 use pagestore_types::{ApiError, Lsn};
 use tokio::sync::oneshot;
 
-use crate::{Result, attachment::Attachment};
+use super::IngestQueue;
+use crate::Result;
 
 /// Resolves to the durable LSN that acknowledges a commit. It must be polled or dropped, or the
 /// commit may not be applied until a later one is.
 pub struct CommitTicket {
     reply: oneshot::Receiver<Result<Lsn>>,
-    /// The attachment and the number of the entry, while this ticket is responsible for applying it.
-    pub(crate) entry: Option<(Arc<Attachment>, u64)>,
+    /// The queue and the number of the entry, while this ticket is responsible for applying it.
+    pub(super) entry: Option<(Arc<IngestQueue>, u64)>,
 }
 
 impl CommitTicket {
@@ -41,8 +42,8 @@ impl Future for CommitTicket {
         let reply = match (reply, &self.entry) {
             (Poll::Ready(reply), _) => reply,
             (Poll::Pending, None) => return Poll::Pending,
-            (Poll::Pending, Some((attachment, number))) => {
-                ready!(attachment.poll_entry(*number, context));
+            (Poll::Pending, Some((queue, number))) => {
+                ready!(queue.poll_entry(*number, context));
                 self.entry = None;
                 ready!(Pin::new(&mut self.reply).poll(context))
             }
@@ -56,8 +57,8 @@ impl Future for CommitTicket {
 
 impl Drop for CommitTicket {
     fn drop(&mut self) {
-        if let Some((attachment, _)) = &self.entry {
-            attachment.start_ingest_task(&mut attachment.admission.lock());
+        if let Some((queue, _)) = &self.entry {
+            queue.start_ingest_task(&mut queue.admission.lock());
         }
     }
 }
@@ -68,7 +69,7 @@ impl std::fmt::Debug for CommitTicket {
     }
 }
 
-impl Attachment {
+impl IngestQueue {
     /// Applies the entries through `number` once they are durable. It is also ready if the ingest
     /// task or a shutdown has taken them over.
     fn poll_entry(self: &Arc<Self>, number: u64, context: &mut Context<'_>) -> Poll<()> {
@@ -97,7 +98,7 @@ impl Attachment {
             // The entry at the front is half applied, and would now pass as a barrier.
             applied.is_closed = true;
             drop(applied);
-            self.abandon_after_panic("ingest");
+            self.tasks.abandon_after_panic("ingest");
         }
         Poll::Ready(())
     }

@@ -1,0 +1,14 @@
+//! What the components of one attachment are built from.
+
+use std::sync::Arc;
+
+use pagestore_layer_store::LayerStore;
+
+use crate::{services::AttachmentServices, tasks::TaskSupervisor, view::DatabaseView};
+
+pub(crate) struct DatabaseContext {
+    pub store: Arc<LayerStore>,
+    pub view: Arc<DatabaseView>,
+    pub tasks: Arc<TaskSupervisor>,
+    pub services: Arc<AttachmentServices>,
+}

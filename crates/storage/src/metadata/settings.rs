@@ -1,0 +1,150 @@
+//! Changes what a manifest stores apart from its layers, on behalf of requests.
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_layer_store::{FLUSH_TASK, Priority};
+use pagestore_manifest::Manifest;
+use pagestore_types::DatabaseSettings;
+use tokio::sync::Semaphore;
+
+use super::{
+    limits::LimitEnforcer, manifest_update::ManifestWriter, ownership::confirm_durable_state,
+};
+use crate::{
+    Result, context::DatabaseContext, services::AttachmentServices, tasks::TaskSupervisor,
+    view::DatabaseView,
+};
+
+/// A flush or a revocation waits for the manifest behind at most this many updates of each queue.
+const MAX_CONCURRENT_UPDATES: usize = 4;
+
+/// Where changes of the manifest wait while their requests can still be cancelled.
+pub(crate) struct UpdateQueue(Arc<Semaphore>);
+
+impl Default for UpdateQueue {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_CONCURRENT_UPDATES)))
+    }
+}
+
+/// The settings of a database.
+pub struct Settings {
+    view: Arc<DatabaseView>,
+    tasks: Arc<TaskSupervisor>,
+    services: Arc<AttachmentServices>,
+    manifest: Arc<ManifestWriter>,
+    limits: Arc<LimitEnforcer>,
+    update_queue: UpdateQueue,
+}
+
+impl Settings {
+    pub(crate) fn new(
+        context: &DatabaseContext,
+        manifest: &Arc<ManifestWriter>,
+        limits: &Arc<LimitEnforcer>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            view: context.view.clone(),
+            tasks: context.tasks.clone(),
+            services: context.services.clone(),
+            manifest: manifest.clone(),
+            limits: limits.clone(),
+            update_queue: UpdateQueue::default(),
+        })
+    }
+
+    pub fn get_settings(&self) -> DatabaseSettings {
+        self.manifest.peek_committed().stored.manifest.settings
+    }
+
+    /// Stores new settings in the manifest.
+    pub async fn change_settings(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut DatabaseSettings) + Send + 'static,
+    ) -> Result<()> {
+        let queue = &self.update_queue;
+        self.change_manifest_settings(queue, move |manifest| change(&mut manifest.settings)).await
+    }
+
+    pub(crate) async fn change_manifest_settings(
+        self: &Arc<Self>,
+        queue: &UpdateQueue,
+        change: impl FnOnce(&mut Manifest) + Send + 'static,
+    ) -> Result<()> {
+        self.view.ensure_active()?;
+        self.update_history_settings(queue, move |manifest| {
+            change(manifest);
+            Ok(())
+        })
+        .await
+    }
+
+    pub fn get_name_version(&self) -> u64 {
+        self.manifest.peek_committed().stored.manifest.name_version
+    }
+
+    /// Makes clients stop trusting a name that they have looked up at a lower `name_version`.
+    pub async fn raise_name_version(self: &Arc<Self>, name_version: u64) -> Result<()> {
+        self.view.ensure_active()?;
+        self.update_settings(move |manifest| {
+            manifest.name_version = manifest.name_version.max(name_version);
+            Ok(())
+        })
+        .await?;
+        let settings = self.clone();
+        let copy = async move { settings.manifest.store_current_copy(Priority::Foreground).await };
+        self.tasks
+            .run_task(&self.tasks.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy)
+            .await
+    }
+
+    /// Also stores a copy, so that a manifest that is rebuilt, or goes back, cannot undo `change`.
+    pub(crate) async fn update_history_settings(
+        self: &Arc<Self>,
+        queue: &UpdateQueue,
+        change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        // Both tasks outlive a cancelled request, so they share its permit.
+        let permit = Arc::new(
+            self.view.wait_while_active(queue.0.clone().acquire_owned(), Duration::MAX).await?,
+        );
+        let update_permit = permit.clone();
+        self.update_settings(move |manifest| {
+            drop(update_permit);
+            change(manifest)
+        })
+        .await?;
+        self.limits.refresh_limits();
+        let settings = self.clone();
+        let copy = async move {
+            let _permit = permit;
+            settings.manifest.replace_copies(Priority::Foreground).await
+        };
+        self.tasks
+            .run_task(&self.tasks.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy)
+            .await
+    }
+
+    pub(crate) async fn update_settings(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut Manifest) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        // An update that changes nothing sends no CAS, which would notice a later owner.
+        confirm_durable_state(&self.view, &self.services.log).await?;
+        let settings = self.clone();
+        let update = async move {
+            settings
+                .manifest
+                .update_manifest(Priority::Foreground, Vec::new(), Vec::new(), change)
+                .await
+        };
+        self.tasks
+            .run_task(
+                &self.tasks.scopes.maintenance,
+                Priority::Foreground,
+                "settings update",
+                update,
+            )
+            .await
+    }
+}

@@ -1,0 +1,25 @@
+//! The validity of database tokens.
+
+use pagestore_manifest::Manifest;
+use pagestore_types::{ApiError, Timestamp};
+
+use crate::Result;
+
+/// What limits the effects of a database token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TokenValidity {
+    pub generation: u64,
+    pub expiration_time: Timestamp,
+    pub signing_key_id: Option<u32>,
+}
+
+/// Fails if `manifest` has revoked `token_generation`. `None` is the admin token.
+pub(crate) fn check_token_generation(
+    manifest: &Manifest,
+    token_generation: Option<u64>,
+) -> Result<()> {
+    if token_generation.is_some_and(|it| it < manifest.settings.token_generation) {
+        return Err(ApiError::unauthenticated("the token has been revoked"));
+    }
+    Ok(())
+}
