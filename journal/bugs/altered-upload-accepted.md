@@ -28,7 +28,7 @@ store that accepts it, unless the endpoint has TLS or is a loopback address.
 
 - **Cost:** one PUT at each start on a plaintext store without CRC-64. A cluster on a store that fails the probe needs TLS before its upgrade.
 - **Remains:** an alteration behind a proxy that ends TLS or listens on loopback. It gives `data_corrupt`, never a wrong page.
-- **Tests:** `store_without_digests_is_refused_unless_the_transport_is_protected`. `altered_upload_of_a_node_that_ends_does_not_stay` shows the remainder, and is expected to fail.
+- **Tests:** `store_without_digests_is_refused`. `altered_upload_of_a_node_that_ends_does_not_stay` shows the remainder, and is expected to fail.
 
 ## Every address alike
 
@@ -41,7 +41,7 @@ such a store pass. Now a 4xx status is a refusal, and any other failure must occ
 **The refusal at any address was reverted.** It stopped clusters of 0.2.0 on such a store from upgrading, even with the store itself on loopback, as two upgrade scenarios showed. The known issue stays open.
 
 The revert also removed the repetition of a failed probe, so one status 502 again admitted such a store at a plaintext endpoint. That part is restored, and
-`store_without_digests_is_refused_unless_the_transport_is_protected` covers it.
+`store_without_digests_is_refused` covers it.
 
 ## Why a reader cannot close the window
 

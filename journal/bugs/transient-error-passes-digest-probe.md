@@ -4,5 +4,5 @@
 - **Symptom:** after one `RequestTimeout` or status 409, a node started on a plaintext store that verifies no digest.
 - **Cause:** nearly every 4xx status counted as a refusal of the altered upload.
 - **Fix:** status 409, `RequestTimeout` and `ExpiredToken` repeat the probe, like a 5xx status. It costs nothing.
-- **Remains:** four failed probes, each followed by a successful intact upload, count as a refusal, because a gateway may report a wrong digest with such a status.
-- **Test:** `store_without_digests_is_refused_unless_the_transport_is_protected`.
+- **Later:** four failed probes still counted as a refusal. Now [only a digest error does](../store-probes.md).
+- **Test:** `store_without_digests_is_refused`.

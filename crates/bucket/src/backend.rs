@@ -74,6 +74,14 @@ pub enum RequestError {
     Permanent(String),
 }
 
+/// The digests that an upload carries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Digests {
+    Crc,
+    /// Also the SHA-256 and the MD5, which more stores verify but which are much slower.
+    All,
+}
+
 /// A GET response whose headers have arrived.
 pub(crate) struct Download {
     pub version: ObjectVersion,
@@ -128,9 +136,13 @@ pub(crate) trait Backend: Send + Sync {
 
     async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError>;
 
-    /// Returns whether the store accepts an upload to `key` that matches none of its digests. Returns
-    /// false without a request if nothing can alter an upload unnoticed.
-    async fn probe_altered_upload(&self, _key: &str) -> Result<bool, RequestError> {
+    /// Returns whether the store accepts an upload to `key` that matches none of its `digests`. It
+    /// returns false only if the store has named the mismatch.
+    async fn probe_altered_upload(
+        &self,
+        _key: &str,
+        _digests: Digests,
+    ) -> Result<bool, RequestError> {
         Ok(false)
     }
 

@@ -10,7 +10,8 @@ use futures::{FutureExt, future::join_all, join, try_join};
 use pagestore_platform::Environment;
 
 use crate::{
-    Bucket, BucketError, RetryPolicy, WriteOutcome, routing::SPACE_PROBE_PREFIX, s3::RangeIgnored,
+    Bucket, BucketError, RequestKind, RetryPolicy, WriteOutcome, backend::Digests,
+    routing::SPACE_PROBE_PREFIX, s3::RangeIgnored,
 };
 
 /// The prefix of the objects of the start-up probes. They contain no data of the cluster.
@@ -20,8 +21,6 @@ const KEY_SUFFIX: &str = "/pagestore-probe";
 /// How many writes with one condition compete.
 const CONTENDER_COUNT: usize = 8;
 const MAX_DELETION_COUNT: usize = 3;
-/// A store that fails this many altered uploads between intact ones refuses them, whatever the status.
-const MAX_ALTERED_UPLOAD_COUNT: usize = 4;
 /// Older objects belong to a probe that was interrupted. It is far above any usable clock error.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(24 * 60 * 60);
 const SPACE_PROBE_CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -50,9 +49,14 @@ pub enum StoreDefect {
     NonAtomicCondition(&'static str, usize),
     #[error(
         "it has accepted an upload that does not match its CRC-64, SHA-256 and MD5, so data that is \
-         altered in transit could stay; use an https:// endpoint, or a store that verifies a digest"
+         altered in transit could stay; use a store that verifies a digest"
     )]
     DigestIgnored,
+    #[error(
+        "it has answered an altered upload with another error than BadDigest, so it is unknown \
+         whether it verifies a digest: {0}"
+    )]
+    DigestUnconfirmed(BucketError),
     #[error(
         "the bucket has versioning enabled, so deleted data would never be erased; suspend \
          versioning, or add a lifecycle rule that expires noncurrent versions and delete markers \
@@ -141,12 +145,11 @@ pub async fn probe_store(store: &Bucket, environment: &Environment) -> Result<()
 
     let prefix = generate_prefix(PROBE_PREFIX, environment);
     let keys = DIRECTORY_NAMES.map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
+    let [contended_key, altered_key] =
+        ["contended", "altered"].map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
     let mut write_result = probe_writes_and_reads(store, &prefix, &keys).await;
     let mut keys = keys.to_vec();
-    // The object server needs neither probe.
-    if write_result.is_ok() && store.get_store_state().needs_check() {
-        let [contended_key, altered_key] =
-            ["contended", "altered"].map(|name| format!("{prefix}{name}{KEY_SUFFIX}"));
+    if write_result.is_ok() {
         let (contention_result, digest_result) =
             join!(probe_contention(store, &contended_key), probe_digests(store, &altered_key));
         write_result = contention_result.and(digest_result);
@@ -238,6 +241,10 @@ async fn probe_writes_and_reads(
 /// Sends concurrent writes with one condition, of which at most one may succeed. A store that tests
 /// the condition without a lock fails this only if two of them overlap.
 async fn probe_contention(store: &Bucket, key: &str) -> Result<(), ProbeError> {
+    // The object server tests conditions under a lock.
+    if !store.get_store_state().needs_check() {
+        return Ok(());
+    }
     let mut version = None;
     for header in ["If-None-Match", "If-Match"] {
         let write = async |index| {
@@ -262,16 +269,29 @@ async fn probe_contention(store: &Bucket, key: &str) -> Result<(), ProbeError> {
     Ok(())
 }
 
-/// Only the sender of an altered upload can replace it, and that process may end first.
+/// Finds the cheapest digests for which the store refuses an altered upload. Only the sender of such an
+/// upload could replace it, and that process may end first.
 async fn probe_digests(store: &Bucket, key: &str) -> Result<(), ProbeError> {
     let (backend, policy) = (&store.routes.get_backends()[0].backend, &store.retry_policy);
-    for _ in 0..MAX_ALTERED_UPLOAD_COUNT {
-        match policy.run_with_timeout(backend.probe_altered_upload(key)).await {
-            Ok(is_accepted) => return check_condition(!is_accepted, StoreDefect::DigestIgnored),
-            Err(_) => store.put(key, "intact").await?,
-        }
+    let is_accepted = async |digests| {
+        let attempt = || policy.run_with_timeout(backend.probe_altered_upload(key, digests));
+        policy.run_with_retries(RequestKind::Put, key, attempt).await
+    };
+    let verifies_crc = match is_accepted(Digests::Crc).await {
+        // A bucket policy can require the SHA-256.
+        Err(BucketError::Rejected { .. }) => false,
+        result => !result?,
+    };
+    store.get_store_state().verifies_crc.get_or_init(|| verifies_crc);
+    if verifies_crc {
+        return Ok(());
     }
-    Ok(())
+    match is_accepted(Digests::All).await {
+        Err(error @ BucketError::Rejected { .. }) => {
+            Err(StoreDefect::DigestUnconfirmed(error).into())
+        }
+        result => check_condition(!result?, StoreDefect::DigestIgnored),
+    }
 }
 
 async fn list_keys(store: &Bucket, prefix: &str) -> Result<Vec<String>, BucketError> {

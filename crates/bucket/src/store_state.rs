@@ -49,6 +49,8 @@ pub struct StoreState {
     /// The object server has accepted a request since this was last cleared.
     pub has_accepted_request: AtomicBool,
     pub(crate) unconfirmed_uploads: UnconfirmedUploads,
+    /// Whether the start-up probe has seen the store refuse an upload for its CRC-64 alone.
+    pub(crate) verifies_crc: OnceLock<bool>,
     /// The last failure that a restart of the store may have caused.
     failure_time_us: AtomicU64,
     /// When the store last refused a write for lack of space, or 0.
@@ -72,6 +74,7 @@ impl Default for StoreState {
             is_confirmed: false.into(),
             has_accepted_request: false.into(),
             unconfirmed_uploads: UnconfirmedUploads::default(),
+            verifies_crc: OnceLock::new(),
             failure_time_us: 0.into(),
             full_disk_time_us: 0.into(),
             refused_log_write: RefusedWrites::default(),
@@ -96,6 +99,11 @@ impl StoreState {
 
     pub fn set_needs_check(&self, needs_check: bool) {
         self.needs_check.store(needs_check, SeqCst);
+    }
+
+    /// Returns whether the CRC-64 in a response is evidence. A store may only echo that of the request.
+    pub(crate) fn is_crc_trusted(&self) -> bool {
+        self.verifies_crc.get().copied().unwrap_or_else(|| !self.needs_check())
     }
 
     /// `log_write_bytes` is the size of the refused write, if that belongs to a commit log.

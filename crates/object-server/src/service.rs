@@ -201,7 +201,10 @@ impl Service {
                     tracing::error!(%error, request_count, "refusing the requests of a cluster");
                 }
             }
-            S3Error::BadDigest | S3Error::XAmzContentSHA256Mismatch => {
+            // Each starting node sends one on purpose.
+            S3Error::BadDigest | S3Error::XAmzContentSHA256Mismatch
+                if !path.contains("/probes/") =>
+            {
                 tracing::warn!(%error, path, "refused an upload that was altered in transit");
             }
             _ => {}

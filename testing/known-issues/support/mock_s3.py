@@ -3,6 +3,7 @@
 With NO_FAULT=1 in the environment, a script omits its fault. That control run must pass.
 """
 
+import base64
 import contextlib
 import hashlib
 import os
@@ -106,6 +107,8 @@ class MockS3:
         return Response(206, stored.content[first : last + 1], headers | {"Content-Range": f"bytes {first}-{last}/{size}"})
 
     def execute_put(self, request: Request) -> Response:
+        if request.headers.get("Content-MD5") not in (None, base64.b64encode(hashlib.md5(request.body).digest()).decode()):
+            return create_error(400, "BadDigest")
         stored, expected_etag = self.objects.get(request.key), request.headers.get("If-Match")
         if expected_etag and not stored:
             return create_error(404, "NoSuchKey")

@@ -4,18 +4,14 @@ use std::error::Error;
 
 use object_store::RetryError;
 
-use super::transport::EndpointError;
+use super::transport::{ChecksumMismatch, EndpointError};
 use crate::backend::RequestError;
 
-/// S3 reports interrupted and altered uploads and expired temporary credentials with status 400.
-const TRANSIENT_ERROR_CODES: [&str; 6] = [
-    "BadDigest",
-    "ExpiredToken",
-    "IncompleteBody",
-    "RequestTimeout",
-    "XAmzContentChecksumMismatch",
-    "XAmzContentSHA256Mismatch",
-];
+/// S3 reports interrupted uploads and expired temporary credentials with status 400.
+const TRANSIENT_ERROR_CODES: [&str; 3] = ["ExpiredToken", "IncompleteBody", "RequestTimeout"];
+/// The codes with which stores refuse an altered upload.
+const DIGEST_ERROR_CODES: [&str; 4] =
+    ["BadDigest", "InvalidDigest", "XAmzContentChecksumMismatch", "XAmzContentSHA256Mismatch"];
 
 fn iter_causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
     std::iter::successors(error.source(), |&cause| cause.source())
@@ -25,6 +21,15 @@ fn iter_causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error 
 pub(super) fn find_error_response(error: &object_store::Error) -> Option<(u16, &str)> {
     let cause = iter_causes(error).find_map(|cause| cause.downcast_ref::<RetryError>())?;
     Some((cause.status()?.as_u16(), cause.body().unwrap_or_default()))
+}
+
+pub(super) fn is_digest_mismatch(error: &object_store::Error) -> bool {
+    find_error_response(error)
+        .is_some_and(|(_, body)| DIGEST_ERROR_CODES.iter().any(|code| body.contains(code)))
+}
+
+pub(super) fn is_altered_upload_stored(error: &object_store::Error) -> bool {
+    iter_causes(error).any(|cause| cause.is::<ChecksumMismatch>())
 }
 
 pub(super) fn classify_error(error: object_store::Error) -> RequestError {
@@ -41,6 +46,7 @@ pub(super) fn classify_error(error: object_store::Error) -> RequestError {
 
 fn classify_response(error: &object_store::Error) -> RequestError {
     let is_permanent = match find_error_response(error) {
+        _ if is_digest_mismatch(error) => false,
         Some((400, body)) => !TRANSIENT_ERROR_CODES.iter().any(|code| body.contains(code)),
         // A 404 without an S3 error code comes from a proxy that has no route to the store.
         Some((404, body)) => body.contains("<Code>NoSuchBucket</Code>"),

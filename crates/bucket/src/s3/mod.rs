@@ -30,14 +30,18 @@ use tokio::sync::Semaphore;
 pub(crate) use self::range::RangeIgnored;
 use self::{
     credentials::{RenewableCredentials, create_credential_provider},
-    errors::{classify_error, classify_list_error, find_error_response},
-    inspection::is_loopback,
+    errors::{
+        classify_error, classify_list_error, find_error_response, is_altered_upload_stored,
+        is_digest_mismatch,
+    },
     integrity::ContentDigest,
     transport::{AlteredBody, ChecksumConfirmed, ListingRequest, ListingStatus, SharedTransport},
 };
 use crate::{
     Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
-    backend::{Backend, Download, ListCursor, ListPage, ListRequest, Precondition, RequestError},
+    backend::{
+        Backend, Digests, Download, ListCursor, ListPage, ListRequest, Precondition, RequestError,
+    },
     config::BucketPairing,
     routing::Routes,
     upload_timeout::UploadProgress,
@@ -142,7 +146,6 @@ fn create_backend(
         payload_signing_client: builder.build()?,
         bucket_name: bucket_name.to_owned(),
         is_directory_bucket,
-        has_protected_transport: url.scheme() == "https" || is_loopback(&url),
         request_permits: Semaphore::new(max_connection_count),
         allows_versioning: config.s3_allow_versioning,
         verifies_crc: AtomicBool::new(false),
@@ -152,12 +155,10 @@ fn create_backend(
 
 struct S3Backend {
     client: AmazonS3,
-    /// Also sends the SHA-256 of an upload, which most stores verify but which is much slower.
+    /// Also sends the SHA-256 of an upload.
     payload_signing_client: AmazonS3,
     bucket_name: String,
     is_directory_bucket: bool,
-    /// Requests use TLS, or do not leave the machine.
-    has_protected_transport: bool,
     request_permits: Semaphore,
     allows_versioning: bool,
     /// The response to the last upload has confirmed its CRC-64.
@@ -173,6 +174,23 @@ enum UploadOutcome {
 }
 
 impl S3Backend {
+    /// Returns the client that sends `digests`, and adds to `options` the one that it does not compute.
+    fn prepare_upload(
+        &self,
+        content: &Payload,
+        digests: Digests,
+        options: &mut PutOptions,
+    ) -> &AmazonS3 {
+        if digests == Digests::Crc {
+            return &self.client;
+        }
+        // A directory bucket verifies the CRC-64, and does not support `Content-MD5`.
+        if !self.is_directory_bucket {
+            options.extensions.insert(ContentDigest::from_payload(content));
+        }
+        &self.payload_signing_client
+    }
+
     async fn send_upload(
         &self,
         key: &str,
@@ -190,12 +208,9 @@ impl S3Backend {
             .get_chunks()
             .iter()
             .flat_map(|chunk| chunk.chunks(MAX_FRAME_BYTES).map(|frame| chunk.slice_ref(frame)));
-        let verifies_crc = self.verifies_crc.load(Relaxed);
-        let client = if verifies_crc { &self.client } else { &self.payload_signing_client };
-        // A directory bucket verifies the CRC-64, and does not support `Content-MD5`.
-        let digest = (!verifies_crc && !self.is_directory_bucket)
-            .then(|| ContentDigest::from_payload(content))
-            .inspect(|digest| _ = options.extensions.insert(*digest));
+        let digests = if self.verifies_crc.load(Relaxed) { Digests::Crc } else { Digests::All };
+        let client = self.prepare_upload(content, digests, &mut options);
+        let digest = options.extensions.get::<ContentDigest>().copied();
         let response = client.put_opts(&parse_key(key)?, frames.collect(), options).await;
         let response = response.map_err(classify_error)?;
         self.record_store_properties(&response);
@@ -327,25 +342,19 @@ impl Backend for S3Backend {
         Ok(page)
     }
 
-    async fn probe_altered_upload(&self, key: &str) -> Result<bool, RequestError> {
-        if self.has_protected_transport || !self.may_store_altered_uploads() {
-            return Ok(false);
-        }
+    async fn probe_altered_upload(
+        &self,
+        key: &str,
+        digests: Digests,
+    ) -> Result<bool, RequestError> {
         let (content, mut options) = ("original", PutOptions::default());
-        options.extensions.insert(ContentDigest::from_payload(&content.into()));
+        let client = self.prepare_upload(&content.into(), digests, &mut options);
         options.extensions.insert(AlteredBody("modified"));
-        match self.payload_signing_client.put_opts(&key.into(), content.into(), options).await {
+        match client.put_opts(&key.into(), content.into(), options).await {
             Ok(_) => Ok(true),
-            Err(error) => match find_error_response(&error) {
-                Some((status @ 400..500, body))
-                    if !matches!(status, 404 | 408 | 409 | 429)
-                        && !body.contains("<Code>RequestTimeout<")
-                        && !body.contains("<Code>ExpiredToken<") =>
-                {
-                    Ok(false)
-                }
-                _ => Err(classify_error(error)),
-            },
+            Err(error) if is_digest_mismatch(&error) => Ok(false),
+            Err(error) if is_altered_upload_stored(&error) => Ok(true),
+            Err(error) => Err(classify_error(error)),
         }
     }
 

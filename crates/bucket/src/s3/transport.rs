@@ -84,7 +84,7 @@ pub(super) enum EndpointError {
 
 #[derive(Debug, thiserror::Error)]
 #[error("the store has received content with another CRC-64 than the content that was sent")]
-struct ChecksumMismatch;
+pub(super) struct ChecksumMismatch;
 
 /// Gives the same connection pool to every S3 client of one store.
 #[derive(Clone, Debug)]
@@ -208,6 +208,7 @@ impl Transport {
 #[async_trait]
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let (_, state) = REQUEST_TARGET.try_with(Clone::clone).unwrap_or_default();
         let is_listing = request.extensions().get::<ListingRequest>().is_some();
         let sent_checksum = request.headers().get(CHECKSUM_HEADER).cloned();
         let range = request.headers().get(RANGE).cloned();
@@ -218,9 +219,9 @@ impl HttpService for Transport {
             normalize_range_response(&range, &mut head).map_err(wrap_error)?;
         }
         match sent_checksum.zip(head.headers.get(CHECKSUM_HEADER)) {
-            Some((sent, stored)) if sent == stored => _ = head.extensions.insert(ChecksumConfirmed),
-            Some(_) => return Err(wrap_error(ChecksumMismatch)),
-            None => {}
+            Some((sent, stored)) if sent != stored => return Err(wrap_error(ChecksumMismatch)),
+            Some(_) if state.is_crc_trusted() => _ = head.extensions.insert(ChecksumConfirmed),
+            _ => {}
         }
         if let Some(Ok(date)) = get_header(&head.headers, DATE.as_str()).map(str::parse::<HttpDate>)
         {

@@ -9,10 +9,10 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use bytes::Bytes;
 use hyper::{
     Method, StatusCode,
-    header::{CONTENT_RANGE, RANGE},
+    header::{CONTENT_RANGE, HeaderName, RANGE},
 };
 use md5::{Digest, Md5};
-use pagestore_bucket::{Bucket, WRITE_SEQUENCE_HEADER, WriteOutcome};
+use pagestore_bucket::{Bucket, BucketConfig, WRITE_SEQUENCE_HEADER, WriteOutcome};
 use pagestore_platform::Environment;
 use pagestore_store_identity::create_cluster;
 use pagestore_types::envelope::encode_envelope;
@@ -138,96 +138,92 @@ async fn upload_with_many_altered_bytes_and_a_lost_response_is_replaced() {
     create_with_lost_response("----------------------------").await;
 }
 
-#[tokio::test]
-async fn store_without_digests_is_refused_unless_the_transport_is_protected() {
-    for (verifies_md5, is_loopback, failure_count) in [
-        (false, false, 0),
-        (false, false, 1),
-        (true, false, 0),
-        (true, false, usize::MAX),
-        (false, true, 0),
-    ] {
-        check_digest_probe(verifies_md5, is_loopback, failure_count, (502, "")).await;
-    }
-    for failure in [(400, "<Error><Code>RequestTimeout</Code></Error>"), (409, "")] {
-        check_digest_probe(false, false, 1, failure).await;
-    }
-}
-
-/// A known issue: a gateway may also report a wrong digest with this status.
-#[tokio::test]
-#[should_panic(expected = "a store that verifies a digest: ")]
-async fn store_without_digests_is_refused_after_four_failed_probes() {
-    check_digest_probe(false, false, 4, (503, "")).await;
-}
-
-/// The first `failure_count` altered uploads get `status` and `body`.
-async fn check_digest_probe(
+/// A third-party store that does not verify the CRC-64 or the SHA-256.
+#[derive(Clone, Copy, Default)]
+struct WeakStore {
     verifies_md5: bool,
-    is_loopback: bool,
+    echoes_crc: bool,
+    /// The first `failure_count` digest probes get this status and body.
+    failure: (u16, &'static str),
     failure_count: usize,
-    (status, body): (u16, &'static str),
-) {
-    let (server, probe_count) = (TestServer::start().await, AtomicUsize::new(0));
-    let mut config = start_gateway(&server, move |mut exchange| {
-        let digest = STANDARD.encode(Md5::digest(exchange.request.body()));
-        let sent_digest = exchange.request.headers().get("content-md5");
-        let is_altered = sent_digest.is_some_and(|sent| *sent != digest);
-        let is_failing = is_altered && probe_count.fetch_add(1, SeqCst) < failure_count;
-        async move {
-            if is_failing {
-                return create_response(status, body);
-            }
-            if verifies_md5 && is_altered {
-                return create_response(400, "<Error><Code>BadDigest</Code></Error>");
-            }
-            exchange.remove_signed_header(CRC_HEADER);
-            let mut response = exchange.forward_request().await;
-            response.headers_mut().remove(CRC_HEADER);
-            response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
-            response
-        }
-    })
-    .await;
-    if !is_loopback {
-        // Linux connects this address to the local machine.
-        config.s3_endpoints[0] = config.s3_endpoints[0].replace("127.0.0.1", "0.0.0.0");
-    }
-    if verifies_md5 || is_loopback {
-        let bucket = Bucket::connect(&config).unwrap();
-        create_cluster(&bucket, &Environment::system()).await.unwrap();
-    } else {
-        assert_startup_refused(&config, "a store that verifies a digest").await;
-    }
-    assert_eq!(server.connect().list("probes/").await.unwrap(), []);
 }
 
-/// A known issue: only the node that has sent an upload knows its content.
-#[tokio::test]
-#[should_panic(expected = "the altered upload stays")]
-async fn altered_upload_of_a_node_that_ends_does_not_stay() {
-    let (server, stored_signal) = (TestServer::start().await, Arc::new(tokio::sync::Notify::new()));
-    let gateway_signal = stored_signal.clone();
-    let config = start_gateway(&server, move |mut exchange| {
-        *exchange.request.body_mut() = "PSXX content wath a checksum".into();
-        exchange.remove_signed_header(CRC_HEADER);
-        let stored_signal = gateway_signal.clone();
-        async move {
-            exchange.forward_request().await;
-            stored_signal.notify_one();
-            std::future::pending().await
-        }
-    });
-    let bucket = Bucket::connect(&config.await).unwrap();
-    tokio::select! {
-        _ = bucket.create("key", "PSXX content with a checksum") => unreachable!(),
-        () = stored_signal.notified() => {}
+impl WeakStore {
+    /// The first upload to the key `key` is altered in transit.
+    async fn start_gateway(self, server: &TestServer) -> BucketConfig {
+        let [probe_count, upload_count] = [0, 0].map(AtomicUsize::new);
+        start_gateway(server, move |mut exchange| {
+            let request = &mut exchange.request;
+            let path = if request.method() == Method::PUT { request.uri().path() } else { "" };
+            let is_failing =
+                path.contains("/altered/") && probe_count.fetch_add(1, SeqCst) < self.failure_count;
+            if path.ends_with("/key") && upload_count.fetch_add(1, SeqCst) == 0 {
+                *request.body_mut() = request.body().to_ascii_uppercase().into();
+            }
+            let digest = STANDARD.encode(Md5::digest(request.body()));
+            let has_wrong_md5 =
+                request.headers().get("content-md5").is_some_and(|sent| *sent != digest);
+            let echo = request.headers().get(CRC_HEADER).filter(|_| self.echoes_crc).cloned();
+            async move {
+                if is_failing {
+                    return create_response(self.failure.0, self.failure.1);
+                }
+                if self.verifies_md5 && has_wrong_md5 {
+                    return create_response(400, "<Error><Code>BadDigest</Code></Error>");
+                }
+                exchange.remove_signed_header(CRC_HEADER);
+                let mut response = exchange.forward_request().await;
+                response.headers_mut().remove(CRC_HEADER);
+                response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
+                response
+                    .headers_mut()
+                    .extend(echo.map(|crc| (HeaderName::from_static(CRC_HEADER), crc)));
+                response
+            }
+        })
+        .await
     }
-    let object = server.connect().get("key").await.unwrap();
-    assert!(
-        object.is_none_or(|it| it.content == "PSXX content with a checksum"),
-        "the altered upload stays"
-    );
+}
+
+#[tokio::test]
+async fn store_without_digests_is_refused() {
+    let failures = [(503, ""), (400, "<Error><Code>RequestTimeout</Code></Error>"), (409, "")];
+    let stores = [false, true].map(|echoes_crc| WeakStore { echoes_crc, ..WeakStore::default() });
+    let failing_stores =
+        failures.map(|failure| WeakStore { failure, failure_count: 4, ..WeakStore::default() });
+    for store in stores.into_iter().chain(failing_stores) {
+        let server = TestServer::start().await;
+        assert_startup_refused(
+            &store.start_gateway(&server).await,
+            "a store that verifies a digest",
+        )
+        .await;
+        assert_eq!(server.connect().list("").await.unwrap(), []);
+    }
+}
+
+#[tokio::test]
+async fn rejected_digest_probe_is_no_evidence() {
+    let server = TestServer::start().await;
+    let store = WeakStore { failure: (403, ""), failure_count: usize::MAX, ..WeakStore::default() };
+    assert_startup_refused(&store.start_gateway(&server).await, "whether it verifies a digest")
+        .await;
+}
+
+#[tokio::test]
+async fn echoed_crc_does_not_replace_the_digest_that_a_store_verifies() {
+    // A command, and the client of a backup bucket, send no probe.
+    for (verifies_md5, is_probed) in [(true, true), (true, false), (false, false)] {
+        let server = TestServer::start().await;
+        let store = WeakStore { verifies_md5, echoes_crc: true, ..WeakStore::default() };
+        let bucket = Bucket::connect(&store.start_gateway(&server).await).unwrap();
+        if is_probed {
+            create_cluster(&bucket, &Environment::system()).await.unwrap();
+        }
+        bucket.put("first", "content").await.unwrap();
+        bucket.put("key", "content").await.unwrap();
+        assert_eq!(bucket.get("key").await.unwrap().unwrap().content, "content");
+    }
 }
 
 #[tokio::test]

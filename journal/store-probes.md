@@ -1,0 +1,13 @@
+# What a node proves about its store
+
+Three start-up checks took missing evidence for a pass. Each now needs a positive answer.
+
+## Digests
+
+- **Problem:** the probe with an altered upload was skipped behind TLS, on loopback, and once a response had the request's CRC-64. A proxy can end TLS, and a store can echo a header that it has
+  not verified. Four failed probes, or almost any status 4xx, counted as a refusal. On a mock store that echoes the header, an altered layer was flushed and then unreadable.
+- **First idea:** send the same probe everywhere. It carries three digests, but later uploads carry only the CRC-64 once a response has confirmed one. A store that verifies the MD5 and echoes the
+  CRC-64 would pass, and then verify nothing.
+- **Decision:** probe with the digests that uploads will carry: first the CRC-64 alone, then all three. An echo counts only after the first probe was refused with a digest error code.
+- **Cost:** one more round trip at a start on the object server. Commands and backups send no probe, since it would write to the backup bucket, so they compute all three digests on a third-party store.
+  A gateway that reports a wrong digest with status 502 is now refused.
