@@ -11,3 +11,19 @@ Three start-up checks took missing evidence for a pass. Each now needs a positiv
 - **Decision:** probe with the digests that uploads will carry: first the CRC-64 alone, then all three. An echo counts only after the first probe was refused with a digest error code.
 - **Cost:** one more round trip at a start on the object server. Commands and backups send no probe, since it would write to the backup bucket, so they compute all three digests on a third-party store.
   A gateway that reports a wrong digest with status 502 is now refused.
+
+## Versioning
+
+- **Problem:** only a version id other than `null` in the response to a PUT counted, and only at a start. The error advised to suspend versioning, which leaves a delete marker for every log segment.
+  A purge succeeded after versioning had been turned on.
+- **Evidence,** from MinIO:
+
+  | Versioning | PUT | Bulk delete | GET of the deleted key |
+  |---|---|---|---|
+  | never | nothing | nothing | nothing |
+  | enabled | a version id | `DeleteMarker` | `x-amz-delete-marker` |
+  | suspended | nothing, although the code assumed `null` | `DeleteMarker` | `x-amz-delete-marker` |
+
+- **Decision:** the transport records any of the three, for the life of the process, since S3 has no way back to an unversioned bucket. The start-up probe and each purge check that flag. It costs no request.
+- **Rejected:** `GetBucketVersioning`, which needs a further permission. Deleting by version id, which needs two, and would have to cover every overwritten manifest. Keeping `s3_allow_versioning`, whose lifecycle rule no node can check.
+- **Limit:** a purge answers before it deletes the objects, so it cannot report versioning that is turned on in those seconds. The nodes log it.

@@ -159,14 +159,4 @@ pub(crate) trait Backend: Send + Sync {
     fn get_bucket_name(&self) -> Option<&str> {
         None
     }
-
-    /// Returns whether the last PUT has shown that a delete leaves a delete marker.
-    fn has_versioning(&self) -> bool {
-        false
-    }
-
-    /// Returns whether the last PUT has shown that deleted objects stay in the store for good.
-    fn retains_deleted_objects(&self) -> bool {
-        false
-    }
 }

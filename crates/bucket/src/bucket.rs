@@ -288,8 +288,10 @@ impl Bucket {
         self.routes.get_backends()[0].backend.get_bucket_name()
     }
 
-    pub(crate) fn retains_deleted_objects(&self) -> bool {
-        self.routes.get_backends().iter().any(|endpoint| endpoint.backend.retains_deleted_objects())
+    /// Returns whether any response has shown that the versioning of a store is enabled or suspended.
+    /// That store then retains deleted objects, or their delete markers.
+    pub fn has_versioning(&self) -> bool {
+        self.routes.get_backends().iter().any(|endpoint| endpoint.state.has_versioning())
     }
 
     /// Returns one handle per store, which sends all keys to that store.

@@ -43,10 +43,6 @@ pub struct BucketConfig {
     #[arg(long)]
     pub s3_instance_credentials: bool,
 
-    /// Accept a bucket with versioning. Deleted data then stays until a lifecycle rule expires it
-    #[arg(long)]
-    pub s3_allow_versioning: bool,
-
     /// A PEM file with the only certificate authorities to trust [default: those of the system]
     #[arg(long, value_name = "FILE")]
     pub s3_ca_file: Option<PathBuf>,
@@ -86,7 +82,6 @@ impl BucketConfig {
             s3_session_token: None,
             s3_credentials: None,
             s3_instance_credentials: false,
-            s3_allow_versioning: false,
             s3_ca_file: None,
             s3_log_bucket: None,
             s3_log_endpoints: Vec::new(),

@@ -58,9 +58,9 @@ pub enum StoreDefect {
     )]
     DigestUnconfirmed(BucketError),
     #[error(
-        "the bucket has versioning enabled, so deleted data would never be erased; suspend \
-         versioning, or add a lifecycle rule that expires noncurrent versions and delete markers \
-         and set s3-allow-versioning"
+        "the bucket has versioning enabled or suspended, so it keeps deleted data or a marker for each \
+         deleted object; use a bucket that has never had versioning, and copy the current objects \
+         there while all nodes are stopped"
     )]
     Versioning,
     #[error(
@@ -192,6 +192,7 @@ async fn delete_expired_space_probes(store: &Bucket, now_s: u64) {
 
 async fn check_deletion(store: &Bucket, prefix: &str, key: &str) -> Result<(), ProbeError> {
     let (object, listed_keys) = try_join!(store.get(key), list_keys(store, prefix))?;
+    check_condition(!store.has_versioning(), StoreDefect::Versioning)?;
     check_condition(object.is_none(), StoreDefect::StaleRead("DELETE"))?;
     check_listing(listed_keys, Vec::new())
 }
@@ -211,7 +212,7 @@ async fn probe_writes_and_reads(
     try_join!(store.get(key), paged_store.list(prefix))?;
     let (outcome, ()) =
         try_join!(store.create(key, "created"), store.put(other_key, "0123456789"))?;
-    check_condition(!store.retains_deleted_objects(), StoreDefect::Versioning)?;
+    check_condition(!store.has_versioning(), StoreDefect::Versioning)?;
 
     let WriteOutcome::Written(_) = outcome else {
         return Err(StoreDefect::FalseConflict("If-None-Match").into());

@@ -6,18 +6,13 @@ use std::sync::Arc;
 
 use crate::{
     Bucket, ListedObject, Payload, RequestKind, StoreState, StoredObject,
-    backend::{ListCursor, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
+    backend::{ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
     routing::Endpoint,
 };
 
 impl Bucket {
     pub fn get_store_state(&self) -> &Arc<StoreState> {
         &self.get_first_endpoint().state
-    }
-
-    /// Returns whether the last PUT has shown that a delete leaves a delete marker.
-    pub fn has_versioning(&self) -> bool {
-        self.get_first_endpoint().backend.has_versioning()
     }
 
     /// Sends one GET, without a verification.
@@ -31,14 +26,13 @@ impl Bucket {
     pub async fn list_unverified(
         &self,
         prefix: &str,
-        start_after: Option<String>,
     ) -> Result<(Vec<ListedObject>, bool), RequestError> {
-        let (endpoint, cursor) = (self.get_first_endpoint(), start_after.map(ListCursor::AfterKey));
+        let endpoint = self.get_first_endpoint();
         let request = ListRequest {
             prefix,
             is_delimited: false,
             page_size: MAX_KEYS_PER_REQUEST,
-            cursor: cursor.as_ref(),
+            cursor: None,
         };
         let listing = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
         let page = self.count_request(endpoint, RequestKind::List, listing).await?;

@@ -51,6 +51,8 @@ pub struct StoreState {
     pub(crate) unconfirmed_uploads: UnconfirmedUploads,
     /// Whether the start-up probe has seen the store refuse an upload for its CRC-64 alone.
     pub(crate) verifies_crc: OnceLock<bool>,
+    /// It is never cleared, because a bucket cannot become unversioned again.
+    has_versioning: AtomicBool,
     /// The last failure that a restart of the store may have caused.
     failure_time_us: AtomicU64,
     /// When the store last refused a write for lack of space, or 0.
@@ -75,6 +77,7 @@ impl Default for StoreState {
             has_accepted_request: false.into(),
             unconfirmed_uploads: UnconfirmedUploads::default(),
             verifies_crc: OnceLock::new(),
+            has_versioning: false.into(),
             failure_time_us: 0.into(),
             full_disk_time_us: 0.into(),
             refused_log_write: RefusedWrites::default(),
@@ -104,6 +107,15 @@ impl StoreState {
     /// Returns whether the CRC-64 in a response is evidence. A store may only echo that of the request.
     pub(crate) fn is_crc_trusted(&self) -> bool {
         self.verifies_crc.get().copied().unwrap_or_else(|| !self.needs_check())
+    }
+
+    pub(crate) fn has_versioning(&self) -> bool {
+        self.has_versioning.load(SeqCst)
+    }
+
+    /// Returns whether this is the first evidence.
+    pub(crate) fn record_versioning(&self) -> bool {
+        !self.has_versioning.swap(true, SeqCst)
     }
 
     /// `log_write_bytes` is the size of the refused write, if that belongs to a commit log.

@@ -77,6 +77,7 @@ impl Leader {
             let deleted = selector.id.and(transaction.deleted.select_record(selector));
             let id = deleted.ok_or_else(|| create_not_found_error(transaction, selector))?.id;
             if mode == DeletionMode::Purge {
+                self.ensure_erasable(id)?;
                 transaction.ensure_not_undeleting(id)?;
                 transaction.push(Change::RemoveDatabase(id));
             }
@@ -95,14 +96,17 @@ impl Leader {
                 record.name
             )));
         }
+        let (id, grace_period_s) =
+            (record.id, self.deletion_grace_period.as_secs_f64().ceil() as u64);
+        let is_recoverable = grace_period_s > 0 && !record.is_importing;
+        if mode == DeletionMode::Purge || !is_recoverable {
+            self.ensure_erasable(id)?;
+        }
         if !record.is_being_deleted() {
             transaction.ensure_no_reservation(|id, _| id == record.id)?;
             fence.record_change(Setting::Protection(record.id))?;
             fence.record_change(Setting::Binding(&record.name))?;
         }
-        let (id, grace_period_s) =
-            (record.id, self.deletion_grace_period.as_secs_f64().ceil() as u64);
-        let is_recoverable = grace_period_s > 0 && !record.is_importing;
         let operation = match mode {
             DeletionMode::Recoverable if record.is_being_deleted() => return Ok(id),
             DeletionMode::Recoverable if is_recoverable => {
@@ -115,6 +119,16 @@ impl Leader {
             record.operation = Some(operation);
         });
         Ok(id)
+    }
+
+    fn ensure_erasable(&self, id: DatabaseId) -> Result<(), ApiError> {
+        if self.bucket.has_versioning() {
+            return Err(ApiError::permission_denied(format!(
+                "a purge cannot erase database id {id}, because the bucket has versioning and retains \
+                 deleted objects; move the cluster to a bucket that has never had versioning"
+            )));
+        }
+        Ok(())
     }
 
     /// Returns whether `id` has existed, and has been purged.
@@ -157,6 +171,7 @@ impl Leader {
     /// Makes the tombstone unrecoverable, and returns the names of the branches that have its data.
     async fn finish_purge(&self, id: DatabaseId) -> Result<Vec<DatabaseName>, ApiError> {
         let tombstone = self.term.end_grace_period(id).await?;
+        self.ensure_erasable(id)?;
         let mut ids = tombstone.branch_ids.clone();
         ids.extend(self.find_descendants(tombstone).await.map_err(|error| {
             let message = format!(

@@ -77,12 +77,8 @@ impl CheckedStore {
         Ok(object.map(|object| String::from_utf8_lossy(&object.content).into_owned()))
     }
 
-    /// Returns the number of each process's last sentinel. Returns none for a bucket with
-    /// versioning, whose listing would scan a delete marker for every renewal.
+    /// Returns the number of each process's last sentinel.
     async fn list_renewals(&self) -> Result<BTreeMap<String, String>> {
-        if self.bucket.has_versioning() {
-            return Ok(BTreeMap::new());
-        }
         let objects = self.bucket.list(SENTINEL_PREFIX).await?;
         let keys = objects.iter().filter_map(|object| object.key.rsplit_once('/'));
         Ok(keys.map(|(process, number)| (process.to_owned(), number.to_owned())).collect())

@@ -22,7 +22,6 @@ use std::{
 use futures::future::{join_all, try_join_all};
 use pagestore_bucket::{ListedObject, RequestError, RequestKind, Result};
 use pagestore_types::ClusterId;
-use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -56,8 +55,6 @@ pub(crate) struct Sentinels {
     last_written_number: AtomicU64,
     /// The next process image continues from the current sentinel, so none is deleted any more.
     is_exported: AtomicBool,
-    /// With versioning, listings start after this key, so that the store scans no delete markers.
-    pub last_deleted_key: Mutex<Option<String>>,
     /// The last check has had its result from a listing instead of a GET.
     pub prefers_listing: AtomicBool,
     /// The last GET of a sentinel has failed.
@@ -73,7 +70,6 @@ impl Default for Sentinels {
             current_number: 0.into(),
             last_written_number: 0.into(),
             is_exported: false.into(),
-            last_deleted_key: Mutex::default(),
             prefers_listing: false.into(),
             has_read_failed: false.into(),
             file_path: OnceLock::new(),
@@ -231,9 +227,7 @@ impl CheckedStore {
         if !obsolete_keys.is_empty() && !self.history.sentinels.is_exported.load(SeqCst) {
             let keys: Vec<_> = obsolete_keys.iter().map(String::as_str).collect();
             // After a failure, the next renewal lists these keys again.
-            if self.bucket.delete_unverified(&keys).await.is_ok() {
-                *self.history.sentinels.last_deleted_key.lock() = obsolete_keys.into_iter().max();
-            }
+            _ = self.bucket.delete_unverified(&keys).await;
         }
         Ok(())
     }

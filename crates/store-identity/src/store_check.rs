@@ -134,14 +134,6 @@ impl CheckedStore {
 
     /// Returns the first page of this process's sentinels, and whether it is truncated.
     pub(crate) async fn list_sentinels(&self) -> Result<(Vec<ListedObject>, bool), RequestError> {
-        let sentinels = &self.history.sentinels;
-        // Directory buckets have neither versioning nor `start-after`.
-        let start_key = sentinels.last_deleted_key.lock().clone();
-        self.bucket
-            .list_unverified(
-                &sentinels.get_prefix(),
-                start_key.filter(|_| self.bucket.has_versioning()),
-            )
-            .await
+        self.bucket.list_unverified(&self.history.sentinels.get_prefix()).await
     }
 }

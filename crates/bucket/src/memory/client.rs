@@ -10,6 +10,7 @@ use super::{Interception, LoggedRequest, MAX_LOGGED_REQUESTS, MemoryStore, objec
 use crate::{
     ObjectVersion, Payload, RequestKind,
     backend::{Backend, Download, ListPage, ListRequest, Precondition, RequestError},
+    request_context::REQUEST_TARGET,
     upload_timeout::UploadProgress,
 };
 
@@ -179,6 +180,9 @@ impl Backend for MemoryClient {
         };
         if let Some(progress) = UploadProgress::get_current() {
             progress.record_bytes(content.get_byte_count());
+        }
+        if self.store.state.lock().has_versioning {
+            _ = REQUEST_TARGET.try_with(|(_, state)| state.record_versioning());
         }
         let has_conflict = !matches!(precondition, Precondition::None) && self.draw_conflict();
         let (owned_key, content) = (key.to_owned(), content.concatenate_chunks());

@@ -48,6 +48,7 @@ struct StoreState {
     faults: MemoryFaults,
     has_outage: bool,
     ignored_header: Option<&'static str>,
+    has_versioning: bool,
     disconnected_clients: BTreeSet<String>,
     /// By the prefix of a client's name.
     extra_latencies: BTreeMap<String, Duration>,
@@ -84,6 +85,7 @@ impl MemoryStore {
             faults: MemoryFaults::default(),
             has_outage: false,
             ignored_header: None,
+            has_versioning: false,
             disconnected_clients: BTreeSet::new(),
             extra_latencies: BTreeMap::new(),
             rules: Vec::new(),
@@ -119,6 +121,11 @@ impl MemoryStore {
     /// Makes PUTs ignore `If-None-Match` or `If-Match`.
     pub fn set_ignored_header(&self, header: Option<&'static str>) {
         self.state.lock().ignored_header = header;
+    }
+
+    /// Makes each later PUT report a version id. The store keeps no earlier versions.
+    pub fn enable_versioning(&self) {
+        self.state.lock().has_versioning = true;
     }
 
     pub(crate) fn create_backend(&self, client_name: &str) -> Arc<dyn Backend> {

@@ -19,7 +19,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use httpdate::HttpDate;
 use object_store::{
-    GetOptions, ObjectStore, PutMode, PutOptions, PutResult, RetryConfig, UpdateVersion,
+    GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
@@ -92,7 +92,6 @@ impl Bucket {
         };
         let store_count = config.s3_endpoints.len() + log_endpoints.len();
         let options = BackendOptions {
-            config,
             builder,
             authorities_pem,
             credentials,
@@ -113,7 +112,6 @@ impl Bucket {
 
 #[derive(Clone)]
 struct BackendOptions<'a> {
-    config: &'a BucketConfig,
     builder: AmazonS3Builder,
     authorities_pem: Option<&'a [u8]>,
     credentials: Arc<RenewableCredentials>,
@@ -121,7 +119,9 @@ struct BackendOptions<'a> {
 }
 
 fn create_backend(
-    BackendOptions { config, builder, authorities_pem, credentials, max_connection_count }: BackendOptions<'_>,
+    BackendOptions { builder, authorities_pem, credentials, max_connection_count }: BackendOptions<
+        '_,
+    >,
     endpoint: &str,
     bucket_name: &str,
 ) -> Result<Arc<dyn Backend>, ConfigError> {
@@ -147,9 +147,7 @@ fn create_backend(
         bucket_name: bucket_name.to_owned(),
         is_directory_bucket,
         request_permits: Semaphore::new(max_connection_count),
-        allows_versioning: config.s3_allow_versioning,
-        verifies_crc: AtomicBool::new(false),
-        has_versioning: AtomicBool::new(false),
+        is_crc_confirmed: AtomicBool::new(false),
     }))
 }
 
@@ -160,11 +158,8 @@ struct S3Backend {
     bucket_name: String,
     is_directory_bucket: bool,
     request_permits: Semaphore,
-    allows_versioning: bool,
     /// The response to the last upload has confirmed its CRC-64.
-    verifies_crc: AtomicBool,
-    /// The response to the last upload had a version id.
-    has_versioning: AtomicBool,
+    is_crc_confirmed: AtomicBool,
 }
 
 enum UploadOutcome {
@@ -208,14 +203,15 @@ impl S3Backend {
             .get_chunks()
             .iter()
             .flat_map(|chunk| chunk.chunks(MAX_FRAME_BYTES).map(|frame| chunk.slice_ref(frame)));
-        let digests = if self.verifies_crc.load(Relaxed) { Digests::Crc } else { Digests::All };
+        let digests = if self.is_crc_confirmed.load(Relaxed) { Digests::Crc } else { Digests::All };
         let client = self.prepare_upload(content, digests, &mut options);
         let digest = options.extensions.get::<ContentDigest>().copied();
         let response = client.put_opts(&parse_key(key)?, frames.collect(), options).await;
         let response = response.map_err(classify_error)?;
-        self.record_store_properties(&response);
+        let is_crc_confirmed = response.extensions.get::<ChecksumConfirmed>().is_some();
+        self.is_crc_confirmed.store(is_crc_confirmed, Relaxed);
         let version = parse_version(response.e_tag)?;
-        if response.extensions.get::<ChecksumConfirmed>().is_some() {
+        if is_crc_confirmed {
             return Ok(UploadOutcome::Intact(version));
         }
         let digest = digest.unwrap_or_else(|| ContentDigest::from_payload(content));
@@ -236,16 +232,6 @@ impl S3Backend {
         } else {
             UploadOutcome::Intact(version)
         })
-    }
-
-    fn record_store_properties(&self, response: &PutResult) {
-        self.verifies_crc.store(response.extensions.get::<ChecksumConfirmed>().is_some(), Relaxed);
-        // A bucket whose versioning is suspended reports the version id "null".
-        let has_versioning = response.version.as_ref().is_some_and(|id| id != "null");
-        if !self.has_versioning.swap(has_versioning, Relaxed) && self.retains_deleted_objects() {
-            let bucket = &self.bucket_name;
-            tracing::error!(bucket, "versioning is enabled, so the bucket retains deleted data");
-        }
     }
 }
 
@@ -363,19 +349,11 @@ impl Backend for S3Backend {
     }
 
     fn may_store_altered_uploads(&self) -> bool {
-        !self.verifies_crc.load(Relaxed)
+        !self.is_crc_confirmed.load(Relaxed)
     }
 
     fn get_bucket_name(&self) -> Option<&str> {
         Some(&self.bucket_name)
-    }
-
-    fn has_versioning(&self) -> bool {
-        self.has_versioning.load(Relaxed)
-    }
-
-    fn retains_deleted_objects(&self) -> bool {
-        self.has_versioning() && !self.allows_versioning
     }
 }
 

@@ -46,6 +46,8 @@ const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_IDLE_CONNECTIONS: usize = 256;
 const CHECKSUM_HEADER: &str = "x-amz-checksum-crc64nvme";
 const CONTENT_MD5_HEADER: &str = "content-md5";
+const DELETE_MARKER_HEADER: &str = "x-amz-delete-marker";
+const VERSION_ID_HEADER: &str = "x-amz-version-id";
 
 /// A response extension: the store has computed the same CRC-64 as the client.
 #[derive(Clone, Copy)]
@@ -208,10 +210,10 @@ impl Transport {
 #[async_trait]
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let (_, state) = REQUEST_TARGET.try_with(Clone::clone).unwrap_or_default();
+        let (cluster_id, state) = REQUEST_TARGET.try_with(Clone::clone).unwrap_or_default();
         let is_listing = request.extensions().get::<ListingRequest>().is_some();
         let sent_checksum = request.headers().get(CHECKSUM_HEADER).cloned();
-        let range = request.headers().get(RANGE).cloned();
+        let (method, range) = (request.method().clone(), request.headers().get(RANGE).cloned());
         let response = self.send_request(request).await.map_err(wrap_transport_error)?;
         let (mut head, body) = http::Response::from(response).into_parts();
         check_response_source(head.status, &head.headers).map_err(wrap_error)?;
@@ -238,6 +240,20 @@ impl HttpService for Transport {
                 .map_err(|error| wrap_error(EndpointError::InvalidListing(error)))?;
             head.extensions.insert(status);
             body = document.into();
+        }
+        let mut shows_versioning = get_header(&head.headers, DELETE_MARKER_HEADER) == Some("true")
+            || (method == Method::PUT && head.headers.contains_key(VERSION_ID_HEADER));
+        // While versioning is suspended, a PUT may get no version id. A POST is a bulk delete.
+        if method == Method::POST && head.status.is_success() {
+            let document = body.bytes().await?;
+            shows_versioning |= String::from_utf8_lossy(&document).contains("<DeleteMarker>true<");
+            body = document.into();
+        }
+        // A backup bucket has no cluster id, and may have versioning.
+        if shows_versioning && state.record_versioning() && cluster_id.is_some() {
+            tracing::error!(
+                "the bucket now has versioning; purges fail, and no node can start on it"
+            );
         }
         Ok(HttpResponse::from_parts(head, body))
     }

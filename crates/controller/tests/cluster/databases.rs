@@ -105,6 +105,21 @@ async fn an_abandoned_import_can_be_deleted_by_name() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_is_refused_once_the_bucket_has_versioning() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let (id, denied) = (counter.id, Some(ErrorCode::PermissionDenied));
+    let first_id = cluster.create_counter("first", 0).await.id;
+    cluster.store.enable_versioning();
+    // Only the writes of this purge show the versioning.
+    assert_eq!(get_error_code(cluster.client.purge_database(first_id).await), denied);
+    assert_eq!(get_error_code(cluster.client.purge_database(id).await), denied);
+    counter.verify().await;
+    cluster.client.delete_database(id).await.unwrap();
+    assert_eq!(get_error_code(cluster.client.purge_database(id).await), denied);
+}
+
+#[tokio::test(start_paused = true)]
 async fn protection_refuses_a_delete() {
     let cluster = Cluster::start(1).await;
     let mut counter = cluster.create_counter("orders", 0).await;

@@ -35,9 +35,6 @@ struct ThirdPartyStore {
     sentinel_upload_address: Mutex<Option<String>>,
     /// As MinIO does for a missing key.
     ignores_if_match: AtomicBool,
-    has_versioning: AtomicBool,
-    /// The listings with `start-after`.
-    partial_listing_count: AtomicUsize,
     fails_reads: AtomicBool,
     fails_next_check_read: AtomicBool,
     stalls_check_reads: AtomicBool,
@@ -84,13 +81,8 @@ impl ThirdPartyStore {
                 if store.ignores_if_match.load(SeqCst) {
                     exchange.remove_signed_header(IF_MATCH.as_str());
                 }
-                let query = exchange.request.uri().query().unwrap_or_default();
-                store.partial_listing_count.fetch_add(query.contains("start-after").into(), SeqCst);
                 let mut response = exchange.forward_request().await;
                 response.headers_mut().remove(WRITE_SEQUENCE_HEADER);
-                if store.has_versioning.load(SeqCst) {
-                    response.headers_mut().insert("x-amz-version-id", 1.into());
-                }
                 response
             }
         });
@@ -362,11 +354,9 @@ async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
 /// The running node begins to use the copy only after the new one has.
 #[tokio::test]
 async fn node_that_starts_on_an_older_copy_loses_no_write() {
-    for (has_versioning, has_sentinels) in [(false, true), (true, true), (false, false)] {
+    for has_sentinels in [true, false] {
         let disk = TestServer::start().await;
         let (store, config) = ThirdPartyStore::start(&disk).await;
-        store.has_versioning.store(has_versioning, SeqCst);
-        let config = BucketConfig { s3_allow_versioning: true, ..config };
         let bucket = connect_node(&config).await;
         let copy = copy_disk(&disk).await;
         if !has_sentinels {
@@ -545,25 +535,5 @@ async fn process_without_a_sentinel_checks_the_marker() {
     for wrong_disk in [&empty_disk, &foreign_disk] {
         restart_store(&store, &bucket, wrong_disk).await;
         assert_data_missing(bucket.get("key").await);
-    }
-}
-
-#[tokio::test]
-async fn listings_skip_deleted_sentinels_only_in_a_versioned_bucket() {
-    for has_versioning in [false, true] {
-        let disk = TestServer::start().await;
-        let (store, config) = ThirdPartyStore::start(&disk).await;
-        store.has_versioning.store(has_versioning, SeqCst);
-        let bucket = connect_node(&BucketConfig { s3_allow_versioning: true, ..config }).await;
-        let has_deleted_three_sentinels = async || {
-            let first_key = list_sentinels(&disk).await.into_iter().next();
-            first_key.is_some_and(|key| key.rsplit('/').next() >= Some("0000000000000004"))
-        };
-        tokio::select! {
-            () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
-            () = wait_until(has_deleted_three_sentinels) => {}
-        }
-        assert_eq!(store.partial_listing_count.load(SeqCst) > 0, has_versioning);
-        bucket.put("key", "content").await.unwrap();
     }
 }

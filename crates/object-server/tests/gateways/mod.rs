@@ -178,13 +178,26 @@ async fn corrected_endpoint_does_not_start_an_empty_cluster() {
 }
 
 #[tokio::test]
-async fn versioned_bucket_is_refused_unless_it_is_allowed() {
+async fn bucket_with_enabled_or_suspended_versioning_is_refused() {
     let server = TestServer::start().await;
-    let add_version = |exchange| forward_with_header(exchange, "x-amz-version-id", "1");
-    let config = start_gateway(&server, add_version).await;
-    assert_startup_refused(&config, "s3-allow-versioning").await;
-    let bucket = Bucket::connect(&BucketConfig { s3_allow_versioning: true, ..config }).unwrap();
-    create_cluster(&bucket, &Environment::system()).await.unwrap();
+    for (name, value) in
+        [("x-amz-version-id", "1"), ("x-amz-version-id", "null"), ("x-amz-delete-marker", "true")]
+    {
+        let config =
+            start_gateway(&server, move |exchange| forward_with_header(exchange, name, value));
+        assert_startup_refused(&config.await, "never had versioning").await;
+    }
+    let config = start_gateway(&server, async |exchange: Exchange| {
+        let mut response = exchange.forward_request().await;
+        response.headers_mut().remove("content-length");
+        response.map(|body| match str::from_utf8(&body) {
+            Ok(text) => {
+                text.replace("<Deleted>", "<Deleted><DeleteMarker>true</DeleteMarker>").into()
+            }
+            Err(_) => body,
+        })
+    });
+    assert_startup_refused(&config.await, "never had versioning").await;
 }
 
 #[tokio::test]
