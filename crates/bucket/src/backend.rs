@@ -91,6 +91,12 @@ pub(crate) struct Download {
     pub body: BoxStream<'static, Result<Bytes, RequestError>>,
 }
 
+/// One key of a bulk delete whose other keys may have been deleted.
+pub(crate) struct FailedDeletion {
+    pub key_index: usize,
+    pub error: RequestError,
+}
+
 /// Where a listing continues.
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) enum ListCursor {
@@ -132,7 +138,8 @@ pub(crate) trait Backend: Send + Sync {
     ) -> Result<ObjectVersion, RequestError>;
 
     /// Takes 1 to [`MAX_KEYS_PER_REQUEST`] keys. A key that does not exist is not an error.
-    async fn delete(&self, keys: &[&str]) -> Result<(), RequestError>;
+    /// Fails if no key was deleted.
+    async fn delete(&self, keys: &[&str]) -> Result<Vec<FailedDeletion>, RequestError>;
 
     async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError>;
 

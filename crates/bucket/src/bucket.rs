@@ -26,6 +26,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all};
 use pagestore_platform::{ClockReading, ClockSource, Environment};
 use pagestore_types::{ClusterId, envelope::FormatLevel};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
@@ -48,6 +49,8 @@ const MAX_LISTING_TRANSFER_TIME: Duration = Duration::from_secs(64);
 /// A bulk delete shows no progress. This allows for a key's transfer in both directions at the
 /// lowest supported rate, and for a store that deletes one key at a time.
 const DELETION_TIME_PER_KEY: Duration = Duration::from_millis(20);
+/// Each of these can use a connection that the store has closed after a concurrent conflict.
+const MAX_CONFLICT_READ_COUNT: usize = 4;
 /// How long before a request the check may have started. It is shorter than any restart.
 const MAX_CHECK_AGE: Duration = Duration::from_millis(100);
 /// The same before a response. A request that takes longer may have waited for a restart.
@@ -325,7 +328,7 @@ impl Bucket {
                 Err(RequestError::PreconditionFailed) => {}
                 result => return result.map(WriteOutcome::Written),
             }
-            let current = self.send_get(endpoint, key, None).await?;
+            let current = self.read_after_conflict(endpoint, key).await?;
             match current {
                 Some(object) if content.is_equal_to(&object.content) => {
                     Ok(WriteOutcome::Written(object.version))
@@ -355,13 +358,38 @@ impl Bucket {
         self.retry_policy.run_with_retries(RequestKind::Put, key, attempt).await
     }
 
+    /// MinIO closes a connection after status 412 without announcing it, so this read may use a closed
+    /// one. It is repeated whatever the retry policy, because another PUT would close another connection.
+    async fn read_after_conflict(
+        &self,
+        endpoint: &Endpoint,
+        key: &str,
+    ) -> Result<Option<StoredObject>, RequestError> {
+        let (deadline, mut read_count) = (Instant::now() + self.retry_policy.request_timeout, 0);
+        loop {
+            read_count += 1;
+            match self.send_get(endpoint, key, None).await {
+                Err(RequestError::Transient(_))
+                    if read_count < MAX_CONFLICT_READ_COUNT && Instant::now() < deadline => {}
+                result => return result,
+            }
+        }
+    }
+
     async fn delete_from_backend(&self, endpoint: &Endpoint, keys: &[&str]) -> Result<()> {
         for batch in keys.chunks(MAX_KEYS_PER_REQUEST) {
-            let attempt = || {
+            // A store that fails a part of each request would never delete a whole batch.
+            let remaining_keys = Mutex::new(batch.to_vec());
+            let attempt = || async {
+                let keys = remaining_keys.lock().clone();
                 let timeout = self.retry_policy.request_timeout
-                    + DELETION_TIME_PER_KEY * (batch.len() as u32 - 1);
-                let request = apply_timeout(timeout, endpoint.backend.delete(batch));
-                self.send_verified(endpoint, RequestKind::Delete, request)
+                    + DELETION_TIME_PER_KEY * (keys.len() as u32 - 1);
+                let request = apply_timeout(timeout, endpoint.backend.delete(&keys));
+                let mut failures =
+                    self.send_verified(endpoint, RequestKind::Delete, request).await?;
+                *remaining_keys.lock() =
+                    failures.iter().map(|failure| keys[failure.key_index]).collect();
+                failures.pop().map_or(Ok(()), |failure| Err(failure.error))
             };
             self.retry_policy.run_with_retries(RequestKind::Delete, batch[0], attempt).await?;
         }

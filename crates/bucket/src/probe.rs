@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all, join, try_join};
 use pagestore_platform::Environment;
+use tokio::time::timeout;
 
 use crate::{
     Bucket, BucketError, RequestKind, RetryPolicy, WriteOutcome, backend::Digests,
@@ -23,7 +24,11 @@ const CONTENDER_COUNT: usize = 8;
 const MAX_DELETION_COUNT: usize = 3;
 /// Older objects belong to a probe that was interrupted. It is far above any usable clock error.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(24 * 60 * 60);
-const SPACE_PROBE_CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
+/// A store is defective if this many consecutive probes fail while it serves other requests.
+const MAX_FAILED_PROBE_COUNT: usize = 3;
+/// How many writes and reads must succeed without a retry to show that.
+const AVAILABILITY_CHECK_COUNT: usize = 3;
 
 /// A property of a store that makes it unsafe for a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,6 +78,8 @@ pub enum StoreDefect {
          allows, usually 15 minutes; synchronize both clocks"
     )]
     ClockOffset(BucketError),
+    #[error("it serves other writes and reads, but one kind of request keeps failing: {0}")]
+    PersistentFailure(BucketError),
 }
 
 pub enum ProbeError {
@@ -134,8 +141,42 @@ fn generate_prefix(parent_prefix: &str, environment: &Environment) -> String {
     format!("{parent_prefix}{}-{:016x}/", get_time_s(environment), environment.generate_u64())
 }
 
-/// `store` must be a handle of a single store.
+/// `store` must be a handle of a single store. Only an outage gives [`ProbeError::Unavailable`], so a
+/// caller that waits for its end does not wait for a store that will never pass.
 pub async fn probe_store(store: &Bucket, environment: &Environment) -> Result<(), ProbeError> {
+    let mut failure_count = 0;
+    loop {
+        match probe_operations(store, environment).await {
+            Err(ProbeError::Unavailable(error)) if is_available(store, environment).await => {
+                failure_count += 1;
+                if failure_count == MAX_FAILED_PROBE_COUNT {
+                    return Err(StoreDefect::PersistentFailure(error).into());
+                }
+                tracing::warn!(%error, "repeating the start-up check of the object store");
+            }
+            result => return result,
+        }
+    }
+}
+
+async fn is_available(store: &Bucket, environment: &Environment) -> bool {
+    let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..store.retry_policy };
+    let store = store.clone().with_retry_policy(single_attempt);
+    let key = format!("{}available{KEY_SUFFIX}", generate_prefix(PROBE_PREFIX, environment));
+    let mut success_count = 0;
+    while success_count < AVAILABILITY_CHECK_COUNT
+        && store.get(&key).await.is_ok()
+        && store.put(&key, "available").await.is_ok()
+    {
+        success_count += 1;
+    }
+    if success_count > 0 {
+        _ = timeout(CLEANUP_TIMEOUT, store.delete(&[key])).await;
+    }
+    success_count == AVAILABILITY_CHECK_COUNT
+}
+
+async fn probe_operations(store: &Bucket, environment: &Environment) -> Result<(), ProbeError> {
     let now_s = get_time_s(environment);
     // The listing comes first, so that nothing is written through a wrong endpoint URL.
     let (expired_keys, ()) = try_join!(
@@ -155,7 +196,9 @@ pub async fn probe_store(store: &Bucket, environment: &Environment) -> Result<()
         write_result = contention_result.and(digest_result);
         keys.extend([contended_key, altered_key]);
     }
-    let delete_result = store.delete(&[&keys[..], &expired_keys].concat()).await;
+    // An old object that cannot be deleted must not prevent a start.
+    let (delete_result, _) =
+        join!(store.delete(&keys), timeout(CLEANUP_TIMEOUT, store.delete(&expired_keys)));
     write_result?;
     delete_result?;
     // A PUT that timed out and was sent again can be applied after a deletion.
@@ -187,7 +230,7 @@ async fn delete_expired_space_probes(store: &Bucket, now_s: u64) {
         let keys = list_expired_keys(store, SPACE_PROBE_PREFIX, now_s).await.unwrap_or_default();
         if keys.is_empty() { Ok(()) } else { store.delete(&keys).await }
     };
-    let _ = tokio::time::timeout(SPACE_PROBE_CLEANUP_TIMEOUT, deletion).await;
+    let _ = timeout(CLEANUP_TIMEOUT, deletion).await;
 }
 
 async fn check_deletion(store: &Bucket, prefix: &str, key: &str) -> Result<(), ProbeError> {

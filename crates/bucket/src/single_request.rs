@@ -43,7 +43,8 @@ impl Bucket {
     pub async fn delete_unverified(&self, keys: &[&str]) -> Result<(), RequestError> {
         let endpoint = self.get_first_endpoint();
         let deletion = self.retry_policy.run_with_timeout(endpoint.backend.delete(keys));
-        self.count_request(endpoint, RequestKind::Delete, deletion).await
+        let mut failures = self.count_request(endpoint, RequestKind::Delete, deletion).await?;
+        failures.pop().map_or(Ok(()), |failure| Err(failure.error))
     }
 
     /// Sends one unconditional PUT, without a verification.

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagestore_bucket::{
-    Bucket, BucketError, Interception, InterceptionHandle, MemoryFaults, MemoryStore,
-    RequestFilter, RequestKind, RetryPolicy, WriteOutcome,
+    Bucket, BucketError, Interception, InterceptionHandle, MemoryFaults, MemoryStore, ProbeError,
+    RequestFilter, RequestKind, RetryPolicy, StoreDefect, WriteOutcome, probe_store,
 };
+use pagestore_platform::Environment;
 use tokio::time::{Instant, sleep, timeout};
 
 fn intercept_next_put(store: &MemoryStore, interception: Interception) -> InterceptionHandle {
@@ -127,5 +128,42 @@ async fn each_key_has_one_winner_under_random_faults() {
         let results = join_all((0..4).map(|index| try_create(&bucket, &key, index))).await;
         let winners: Vec<u8> = (0..4).filter(|&index| results[usize::from(index)]).collect();
         assert_eq!(store.get_object(&key).unwrap(), winners);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_read_after_a_conflict_is_repeated_without_the_write() {
+    let store = MemoryStore::new();
+    store.set_object("key", "other");
+    let filter = RequestFilter::new(RequestKind::Get, "").with_max_match_count(1);
+    let _closed_connection = store.intercept_requests(filter, Interception::Fail);
+    let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
+    let outcome = store.connect().with_retry_policy(policy).create("key", "content").await;
+    assert!(matches!(outcome, Ok(WriteOutcome::Conflict(Some(_)))), "{outcome:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn probe_tells_a_failing_kind_of_request_from_an_outage() {
+    for (kind, key_substring, is_defect) in [
+        (RequestKind::Delete, "", true),
+        (RequestKind::List, "", true),
+        (RequestKind::Put, "/a/", true),
+        (RequestKind::Put, "", false),
+        (RequestKind::Get, "", false),
+    ] {
+        for interception in [Interception::Fail, Interception::Stall] {
+            let store = MemoryStore::new();
+            let _fault =
+                store.intercept_requests(RequestFilter::new(kind, key_substring), interception);
+            let (bucket, environment) = (store.connect(), Environment::system());
+            let probe = timeout(Duration::from_secs(30), probe_store(&bucket, &environment));
+            match probe.await.unwrap() {
+                Err(ProbeError::Defect(StoreDefect::PersistentFailure(error))) if is_defect => {
+                    assert!(error.to_string().contains(kind.as_str()), "{error}");
+                }
+                Err(ProbeError::Unavailable(_)) if !is_defect => {}
+                _ => panic!("wrong result after {interception:?} of {kind} {key_substring:?}"),
+            }
+        }
     }
 }

@@ -9,7 +9,9 @@ use rand::Rng;
 use super::{Interception, LoggedRequest, MAX_LOGGED_REQUESTS, MemoryStore, objects::ObjectMap};
 use crate::{
     ObjectVersion, Payload, RequestKind,
-    backend::{Backend, Download, ListPage, ListRequest, Precondition, RequestError},
+    backend::{
+        Backend, Download, FailedDeletion, ListPage, ListRequest, Precondition, RequestError,
+    },
     request_context::REQUEST_TARGET,
     upload_timeout::UploadProgress,
 };
@@ -197,11 +199,11 @@ impl Backend for MemoryClient {
         .await
     }
 
-    async fn delete(&self, keys: &[&str]) -> Result<(), RequestError> {
+    async fn delete(&self, keys: &[&str]) -> Result<Vec<FailedDeletion>, RequestError> {
         let owned_keys: Vec<String> = keys.iter().map(|key| (*key).to_owned()).collect();
         self.execute_request(RequestKind::Delete, keys, 0, move |objects| {
             owned_keys.iter().for_each(|key| objects.remove(key));
-            Ok(())
+            Ok(Vec::new())
         })
         .await
     }

@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use super::MemoryStore;
 use crate::{
     ListedObject, ObjectVersion, Payload,
-    backend::{Backend, Download, ListPage, ListRequest, Precondition, RequestError},
+    backend::{
+        Backend, Download, FailedDeletion, ListPage, ListRequest, Precondition, RequestError,
+    },
 };
 
 pub(crate) struct OverlayBackend {
@@ -59,8 +61,8 @@ impl Backend for OverlayBackend {
     }
 
     /// The objects stay visible.
-    async fn delete(&self, _keys: &[&str]) -> Result<(), RequestError> {
-        Ok(())
+    async fn delete(&self, _keys: &[&str]) -> Result<Vec<FailedDeletion>, RequestError> {
+        Ok(Vec::new())
     }
 
     /// A listing of directories shows only those of the store.

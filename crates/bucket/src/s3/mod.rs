@@ -16,7 +16,7 @@ use std::{
 };
 
 use async_trait::async_trait;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use httpdate::HttpDate;
 use object_store::{
     GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig, UpdateVersion,
@@ -40,7 +40,8 @@ use self::{
 use crate::{
     Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
     backend::{
-        Backend, Digests, Download, ListCursor, ListPage, ListRequest, Precondition, RequestError,
+        Backend, Digests, Download, FailedDeletion, ListCursor, ListPage, ListRequest,
+        Precondition, RequestError,
     },
     config::BucketPairing,
     routing::Routes,
@@ -292,10 +293,18 @@ impl Backend for S3Backend {
         Err(RequestError::Transient(reason))
     }
 
-    async fn delete(&self, keys: &[&str]) -> Result<(), RequestError> {
+    async fn delete(&self, keys: &[&str]) -> Result<Vec<FailedDeletion>, RequestError> {
         let paths = keys.iter().map(|key| parse_key(key)).collect::<Result<Vec<_>, _>>()?;
         let results = self.client.delete_stream(stream::iter(paths).map(Ok).boxed());
-        results.try_for_each(|_| future::ok(())).await.map_err(classify_error)
+        // It has one result for each key, in their order, or the error of the whole request.
+        let results: Vec<_> = results.map_err(classify_error).collect().await;
+        let has_progress = results.iter().any(Result::is_ok);
+        let mut failures: Vec<_> = (results.into_iter().enumerate())
+            .filter_map(|(key_index, result)| {
+                Some(FailedDeletion { key_index, error: result.err()? })
+            })
+            .collect();
+        if has_progress { Ok(failures) } else { Err(failures.swap_remove(0).error) }
     }
 
     async fn list(&self, request: ListRequest<'_>) -> Result<ListPage, RequestError> {

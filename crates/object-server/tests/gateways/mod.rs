@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use crate::support::{
-    TestServer,
+    ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer,
     gateway::{Exchange, Response, create_response, start_gateway},
     generate_content,
 };
@@ -336,4 +336,32 @@ async fn store_that_tests_a_condition_without_a_lock_is_refused() {
         assert_startup_refused(&config.await, &expected_text).await;
         assert_eq!(server.connect().list("probes/").await.unwrap(), []);
     }
+}
+
+#[tokio::test]
+async fn bulk_delete_repeats_only_the_keys_that_failed() {
+    let server = TestServer::start().await;
+    // The store fails every key but the first of each request.
+    let config = start_gateway(&server, async |exchange: Exchange| {
+        let body = String::from_utf8(exchange.request.body().to_vec()).unwrap();
+        let keys = Vec::from_iter(body.split(['<', '>']).filter(|field| field.starts_with("key-")));
+        let config = BucketConfig::new(
+            format!("http://{}", exchange.server_address),
+            ACCESS_KEY_ID,
+            SECRET_ACCESS_KEY,
+        );
+        Bucket::connect(&config).unwrap().delete(&[keys[0].to_owned()]).await.unwrap();
+        let format_error =
+            |key| format!("<Error><Key>{key}</Key><Code>InternalError</Code><Message/></Error>");
+        let errors: String = keys[1..].iter().map(format_error).collect();
+        let deletion = format!("<Deleted><Key>{}</Key></Deleted>", keys[0]);
+        create_response(200, format!("<DeleteResult>{deletion}{errors}</DeleteResult>"))
+    });
+    let keys = ["key-0", "key-1", "key-2"].map(String::from);
+    for key in &keys {
+        server.connect().put(key, "content").await.unwrap();
+    }
+    let policy = RetryPolicy { retry_period: Duration::from_secs(60), ..RetryPolicy::default() };
+    Bucket::connect(&config.await).unwrap().with_retry_policy(policy).delete(&keys).await.unwrap();
+    assert_eq!(server.connect().list("").await.unwrap(), []);
 }

@@ -1,0 +1,9 @@
+# A node neither started nor exited
+
+- **Symptoms:** no start on MinIO if its connection closed 5 ms after status 412, or on a store that failed some deletes.
+- **Causes:** the read that resolves a conflict used the closed connection, and the retry repeated the PUT, which closed the next one. A bulk delete repeated all its keys after one had failed.
+  Every transient error of the start-up check counted as an outage, for whose end a node waits.
+- **Fixes:** a retry repeats only what has failed: the read, or the remaining keys. After a failed check, the node sends three plain writes and reads without retries. If they succeed, there is no
+  outage, and the third such failure ends the process with its cause.
+- **Rejected:** a time limit for the whole start, since nodes must outwait a store that boots after them. A hidden retry in the HTTP transport, since a failed connection is the sign of a restarted store.
+- **Tests:** `failed_read_after_a_conflict_is_repeated_without_the_write`, `bulk_delete_repeats_only_the_keys_that_failed`, `probe_tells_a_failing_kind_of_request_from_an_outage`.
