@@ -163,6 +163,10 @@ pub(crate) trait Backend: Send + Sync {
         false
     }
 
+    fn is_directory_bucket(&self) -> bool {
+        false
+    }
+
     fn get_bucket_name(&self) -> Option<&str> {
         None
     }

@@ -30,10 +30,10 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    BucketError, BucketStatistics, LOG_PREFIX, ListedObject, ObjectVersion, Payload, RequestKind,
-    Result, RetryPolicy, StorePosition, StoredObject, WriteOutcome,
+    BucketError, BucketStatistics, LOG_PREFIX, ObjectVersion, Payload, RequestKind, Result,
+    RetryPolicy, StorePosition, StoredObject, WriteOutcome,
     altered_upload::WriteId,
-    backend::{ListPage, ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
+    backend::{MAX_KEYS_PER_REQUEST, Precondition, RequestError},
     config::BucketPairing,
     request_context::REQUEST_TARGET,
     retry::apply_timeout,
@@ -44,8 +44,6 @@ use crate::{
 
 /// The `Date` header has whole seconds, and HTTP servers reuse its value for up to a second.
 const DATE_UNCERTAINTY: Duration = Duration::from_secs(2);
-/// A page of 2 MiB at the lowest supported rate.
-const MAX_LISTING_TRANSFER_TIME: Duration = Duration::from_secs(64);
 /// A bulk delete shows no progress. This allows for a key's transfer in both directions at the
 /// lowest supported rate, and for a store that deletes one key at a time.
 const DELETION_TIME_PER_KEY: Duration = Duration::from_millis(20);
@@ -83,8 +81,8 @@ pub struct Bucket {
     pub(crate) routes: Arc<Routes>,
     counters: Arc<BucketCounters>,
     pub retry_policy: RetryPolicy,
-    upload_timer: Arc<UploadTimer>,
-    list_page_size: usize,
+    pub(crate) upload_timer: Arc<UploadTimer>,
+    pub(crate) list_page_size: usize,
     /// Receives the time of the store from each GET response.
     clock_observer: Arc<OnceLock<Environment>>,
     format_level: Arc<AtomicU32>,
@@ -225,26 +223,6 @@ impl Bucket {
         let deletions = (backends.iter().zip(&keys_by_backend))
             .map(|(backend, keys)| self.delete_from_backend(backend, keys));
         try_join_all(deletions).await.map(drop)
-    }
-
-    /// Lists the objects whose keys start with `prefix`, sorted by key. It is not a snapshot: an
-    /// object that is created or deleted during the call may be missing.
-    pub async fn list(&self, prefix: &str) -> Result<Vec<ListedObject>> {
-        let pages = self.list_pages(prefix, false).await?;
-        let mut objects: Vec<_> = pages.flat_map(|page| page.objects).collect();
-        objects.sort();
-        Ok(objects)
-    }
-
-    /// Lists the sorted, distinct names `N` for which a key starts with `{prefix}N/`.
-    pub async fn list_directories(&self, prefix: &str) -> Result<Vec<String>> {
-        let mut names: Vec<_> = (self.list_pages(prefix, true).await?)
-            .flat_map(|page| page.directories)
-            .filter_map(|directory| directory.strip_prefix(prefix).map(str::to_owned))
-            .collect();
-        names.sort();
-        names.dedup();
-        Ok(names)
     }
 
     /// Makes all later requests of all clones name `cluster_id`, so that an object server without
@@ -396,53 +374,6 @@ impl Bucket {
         Ok(())
     }
 
-    async fn list_pages(
-        &self,
-        prefix: &str,
-        is_delimited: bool,
-    ) -> Result<impl Iterator<Item = ListPage> + use<>> {
-        let listings = (self.routes.find_backends_for_prefix(prefix).iter())
-            .map(|backend| self.list_backend(backend, prefix, is_delimited));
-        Ok(try_join_all(listings).await?.into_iter().flatten())
-    }
-
-    async fn list_backend(
-        &self,
-        endpoint: &Endpoint,
-        prefix: &str,
-        is_delimited: bool,
-    ) -> Result<Vec<ListPage>> {
-        let mut pages = Vec::new();
-        let mut cursor = None;
-        loop {
-            let request = ListRequest {
-                prefix,
-                is_delimited,
-                page_size: self.list_page_size,
-                cursor: cursor.as_ref(),
-            };
-            let attempt = || {
-                // Each piece of the response extends the timeout, as each piece of an upload does.
-                let timeout = self.retry_policy.request_timeout;
-                let request = self.upload_timer.run_upload(timeout, endpoint.backend.list(request));
-                let request = apply_timeout(timeout + MAX_LISTING_TRANSFER_TIME, request);
-                self.send_verified(endpoint, RequestKind::List, request)
-            };
-            let mut page =
-                self.retry_policy.run_with_retries(RequestKind::List, prefix, attempt).await?;
-            if cursor.is_some() && page.next_cursor == cursor {
-                let (kind, key) = (RequestKind::List, prefix.to_owned());
-                let reason = "the store repeats a page instead of continuing the listing".into();
-                return Err(BucketError::Rejected { kind, key, reason });
-            }
-            cursor = page.next_cursor.take();
-            pages.push(page);
-            if cursor.is_none() {
-                return Ok(pages);
-            }
-        }
-    }
-
     async fn send_get(
         &self,
         endpoint: &Endpoint,
@@ -512,7 +443,7 @@ impl Bucket {
         Ok(version)
     }
 
-    async fn send_verified<T>(
+    pub(crate) async fn send_verified<T>(
         &self,
         endpoint: &Endpoint,
         kind: RequestKind,

@@ -9,6 +9,7 @@ mod backend;
 mod bucket;
 mod config;
 mod error;
+mod listing;
 mod memory;
 mod object;
 mod probe;

@@ -361,6 +361,10 @@ impl Backend for S3Backend {
         !self.is_crc_confirmed.load(Relaxed)
     }
 
+    fn is_directory_bucket(&self) -> bool {
+        self.is_directory_bucket
+    }
+
     fn get_bucket_name(&self) -> Option<&str> {
         Some(&self.bucket_name)
     }

@@ -365,3 +365,23 @@ async fn bulk_delete_repeats_only_the_keys_that_failed() {
     Bucket::connect(&config.await).unwrap().with_retry_policy(policy).delete(&keys).await.unwrap();
     assert_eq!(server.connect().list("").await.unwrap(), []);
 }
+
+#[tokio::test]
+async fn any_prefix_can_be_listed_in_a_store_that_lists_only_directories() {
+    let server = TestServer::start().await;
+    let config = start_gateway(&server, async |exchange: Exchange| {
+        let mut parameters = exchange.request.uri().query().unwrap_or_default().split('&');
+        if parameters.any(|text| text.starts_with("prefix=") && !text.ends_with("%2F")) {
+            return create_response(400, "<Error><Code>InvalidRequest</Code></Error>");
+        }
+        exchange.forward_request().await
+    });
+    let (bucket, reference) = (Bucket::connect(&config.await).unwrap(), server.connect());
+    for key in ["a/1/x", "a/12/y/z", "a/13", "a/2/x", "a/header", "ab", "b"] {
+        reference.put(key, "content").await.unwrap();
+    }
+    for prefix in ["", "a", "a/", "a/1", "a/header", "a/absent"] {
+        assert_eq!(bucket.list(prefix).await, reference.list(prefix).await);
+        assert_eq!(bucket.list_directories(prefix).await, reference.list_directories(prefix).await);
+    }
+}
