@@ -10,9 +10,9 @@ use pagestore_types::{DatabaseId, LogId, ServerId, Zone};
 
 use super::{
     client_reports::{ClientAccess, ClientAccessHistory, MIN_WIDESPREAD_COUNT},
-    detector::{FailureDetector, ObservedServer},
+    detector::{FailureDetector, Verdict},
     links::LinkFailure,
-    observation::{ExitEvidence, LinkState, Observation},
+    observation::{ExitEvidence, LinkState, Observation, ObservedServer},
     slowness::compute_medians,
     view::{FleetView, ServerCondition},
 };
@@ -216,7 +216,7 @@ impl HealthMonitor {
     }
 
     pub fn record_log_store_check(&mut self, is_success: bool) {
-        self.detector.record_log_store_check(is_success, self.now);
+        self.detector.shared.record_log_store_check(is_success, self.now);
     }
 
     pub fn record_stored_heartbeat(
@@ -245,9 +245,8 @@ impl HealthMonitor {
         let has_store_reader = (live_servers().filter(|server| server.is_schedulable()))
             .any(|server| self.observations[&server.log_id].reads_whole_store(now));
         for observation in self.observations.values_mut() {
-            let is_isolated = has_store_reader && observation.has_read_stall(now);
-            observation.store_isolation_time =
-                is_isolated.then(|| observation.store_isolation_time.unwrap_or(now));
+            observation.is_isolated_from_store =
+                has_store_reader && observation.has_read_stall(now);
             if observation.has_fault(now, failure_timeout) || observation.is_slow(now) {
                 observation.stable_start_time = now;
             }
@@ -311,7 +310,7 @@ impl HealthMonitor {
         &mut self,
         state: &CatalogState,
         has_lease: bool,
-    ) -> Vec<(ServerRecord, &'static str)> {
+    ) -> Vec<(ServerRecord, Verdict)> {
         let servers: Vec<_> = (state.servers.values())
             .filter(|record| !record.is_down() && self.observations.contains_key(&record.log_id))
             .map(|record| ObservedServer {
@@ -322,7 +321,7 @@ impl HealthMonitor {
             .collect();
         let failures = self.detector.find_failures(&servers, has_lease, self.now);
         self.slow_idle_log_ids = self.detector.find_slow_idle_processes(&servers, self.now);
-        failures.into_iter().map(|(record, evidence)| (record.clone(), evidence)).collect()
+        failures.into_iter().map(|(record, verdict)| (record.clone(), verdict)).collect()
     }
 
     pub fn is_view_reliable(&self) -> bool {

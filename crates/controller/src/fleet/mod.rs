@@ -18,6 +18,7 @@ mod observation;
 mod prefetches;
 mod probes;
 mod registration;
+mod shared_faults;
 mod slowness;
 mod view;
 
@@ -219,8 +220,8 @@ impl Fleet {
                 continue;
             }
             let mark_down = catalog.transact(|transaction| {
-                for (server, evidence) in &failures {
-                    self.mark_down(transaction, server, evidence);
+                for (server, verdict) in &failures {
+                    self.mark_down(transaction, server, verdict.get_evidence());
                 }
                 Ok(())
             });

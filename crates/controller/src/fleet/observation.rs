@@ -5,9 +5,10 @@
 use std::time::Duration;
 
 use pagestore_protocol::control::{Heartbeat, ServerLoad, StoredHeartbeat, WriteSizes};
-use pagestore_types::{LogId, envelope::FormatLevel};
+use pagestore_types::{LogId, Zone, envelope::FormatLevel};
 
 use super::{client_reports::ClientReports, slowness::Slowness};
+use crate::catalog::ServerRecord;
 
 /// From this silence on, the controller looks for other evidence. It exceeds a heartbeat interval.
 const OVERDUE_SILENCE: Duration = Duration::from_millis(400);
@@ -43,6 +44,12 @@ pub(super) enum ExitEvidence {
     Confirmed,
 }
 
+pub(super) struct ObservedServer<'a> {
+    pub record: &'a ServerRecord,
+    pub observation: &'a Observation,
+    pub zone: Option<&'a Zone>,
+}
+
 pub(super) struct Observation {
     pub log_id: LogId,
     /// The supported and the current level. `None` until a heartbeat has arrived in this term.
@@ -63,10 +70,10 @@ pub(super) struct Observation {
     pub active_database_count: usize,
     /// When the process last had many databases to attach. It is busy and its caches are cold then.
     pub takeover_time: Option<Duration>,
-    pub stall: Duration,
+    stall: Duration,
     read_stall: Duration,
-    /// Since when it has been unable to read a part of the store while another server reads all of it.
-    pub store_isolation_time: Option<Duration>,
+    /// It cannot read a part of the store, while another server reads all of it.
+    pub is_isolated_from_store: bool,
     pub log_write_time: Duration,
     pub write_sizes: WriteSizes,
     pub load: ServerLoad,
@@ -100,7 +107,7 @@ impl Observation {
             takeover_time: None,
             stall: Duration::ZERO,
             read_stall: Duration::ZERO,
-            store_isolation_time: None,
+            is_isolated_from_store: false,
             log_write_time: Duration::ZERO,
             write_sizes: WriteSizes::default(),
             load: ServerLoad::default(),
@@ -211,8 +218,13 @@ impl Observation {
         self.heartbeat_time - self.headroom_time >= SATURATION_DURATION
     }
 
+    /// Returns for how long some kind of its requests to the store or the commit log has had no success.
+    pub fn get_store_stall(&self) -> Duration {
+        self.stall.max(if self.is_isolated_from_store { self.read_stall } else { Duration::ZERO })
+    }
+
     pub fn is_stalled(&self) -> bool {
-        self.stall >= MIN_STALL
+        self.get_store_stall() >= MIN_STALL
     }
 
     /// Its own transfers can delay the probes as much, and would on any other server.
@@ -227,7 +239,6 @@ impl Observation {
     pub fn has_fault(&self, now: Duration, failure_timeout: Duration) -> bool {
         self.is_silent(now, failure_timeout)
             || self.is_stalled()
-            || self.store_isolation_time.is_some()
             || self.measure_link_failure(now).is_some()
     }
 
