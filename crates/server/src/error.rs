@@ -29,6 +29,18 @@ pub enum ServerError {
 }
 
 impl ServerError {
+    /// Returns whether a resource of the machine has failed, such as its disk. That can pass, unlike an
+    /// invalid configuration or an unusable store.
+    pub(crate) fn is_resource_failure(&self) -> bool {
+        matches!(
+            self,
+            Self::Listen { .. }
+                | Self::DataDirectory { .. }
+                | Self::Engine(_)
+                | Self::System { .. }
+        )
+    }
+
     /// Returns a function that wraps the error of a failed system `operation`.
     pub(crate) fn wrap_system(operation: &'static str) -> impl FnOnce(io::Error) -> Self {
         move |cause| Self::System { operation, cause }

@@ -3,6 +3,8 @@
 use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use pagestore_platform::WriteFault;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 
 use crate::RequestKind;
@@ -69,6 +71,7 @@ pub struct RequestFilter {
     key_substring: String,
     client_name: Option<String>,
     max_match_count: Option<usize>,
+    probability: Option<f64>,
 }
 
 impl RequestFilter {
@@ -92,6 +95,12 @@ impl RequestFilter {
     pub fn with_max_match_count(self, max_match_count: usize) -> Self {
         Self { max_match_count: Some(max_match_count), ..self }
     }
+
+    /// Restricts the filter to a random fraction `probability` of its matches, from a fixed seed.
+    #[must_use]
+    pub fn with_probability(self, probability: f64) -> Self {
+        Self { probability: Some(probability), ..self }
+    }
 }
 
 pub(super) struct InterceptionRule {
@@ -99,11 +108,12 @@ pub(super) struct InterceptionRule {
     pub interception: Interception,
     match_count: watch::Sender<usize>,
     is_released: watch::Sender<bool>,
+    random: Mutex<StdRng>,
 }
 
 impl InterceptionRule {
     pub fn new(filter: RequestFilter, interception: Interception) -> Self {
-        Self { filter, interception, match_count: <_>::default(), is_released: <_>::default() }
+        Self { filter, interception, match_count: <_>::default(), is_released: <_>::default(), random: Mutex::new(StdRng::seed_from_u64(0)) }
     }
 
     pub fn is_released(&self) -> bool {
@@ -117,7 +127,8 @@ impl InterceptionRule {
             && filter.kind.is_none_or(|expected| expected == kind)
             && filter.client_name.as_ref().is_none_or(|expected| expected == client_name)
             && filter.max_match_count.is_none_or(|limit| *self.match_count.borrow() < limit)
-            && keys.iter().any(|key| key.contains(&filter.key_substring));
+            && keys.iter().any(|key| key.contains(&filter.key_substring))
+ && filter.probability.is_none_or(|it| self.random.lock().random_bool(it));
         if is_match {
             self.match_count.send_modify(|count| *count += 1);
         }

@@ -116,6 +116,34 @@ async fn fenced_server_restarts_itself_with_a_new_log() {
 }
 
 #[tokio::test]
+async fn restart_of_a_fenced_server_outlasts_a_failure_of_its_cache_disk() {
+    let cluster = TestCluster::start(2).await;
+    let server = cluster.processes.get_server(0);
+    let wait_for_state = async |state: &str| {
+        wait_until(state, async || {
+            (cluster.get("/v1/cluster").await["servers"][0]["state"] == state).then_some(())
+        })
+        .await
+    };
+    server.send_signal(Signal::STOP).unwrap();
+    wait_for_state("down").await;
+    // The scan of the cache fails while its directory is a regular file.
+    let cache_directory = server.get_data_directory().join("attachments");
+    std::fs::remove_dir(&cache_directory).unwrap();
+    std::fs::write(&cache_directory, "").unwrap();
+    server.send_signal(Signal::CONT).unwrap();
+    wait_until("the restart has failed", async || {
+        assert!(server.is_running(), "{}", server.read_log_tail());
+        server.read_log_tail().contains("the restart has failed; retrying").then_some(())
+    })
+    .await;
+    std::fs::remove_file(&cache_directory).unwrap();
+    wait_for_state("active").await;
+    cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+}
+
+#[tokio::test]
 async fn server_with_2000_dirty_databases_exits_within_the_limit_and_loses_nothing() {
     let cluster = TestCluster::start(1).await;
     let list_names = || stream::iter(0..2000).map(|index| format!("database-{index}"));

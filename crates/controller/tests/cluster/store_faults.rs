@@ -292,3 +292,53 @@ async fn check_flush_through_gateway(
     let flush = timeout(Duration::from_secs(120), counter.database.flush()).await;
     assert!(matches!(flush, Ok(Ok(()))), "the database cannot flush");
 }
+
+/// Returns whether a server is failed over while all of them have the fault, and keep committing and flushing.
+async fn causes_failover(
+    server_count: usize,
+    filter: RequestFilter,
+    interception: Interception,
+) -> bool {
+    let cluster = Cluster::start(server_count).await;
+    let counters = join_all((0..server_count).map(|index| cluster.create_counters(2, index))).await;
+    sleep(Duration::from_secs(30)).await;
+    let processes = cluster.list_processes().await;
+    // The first rule that matches applies, so the controller's requests are spared.
+    let _fault = cluster.store.intercept_requests(filter, interception);
+    let run_requests = async |mut counter: Counter| {
+        loop {
+            _ = counter.increment().await;
+            _ = counter.database.flush().await;
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let requests = join_all(counters.into_iter().flatten().map(run_requests));
+    _ = timeout(Duration::from_secs(300), requests).await;
+    let log_ids = cluster.list_processes().await.into_iter().filter(|it| it.0 != ServerState::Down);
+    !log_ids.map(|it| it.1).eq(processes.iter().map(|it| it.1))
+}
+
+#[test]
+fn sweep_shared() {
+    std::thread::scope(|scope| {
+    for (kind, key, interception) in [
+        (RequestKind::Put, "databases/", Interception::RefuseAbove(0)),
+        (RequestKind::Put, "databases/", Interception::Fail),
+        (RequestKind::Put, "logs/", Interception::RefuseAbove(0)),
+        (RequestKind::Put, "logs/", Interception::Fail),
+        (RequestKind::Put, "logs/", Interception::Stall),
+        (RequestKind::Put, ".segment", Interception::Fail),
+        (RequestKind::Get, "logs/", Interception::Fail),
+        (RequestKind::Get, "", Interception::Fail),
+        (RequestKind::Get, "", Interception::Stall),
+    ] { scope.spawn(move || {
+        let mut out = format!("{kind:?} {key} {interception:?}:");
+        for n in [2,3,6] { out += &format!("  n={n} "); for p in [0.2,0.5,0.7,0.9] {
+            let rt = tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
+            let f = rt.block_on(causes_failover(n, RequestFilter::new(kind, key).with_probability(p), interception));
+            out += if f {"X"} else {"."};
+        }}
+        println!("{out}");
+    });}
+    });
+}

@@ -85,7 +85,7 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
 pub fn retry_during_restart<T>(start_thread: impl Fn() -> io::Result<T>) -> io::Result<T> {
     loop {
         match start_thread() {
-            Err(error) if is_retryable_restart_error(&error) => {
+            Err(error) if is_restart() && is_thread_shortage(&error) => {
                 LogQueue::write_line(&format!(
                     "the restart cannot create a thread; retrying: {error}"
                 ));
@@ -96,11 +96,14 @@ pub fn retry_during_restart<T>(start_thread: impl Fn() -> io::Result<T>) -> io::
     }
 }
 
-/// A server that has run with the same limits can expect a shortage of threads to pass. It looks at
-/// the message, since some errors keep only the text of their cause.
-fn is_retryable_restart_error(error: &impl Display) -> bool {
+/// A server that has run with the same configuration can expect a failure of its machine to pass.
+fn is_restart() -> bool {
     env::var_os(CLUSTER_ID_VARIABLE).is_some()
-        && error.to_string().contains(&io::Error::from(Errno::AGAIN).to_string())
+}
+
+/// It looks at the message, since some errors keep only the text of their cause.
+fn is_thread_shortage(error: &impl Display) -> bool {
+    error.to_string().contains(&io::Error::from(Errno::AGAIN).to_string())
 }
 
 async fn serve_until_stopped(
@@ -114,7 +117,9 @@ async fn serve_until_stopped(
         server = start => server,
     };
     let server = match server {
-        Err(error) if is_retryable_restart_error(&error) => {
+        Err(error)
+            if is_restart() && (error.is_resource_failure() || is_thread_shortage(&error)) =>
+        {
             tracing::warn!(%error, "the restart has failed; retrying");
             return Ok(match timeout(RESTART_RETRY_DELAY, signals.wait_for_termination()).await {
                 Ok(()) => StopReason::Signal,
