@@ -101,6 +101,9 @@ impl MemoryClient {
             }
             None | Some((Interception::RefuseAbove(_), _)) => apply_operation(),
             Some((Interception::Fail, _)) => create_error("error"),
+            Some((Interception::Reject, _)) => {
+                Err(RequestError::Permanent("injected rejection".to_owned()))
+            }
             Some((Interception::LoseResponse, _)) => {
                 drop(apply_operation());
                 create_error("lost response")

@@ -56,6 +56,8 @@ pub enum Interception {
     StallResponse,
     /// Fails and has no effect.
     Fail,
+    /// Fails permanently, as with status 403, and has no effect.
+    Reject,
     /// A PUT of more bytes than this fails as on a full disk, and has no effect.
     RefuseAbove(u64),
     /// Takes effect, then fails.
@@ -113,7 +115,13 @@ pub(super) struct InterceptionRule {
 
 impl InterceptionRule {
     pub fn new(filter: RequestFilter, interception: Interception) -> Self {
-        Self { filter, interception, match_count: <_>::default(), is_released: <_>::default(), random: Mutex::new(StdRng::seed_from_u64(0)) }
+        Self {
+            filter,
+            interception,
+            match_count: <_>::default(),
+            is_released: <_>::default(),
+            random: Mutex::new(StdRng::seed_from_u64(0)),
+        }
     }
 
     pub fn is_released(&self) -> bool {
@@ -128,7 +136,7 @@ impl InterceptionRule {
             && filter.client_name.as_ref().is_none_or(|expected| expected == client_name)
             && filter.max_match_count.is_none_or(|limit| *self.match_count.borrow() < limit)
             && keys.iter().any(|key| key.contains(&filter.key_substring))
- && filter.probability.is_none_or(|it| self.random.lock().random_bool(it));
+            && filter.probability.is_none_or(|it| self.random.lock().random_bool(it));
         if is_match {
             self.match_count.send_modify(|count| *count += 1);
         }

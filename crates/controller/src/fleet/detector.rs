@@ -10,7 +10,7 @@ use pagestore_types::LogId;
 use super::{
     observation::{ExitEvidence, Observation, ObservedServer},
     shared_faults::SharedFaults,
-    slowness::is_comparable_load,
+    slowness::{compute_upper_median, is_comparable_load},
 };
 use crate::catalog::ServerRecord;
 
@@ -20,6 +20,9 @@ const TAKEOVER_GRACE_PERIOD: Duration = Duration::from_secs(2);
 const STORE_RECOVERY_PERIOD: Duration = Duration::from_secs(10);
 /// A stall is a failure from this multiple of the failure timeout, or from `STORE_RECOVERY_PERIOD`.
 const STALL_TIMEOUT_RATIO: f64 = 1.75;
+/// It must also be this multiple of the peers' recent stalls. A store that fails requests at random
+/// stalls every server now and then, but rarely most of them at once.
+const MIN_PEER_STALL_RATIO: u32 = 8;
 /// An observation that is older than this is no evidence of the present.
 const MAX_EVIDENCE_AGE: Duration = Duration::from_millis(1500);
 /// How long a running process may be out of the controller's reach if nothing depends on it, or if
@@ -203,7 +206,10 @@ impl Assessment<'_> {
         match criterion {
             Criterion::Latency => Some(failure_timeout.mul_f64(SLOWNESS_TIMEOUT_RATIO)),
             Criterion::StoreAccess => {
-                Some(failure_timeout.mul_f64(STALL_TIMEOUT_RATIO).min(STORE_RECOVERY_PERIOD))
+                let min_timeout =
+                    failure_timeout.mul_f64(STALL_TIMEOUT_RATIO).min(STORE_RECOVERY_PERIOD);
+                let peer_stalls = self.iter_peers().map(|peer| peer.observation.peak_stall);
+                Some(min_timeout.max(compute_upper_median(peer_stalls) * MIN_PEER_STALL_RATIO))
             }
             // Its clients do not reach it either.
             Criterion::Reachability

@@ -13,7 +13,7 @@ use super::{
     detector::{FailureDetector, Verdict},
     links::LinkFailure,
     observation::{ExitEvidence, LinkState, Observation, ObservedServer},
-    slowness::compute_medians,
+    slowness::{compute_medians, compute_upper_median},
     view::{FleetView, ServerCondition},
 };
 use crate::catalog::{CatalogState, ServerRecord};
@@ -45,7 +45,7 @@ pub(super) struct HealthMonitor {
     histories: BTreeMap<ServerId, ServerHistory>,
     cached_view: Option<Arc<FleetView>>,
     has_stalled_server: bool,
-    max_write_sizes: WriteSizes,
+    cluster_write_sizes: WriteSizes,
     slow_idle_log_ids: Vec<LogId>,
 }
 
@@ -84,7 +84,7 @@ impl HealthMonitor {
             histories: BTreeMap::new(),
             cached_view: None,
             has_stalled_server: false,
-            max_write_sizes: WriteSizes::default(),
+            cluster_write_sizes: WriteSizes::default(),
             slow_idle_log_ids: Vec::new(),
         }
     }
@@ -186,7 +186,7 @@ impl HealthMonitor {
         let refused_bytes =
             self.observations.get(&log_id).map_or(0, |it| it.write_sizes.refused_bytes);
         // A refusal that the other servers share says nothing about this one.
-        if (1..=self.max_write_sizes.accepted_bytes).contains(&refused_bytes) {
+        if (1..=self.cluster_write_sizes.accepted_bytes).contains(&refused_bytes) {
             history.refused_bytes = refused_bytes;
         }
         (history.failure_count, history.failure_time) = (history.failure_count + 1, self.now);
@@ -245,6 +245,7 @@ impl HealthMonitor {
         let has_store_reader = (live_servers().filter(|server| server.is_schedulable()))
             .any(|server| self.observations[&server.log_id].reads_whole_store(now));
         for observation in self.observations.values_mut() {
+            observation.decay_peak_stall();
             observation.is_isolated_from_store =
                 has_store_reader && observation.has_read_stall(now);
             if observation.has_fault(now, failure_timeout) || observation.is_slow(now) {
@@ -255,9 +256,10 @@ impl HealthMonitor {
         let write_sizes = (self.observations.values())
             .filter(|observation| !observation.is_overdue(now))
             .map(|observation| observation.write_sizes);
-        self.max_write_sizes = WriteSizes {
+        self.cluster_write_sizes = WriteSizes {
             refused_bytes: write_sizes.clone().map(|it| it.refused_bytes).max().unwrap_or(0),
-            accepted_bytes: write_sizes.map(|it| it.accepted_bytes).max().unwrap_or(0),
+            // Among many servers, some would pass their probes by chance.
+            accepted_bytes: compute_upper_median(write_sizes.map(|it| it.accepted_bytes)),
         };
         self.histories.retain(|id, history| {
             if now - history.failure_time > FAILURE_HISTORY_DURATION {
@@ -333,11 +335,11 @@ impl HealthMonitor {
         self.has_stalled_server
     }
 
-    /// Returns the largest values among all servers. Server `id` also probes what it was refused itself.
-    pub fn get_max_write_sizes(&self, id: &ServerId) -> WriteSizes {
+    /// Server `id` also probes what it was refused itself.
+    pub fn get_cluster_write_sizes(&self, id: &ServerId) -> WriteSizes {
         let own_bytes = self.histories.get(id).map_or(0, |history| history.refused_bytes);
-        let refused_bytes = self.max_write_sizes.refused_bytes.max(own_bytes);
-        WriteSizes { refused_bytes, ..self.max_write_sizes }
+        let refused_bytes = self.cluster_write_sizes.refused_bytes.max(own_bytes);
+        WriteSizes { refused_bytes, ..self.cluster_write_sizes }
     }
 
     pub fn is_presumed_dead(&self, log_id: LogId) -> bool {

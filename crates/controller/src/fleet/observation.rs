@@ -21,6 +21,10 @@ const MIN_STALL: Duration = Duration::from_secs(1);
 /// If a fault of the store is shared, every server reports the lower stall before any reports the higher.
 const MAX_HEALTHY_READ_STALL: Duration = Duration::from_millis(500);
 const MIN_READ_STALL: Duration = Duration::from_millis(1500);
+/// It bounds the delay of a failover after a fault that all servers have shared.
+const MAX_PEAK_STALL: Duration = Duration::from_secs(2);
+/// A half-life of 35 s.
+const PEAK_STALL_DECAY_PER_TICK: f64 = 0.998;
 /// It exceeds the time for which one slow probe is the latest.
 const MIN_SLOWNESS: Duration = Duration::from_secs(1);
 /// Lookups that are at most this far apart come from clients that keep retrying.
@@ -72,6 +76,8 @@ pub(super) struct Observation {
     pub takeover_time: Option<Duration>,
     stall: Duration,
     read_stall: Duration,
+    /// The longest stall of either kind that it has recently reported.
+    pub peak_stall: Duration,
     /// It cannot read a part of the store, while another server reads all of it.
     pub is_isolated_from_store: bool,
     pub log_write_time: Duration,
@@ -107,6 +113,7 @@ impl Observation {
             takeover_time: None,
             stall: Duration::ZERO,
             read_stall: Duration::ZERO,
+            peak_stall: Duration::ZERO,
             is_isolated_from_store: false,
             log_write_time: Duration::ZERO,
             write_sizes: WriteSizes::default(),
@@ -126,6 +133,7 @@ impl Observation {
         self.stored_sequence = Some(health.stored_heartbeat_sequence);
         self.stall = Duration::from_millis(health.storage_stall_ms);
         self.read_stall = Duration::from_millis(health.store_read_stall_ms);
+        self.peak_stall = self.peak_stall.max(self.stall).max(self.read_stall).min(MAX_PEAK_STALL);
         self.log_write_time = now.saturating_sub(Duration::from_millis(health.log_write_age_ms));
         self.write_sizes = health.write_sizes;
         if heartbeat.shortages.is_empty() {
@@ -160,6 +168,11 @@ impl Observation {
         if self.has_traffic() {
             self.traffic_time = now;
         }
+    }
+
+    /// Call it at every tick.
+    pub fn decay_peak_stall(&mut self) {
+        self.peak_stall = self.peak_stall.mul_f64(PEAK_STALL_DECAY_PER_TICK);
     }
 
     pub fn record_lookup(&mut self, now: Duration) {

@@ -46,7 +46,7 @@ impl Fleet {
         }
         // The refusal makes the server try the other controllers, one of which may be active.
         self.term.check_lease().await?;
-        let write_sizes = self.health.lock().get_max_write_sizes(&id);
+        let write_sizes = self.health.lock().get_cluster_write_sizes(&id);
         Ok(HeartbeatReply {
             interval_ms: HEARTBEAT_INTERVAL.as_millis() as u64,
             is_fenced,

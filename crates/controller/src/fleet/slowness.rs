@@ -96,6 +96,13 @@ impl Slowness {
     }
 }
 
+/// Returns the highest value that at least half of `values` reach, or the default if there is none.
+pub(super) fn compute_upper_median<T: Copy + Default + Ord>(values: impl Iterator<Item = T>) -> T {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.get(values.len() / 2).copied().unwrap_or_default()
+}
+
 /// Of two middle values it returns the lower, so that one of two servers can be slow.
 pub(super) fn compute_medians(servers: &[ProbeLatencies]) -> ProbeLatencies {
     array::from_fn(|index| {

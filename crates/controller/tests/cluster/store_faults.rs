@@ -293,52 +293,58 @@ async fn check_flush_through_gateway(
     assert!(matches!(flush, Ok(Ok(()))), "the database cannot flush");
 }
 
-/// Returns whether a server is failed over while all of them have the fault, and keep committing and flushing.
-async fn causes_failover(
-    server_count: usize,
-    filter: RequestFilter,
-    interception: Interception,
-) -> bool {
-    let cluster = Cluster::start(server_count).await;
-    let counters = join_all((0..server_count).map(|index| cluster.create_counters(2, index))).await;
-    sleep(Duration::from_secs(30)).await;
-    let processes = cluster.list_processes().await;
-    // The first rule that matches applies, so the controller's requests are spared.
-    let _fault = cluster.store.intercept_requests(filter, interception);
-    let run_requests = async |mut counter: Counter| {
-        loop {
-            _ = counter.increment().await;
-            _ = counter.database.flush().await;
-            sleep(Duration::from_secs(1)).await;
-        }
-    };
-    let requests = join_all(counters.into_iter().flatten().map(run_requests));
-    _ = timeout(Duration::from_secs(300), requests).await;
-    let log_ids = cluster.list_processes().await.into_iter().filter(|it| it.0 != ServerState::Down);
-    !log_ids.map(|it| it.1).eq(processes.iter().map(|it| it.1))
+#[tokio::test(start_paused = true)]
+async fn store_that_rejects_a_fraction_of_all_layers_causes_no_failover() {
+    for (server_count, probability) in [(3, 0.2), (3, 0.5), (6, 0.7)] {
+        let cluster = Cluster::start(server_count).await;
+        let counters =
+            join_all((0..server_count).map(|index| cluster.create_counters(2, index))).await;
+        sleep(Duration::from_secs(30)).await;
+        let processes = cluster.list_processes().await;
+        let filter =
+            RequestFilter::new(RequestKind::Put, "databases/").with_probability(probability);
+        let fault = cluster.store.intercept_requests(filter, Interception::Reject);
+        let run_requests = |mut counter: Counter| async move {
+            loop {
+                _ = counter.increment().await;
+                _ = counter.database.flush().await;
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let requests = join_all(counters.into_iter().flatten().map(run_requests));
+        _ = timeout(Duration::from_secs(300), requests).await;
+        assert!(fault.get_match_count() > 100);
+        assert_eq!(cluster.list_processes().await, processes, "probability {probability}");
+    }
 }
 
-#[test]
-fn sweep_shared() {
-    std::thread::scope(|scope| {
-    for (kind, key, interception) in [
-        (RequestKind::Put, "databases/", Interception::RefuseAbove(0)),
-        (RequestKind::Put, "databases/", Interception::Fail),
-        (RequestKind::Put, "logs/", Interception::RefuseAbove(0)),
-        (RequestKind::Put, "logs/", Interception::Fail),
-        (RequestKind::Put, "logs/", Interception::Stall),
-        (RequestKind::Put, ".segment", Interception::Fail),
-        (RequestKind::Get, "logs/", Interception::Fail),
-        (RequestKind::Get, "", Interception::Fail),
-        (RequestKind::Get, "", Interception::Stall),
-    ] { scope.spawn(move || {
-        let mut out = format!("{kind:?} {key} {interception:?}:");
-        for n in [2,3,6] { out += &format!("  n={n} "); for p in [0.2,0.5,0.7,0.9] {
-            let rt = tokio::runtime::Builder::new_current_thread().enable_all().start_paused(true).build().unwrap();
-            let f = rt.block_on(causes_failover(n, RequestFilter::new(kind, key).with_probability(p), interception));
-            out += if f {"X"} else {"."};
-        }}
-        println!("{out}");
-    });}
-    });
+#[tokio::test(start_paused = true)]
+async fn stalls_that_alternate_between_servers_cause_no_failover_until_one_lasts() {
+    let cluster = Cluster::start(3).await;
+    let mut counters = Vec::new();
+    for index in 0..3 {
+        counters.extend(cluster.create_counters(1, index).await);
+    }
+    sleep(Duration::from_secs(30)).await;
+    let processes = cluster.list_processes().await;
+    let fail_segments = |index| {
+        let filter = RequestFilter::new(RequestKind::Put, ".segment");
+        let filter = filter.with_client(cluster.get_store_client(index));
+        cluster.store.intercept_requests(filter, Interception::Fail)
+    };
+    for stall_ms in [1500, 5000, 5000] {
+        for (index, counter) in counters.iter_mut().enumerate() {
+            let fault = fail_segments(index);
+            let end_fault = async {
+                sleep(Duration::from_millis(stall_ms)).await;
+                drop(fault);
+            };
+            futures::join!(counter.increment(), end_fault).0.unwrap();
+        }
+    }
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(cluster.list_processes().await, processes);
+
+    let _fault = fail_segments(0);
+    timeout(Duration::from_secs(17), counters[0].increment()).await.unwrap().unwrap();
 }

@@ -551,7 +551,7 @@ pub struct HeartbeatReply {
     /// Another server's log is stalled, so this one must show whether it can write.
     #[serde(default)]
     pub needs_write_probe: bool,
-    /// The largest values among all servers.
+    /// The largest refusal of any server, and the largest probe that half of the servers have stored.
     #[serde(default, skip_serializing_if = "WriteSizes::is_empty")]
     pub write_sizes: WriteSizes,
     /// The memory that this server's share of the databases would need if another server failed.

@@ -2,6 +2,9 @@
 //!
 //! While it refuses a log's writes as if it were full, the other servers try writes of that size. So they
 //! do while it refuses this server's layers, and also its own probes of that size.
+//!
+//! A store that refuses a fraction of all writes must not look like the fault of one server. So a server
+//! counts as refused only while all its probes are, and as accepted only while none has been recently.
 
 use std::time::Duration;
 
@@ -13,6 +16,8 @@ use tokio::{
     sync::watch,
     time::{Instant, sleep_until},
 };
+
+use super::REPEATED_PROBE_COUNT;
 
 /// A write that the store refuses for lack of space is sent again within this time.
 const FULL_STORE_PERIOD: Duration = Duration::from_secs(5);
@@ -28,6 +33,8 @@ pub(crate) struct WriteRefusals {
     cluster_write_sizes: watch::Sender<WriteSizes>,
     /// The end and the size of the last probe of free space, if that has succeeded.
     accepted_probe: Mutex<Option<(Instant, u64)>>,
+    /// When the store last refused any probe.
+    refusal_time: Mutex<Option<Instant>>,
     /// While the store refuses both layers and probes of their size: since when, when the last
     /// refused probe began, and that size.
     refused_layer_probe: Mutex<Option<(Instant, Instant, u64)>>,
@@ -35,8 +42,9 @@ pub(crate) struct WriteRefusals {
 
 impl WriteRefusals {
     pub fn new(bucket: Bucket) -> Self {
-        let (cluster_write_sizes, accepted_probe, refused_layer_probe) = Default::default();
-        Self { bucket, cluster_write_sizes, accepted_probe, refused_layer_probe }
+        let (cluster_write_sizes, accepted_probe, refusal_time, refused_layer_probe) =
+            Default::default();
+        Self { bucket, cluster_write_sizes, accepted_probe, refusal_time, refused_layer_probe }
     }
 
     pub fn set_cluster_write_sizes(&self, sizes: WriteSizes) {
@@ -44,9 +52,10 @@ impl WriteRefusals {
     }
 
     pub fn get_write_sizes(&self) -> WriteSizes {
-        let probe = self.accepted_probe.lock().filter(|(time, _)| {
-            time.elapsed() < MAX_SPACE_PROBE_AGE && !self.bucket.was_full_within(FULL_STORE_PERIOD)
-        });
+        let probe = self
+            .accepted_probe
+            .lock()
+            .filter(|(time, _)| time.elapsed() < MAX_SPACE_PROBE_AGE && !self.has_recent_refusal());
         let layer_bytes = self.refused_layer_probe.lock().map_or(0, |(.., bytes)| bytes);
         let refused_bytes = self.bucket.get_refused_log_write_bytes().max(layer_bytes);
         WriteSizes { refused_bytes, accepted_bytes: probe.map_or(0, |(_, bytes)| bytes) }
@@ -74,6 +83,20 @@ impl WriteRefusals {
         self.bucket.was_full_within(FULL_STORE_PERIOD) && !is_refused_alone
     }
 
+    fn has_recent_refusal(&self) -> bool {
+        self.bucket.was_full_within(FULL_STORE_PERIOD)
+            || self.refusal_time.lock().is_some_and(|time| time.elapsed() < FULL_STORE_PERIOD)
+    }
+
+    /// Returns whether every store has accepted a write of `byte_count` bytes.
+    async fn send_probe(&self, environment: &Environment, byte_count: u64) -> bool {
+        let is_accepted = self.bucket.probe_free_space(environment, byte_count as usize).await;
+        if !is_accepted {
+            *self.refusal_time.lock() = Some(Instant::now());
+        }
+        is_accepted
+    }
+
     /// Tries writes of the size that another server is refused. A refusal here pauses that, so a
     /// full store gets few of them. It never returns.
     pub async fn probe_free_space(&self, environment: &Environment) {
@@ -82,8 +105,8 @@ impl WriteRefusals {
             let sizes =
                 receiver.wait_for(|it| (1..=MAX_SPACE_PROBE_BYTES).contains(&it.refused_bytes));
             let byte_count = sizes.await.expect("self holds the sender").refused_bytes;
-            let is_accepted = !self.bucket.was_full_within(FULL_STORE_PERIOD)
-                && self.bucket.probe_free_space(environment, byte_count as usize).await;
+            let is_accepted =
+                !self.has_recent_refusal() && self.send_probe(environment, byte_count).await;
             *self.accepted_probe.lock() = is_accepted.then(|| (Instant::now(), byte_count));
             sleep_until(Instant::now() + SPACE_PROBE_INTERVAL).await;
         }
@@ -99,8 +122,10 @@ impl WriteRefusals {
                 self.refused_layer_probe.lock().map_or(MAX_SPACE_PROBE_BYTES, |(.., bytes)| bytes);
             let bytes = self.bucket.get_refused_database_write_bytes().min(max_bytes);
             let probe_time = Instant::now();
-            let is_refused =
-                bytes > 0 && !self.bucket.probe_free_space(environment, bytes as usize).await;
+            let mut is_refused = bytes > 0;
+            for _ in 0..REPEATED_PROBE_COUNT {
+                is_refused = is_refused && !self.send_probe(environment, bytes).await;
+            }
             let mut probe = self.refused_layer_probe.lock();
             let start_time = probe.map_or_else(Instant::now, |(time, ..)| time);
             *probe = is_refused.then_some((start_time, probe_time, bytes));
