@@ -10,20 +10,33 @@ import pagestore.sqlite
 from pagestore import Client
 
 
+def open_pair(name: str, directory: Path, has_local_main: bool) -> sqlite3.Connection:
+    """Open a pagestore database with the table `events`, and a local one with the table `items`."""
+    pagestore.sqlite.load_extension()
+    databases = [(f"{name}?vfs=pagestore", "events"), (f"{directory}/local.db?vfs=unix", "items")]
+    if has_local_main:
+        databases = [(f"{directory}/local.db", "items"), databases[0]]
+    (main_path, main_table), (other_path, other_table) = databases
+    connection = sqlite3.connect(f"file:{main_path}", uri=True, isolation_level=None)
+    connection.executescript(f"""
+        PRAGMA temp_store = FILE; CREATE TABLE {main_table}(value);
+        ATTACH 'file:{other_path}' AS other; CREATE TABLE other.{other_table}(value);
+    """)
+    return connection
+
+
 def test_a_failed_commit_with_a_super_journal_rolls_back_a_temporary_table(
-    client: Client, name: str
+    client: Client, name: str, tmp_path: Path
 ) -> None:
-    with closing(pagestore.sqlite.connect(name, isolation_level=None)) as connection:
+    with closing(open_pair(name, tmp_path, has_local_main=False)) as connection:
         # The temporary table exceeds the cache, so its database has a file.
-        connection.executescript(f"""
-            PRAGMA temp_store = FILE; CREATE TABLE items(value);
-            ATTACH 'file:{name}-events?vfs=pagestore' AS other; CREATE TABLE other.events(value);
+        connection.executescript("""
             CREATE TEMP TABLE staging AS
                 WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM numbers LIMIT 1500)
                 SELECT 0 AS value, zeroblob(3000) FROM numbers;
             BEGIN IMMEDIATE; INSERT INTO events VALUES (1); UPDATE staging SET value = 1;
         """)
-        client.open_database(f"{name}-events").open_writer()
+        client.open_database(name).open_writer()
         with pytest.raises(sqlite3.OperationalError):
             connection.commit()
         connection.rollback()
@@ -41,12 +54,8 @@ def test_a_failed_commit_with_a_super_journal_rolls_back_a_temporary_table(
 def test_a_repeated_or_refused_commit_rolls_back_a_large_temporary_table(
     client: Client, name: str, tmp_path: Path, has_local_main: bool, change: str
 ) -> None:
-    pagestore.sqlite.load_extension()
-    main_uri = f"file:{tmp_path}/main.db" if has_local_main else f"file:{name}?vfs=pagestore"
-    with closing(sqlite3.connect(main_uri, uri=True, isolation_level=None)) as connection:
+    with closing(open_pair(name, tmp_path, has_local_main)) as connection:
         connection.executescript(f"""
-            PRAGMA temp_store = FILE; CREATE TABLE items(value);
-            ATTACH 'file:{name}-events?vfs=pagestore' AS other; CREATE TABLE other.events(value);
             CREATE TEMP TABLE staging AS
                 WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM numbers LIMIT 1500)
                 SELECT 0 AS value, zeroblob(3000) AS payload FROM numbers;
@@ -55,7 +64,7 @@ def test_a_repeated_or_refused_commit_rolls_back_a_large_temporary_table(
         if has_local_main:
             connection.execute("INSERT INTO items VALUES (1)")
         else:
-            client.open_database(f"{name}-events").open_writer()
+            client.open_database(name).open_writer()
         for _ in range(2):
             if connection.in_transaction:
                 with pytest.raises(sqlite3.OperationalError):
@@ -71,14 +80,10 @@ def test_a_repeated_or_refused_commit_rolls_back_a_large_temporary_table(
 def test_a_commit_beside_a_large_temporary_table_is_atomic_if_the_authorizer_denies_pragmas(
     client: Client, name: str, tmp_path: Path, has_local_main: bool, failure: str | None
 ) -> None:
-    pagestore.sqlite.load_extension()
     with closing(sqlite3.connect(tmp_path / "later.db")) as connection:
         connection.execute("CREATE TABLE outbox(value)")
-    main_uri = f"file:{tmp_path}/main.db" if has_local_main else f"file:{name}?vfs=pagestore"
-    with closing(sqlite3.connect(main_uri, uri=True, isolation_level=None)) as connection:
+    with closing(open_pair(name, tmp_path, has_local_main)) as connection:
         connection.executescript(f"""
-            PRAGMA temp_store = FILE; CREATE TABLE items(value);
-            ATTACH 'file:{name}-events?vfs=pagestore' AS other; CREATE TABLE other.events(value);
             CREATE TEMP TABLE staging AS
                 WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM numbers LIMIT 1500)
                 SELECT 0 AS value, zeroblob(3000) FROM numbers;
@@ -91,7 +96,7 @@ def test_a_commit_beside_a_large_temporary_table_is_atomic_if_the_authorizer_den
             "BEGIN IMMEDIATE; INSERT INTO events VALUES (1); UPDATE staging SET value = 1"
         )
         if failure == "fence":
-            client.open_database(f"{name}-events").open_writer()
+            client.open_database(name).open_writer()
         elif failure:
             connection.execute("INSERT INTO outbox VALUES (1)")
         with pytest.raises(sqlite3.OperationalError) if failure else nullcontext():

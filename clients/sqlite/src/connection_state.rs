@@ -1,5 +1,7 @@
 //! What the pagestore files of one connection share: the credentials that attached databases
-//! inherit, and the rule that a transaction changes at most one durable database.
+//! inherit, and the rule that a transaction with the write lock of a pagestore database changes no
+//! other durable one. They could not commit atomically, and only a database's own commit detects the
+//! loss of its lock.
 //!
 //! Invariant: `STATES` and `ConnectionState::inner` are never held together, or during a call into
 //! SQLite.
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 
 use crate::{
     error::{Error, Result},
-    interface::{Connection, JournalHandle, LocalFileObserver, OtherDatabase, ffi},
+    interface::{Connection, LocalFileObserver, OtherDatabase, ffi},
 };
 
 /// By the id of the connection. Only a connection's own callbacks upgrade its entry, so the state ends
@@ -55,10 +57,9 @@ struct Inner {
     read_transaction_count: usize,
     /// How often a local database was told to use exclusive locking, which may have meant all databases.
     exclusive_pragma_count: u64,
-    /// The journal of each write transaction, or `None` if SQLite cannot name it.
-    write_journals: Vec<Option<JournalHandle>>,
-    /// Is alive while a transaction is between the two commit phases.
-    prepared_commit: Weak<()>,
+    write_transaction_count: usize,
+    /// Whether the commit has been refused, so that further writes belong to its rollback.
+    is_commit_refused: bool,
     /// Is alive from a durable commit until SQLite unlocks its file.
     stored_commit: Weak<()>,
     /// The failure of a commit whose result the driver may have ignored.
@@ -79,8 +80,8 @@ pub struct ReadRegistration(Arc<ConnectionState>);
 /// Registers a write transaction until it is dropped.
 pub struct WriteRegistration {
     state: Arc<ConnectionState>,
-    journal: Option<JournalHandle>,
-    prepared_commit: Option<Arc<()>>,
+    /// Whether the commit has got a phase after the first.
+    is_deferred: bool,
     /// Whether the commit has got [`CommitPhase::SuperJournalDeletion`].
     pub awaits_super_journal_deletion: bool,
 }
@@ -175,17 +176,17 @@ impl ConnectionState {
     }
 
     pub fn has_write_transaction(&self) -> bool {
-        !self.inner.lock().write_journals.is_empty()
+        self.inner.lock().write_transaction_count > 0
     }
 
     pub fn register_write(self: &Arc<Self>, connection: Connection) -> WriteRegistration {
         self.observe_local_files(connection);
-        let journal = connection.find_journal();
-        self.inner.lock().write_journals.push(journal);
+        let mut inner = self.inner.lock();
+        inner.write_transaction_count += 1;
+        inner.is_commit_refused = false;
         WriteRegistration {
             state: self.clone(),
-            journal,
-            prepared_commit: None,
+            is_deferred: false,
             awaits_super_journal_deletion: false,
         }
     }
@@ -237,7 +238,7 @@ impl WriteRegistration {
     }
 
     /// Is called in the first commit phase of a changed database. It fails if another durable
-    /// database has changed too.
+    /// database has changed too, or another pagestore database is locked.
     pub fn choose_commit_phase(
         &mut self,
         connection: Connection,
@@ -269,14 +270,15 @@ impl WriteRegistration {
         let is_undecided = has_super_journal && others.iter().any(may_have_changed);
         // With a super-journal, SQLite ignores errors in the second phase.
         if others.iter().any(|(other, _)| *other == OtherDatabase::Changed)
-            || (self.prepared_commit.is_none() && inner.prepared_commit.strong_count() > 0)
+            || inner.write_transaction_count > 1
             || (is_undecided && !can_await_deletion)
         {
+            inner.is_commit_refused = true;
             return Err(Error::SeveralDatabases);
         }
         if is_undecided {
             self.awaits_super_journal_deletion = true;
-            inner.prepared_commit = Arc::downgrade(self.prepared_commit.get_or_insert_default());
+            self.is_deferred = true;
             drop(inner);
             self.set_awaited_super_journal(
                 super_journal_path.map(|it| (connection, it.to_owned())),
@@ -288,7 +290,7 @@ impl WriteRegistration {
             is_later && (may_have_changed(entry) || (is_main && other == OtherDatabase::Temporary))
         };
         let needs_second_phase = is_opaque || others.iter().any(must_wait);
-        if self.prepared_commit.is_none() && (has_super_journal || !needs_second_phase) {
+        if !self.is_deferred && (has_super_journal || !needs_second_phase) {
             return Ok(CommitPhase::First);
         }
         if has_earlier_changes {
@@ -297,21 +299,28 @@ impl WriteRegistration {
                 false => Error::TemporaryChangesBeforeLockedDatabase,
             });
         }
-        inner.prepared_commit = Arc::downgrade(self.prepared_commit.get_or_insert_default());
+        self.is_deferred = true;
         Ok(CommitPhase::Second)
     }
 }
 
 impl LocalFileObserver for ConnectionState {
     fn check_irreversible_write(&self) -> Result<()> {
-        let inner = self.inner.lock();
-        let has_changes = |journal: &Option<JournalHandle>| {
-            inner.may_lack_journal || journal.is_none_or(JournalHandle::is_open)
-        };
-        match inner.write_journals.iter().any(has_changes) {
-            true => Err(Error::SeveralDatabases),
-            false => Ok(()),
+        let mut inner = self.inner.lock();
+        if inner.write_transaction_count == 0 {
+            return Ok(());
         }
+        inner.is_commit_refused = true;
+        Err(Error::SeveralDatabases)
+    }
+
+    fn has_write_lock(&self) -> bool {
+        self.has_write_transaction()
+    }
+
+    fn check_local_commit(&self) -> Result<()> {
+        let is_rollback = self.inner.lock().is_commit_refused;
+        if is_rollback { Ok(()) } else { self.check_irreversible_write() }
     }
 
     /// A pragma without a schema name applies to all databases, but reaches only the main one.
@@ -352,9 +361,6 @@ impl Drop for WriteRegistration {
         if self.awaits_super_journal_deletion {
             self.set_awaited_super_journal(None);
         }
-        let journals = &mut self.state.inner.lock().write_journals;
-        if let Some(index) = journals.iter().position(|journal| *journal == self.journal) {
-            journals.swap_remove(index);
-        }
+        self.state.inner.lock().write_transaction_count -= 1;
     }
 }

@@ -25,8 +25,8 @@ pub enum Error {
     #[error("this statement is refused to report an earlier error: {0}")]
     EarlierFailure(Box<Error>),
     #[error(
-        "the transaction is not stored: it changes several attached databases, which cannot \
-         commit atomically"
+        "the transaction is not stored: it changes or locks several attached databases, which \
+         cannot commit atomically; change one, and use a plain BEGIN or attach the others with mode=ro"
     )]
     SeveralDatabases,
     #[error(

@@ -47,7 +47,7 @@ const NESTING_QUERY: &str = "SELECT pagestore_is_nested()";
 /// A connection, as seen from one of its files. It is valid during that file's callbacks.
 #[derive(Clone, Copy)]
 pub struct Connection {
-    host: &'static Host,
+    pub(super) host: &'static Host,
     pointer: *mut ffi::Sqlite,
     file: *const ffi::File,
     busy_handler: Option<ffi::BusyHandler>,
@@ -350,12 +350,21 @@ impl Connection {
         unsafe { self.host.api.txn_state()(self.pointer, schema.as_ptr()) == ffi::SQLITE_TXN_WRITE }
     }
 
+    /// Returns whether a commit includes `file`. SQLite turns autocommit on before a commit, but after a
+    /// `ROLLBACK`. It recovers a hot journal before the file has a transaction.
+    pub(super) fn is_committing(self, file: *mut ffi::File) -> bool {
+        // SAFETY: the connection is open.
+        let is_autocommit = unsafe { self.host.api.get_autocommit()(self.pointer) } != 0;
+        is_autocommit
+            && self.list_databases().any(|(schema, it)| it == file && self.is_write_locked(schema))
+    }
+
     /// Returns whether the connection has no other database, not even in memory.
     pub fn is_only_database(self) -> bool {
         self.list_databases().count() == 1
     }
 
-    pub fn find_journal(self) -> Option<JournalHandle> {
+    fn find_journal(self) -> Option<JournalHandle> {
         self.find_own_schema().map(|schema| JournalHandle(self.get_journal_file(schema)))
     }
 
@@ -457,13 +466,13 @@ impl Connection {
             unsafe {
                 let is_wal = journal.is_open() && self.has_open_wal(schema, file);
                 observe_file(
-                    self.host,
+                    self,
                     file,
                     FileRole::Database((!is_wal).then_some(journal)),
                     &observer,
                 );
                 if is_wal {
-                    observe_file(self.host, journal.0, FileRole::Wal, &observer);
+                    observe_file(self, journal.0, FileRole::Wal, &observer);
                 }
             }
         }
@@ -475,9 +484,9 @@ impl Connection {
             let journal = JournalHandle(self.get_journal_file(schema));
             // SAFETY: both files belong to this connection.
             unsafe {
-                observe_file(self.host, file, FileRole::Temporary, &observer);
+                observe_file(self, file, FileRole::Temporary, &observer);
                 if journal.is_open() {
-                    observe_file(self.host, journal.0, FileRole::Temporary, &observer);
+                    observe_file(self, journal.0, FileRole::Temporary, &observer);
                 }
             }
         }
@@ -567,7 +576,7 @@ impl Connection {
             // SAFETY: both files belong to this connection.
             unsafe {
                 if journal.is_open() && !self.has_open_wal(schema, file) {
-                    observe_file(self.host, journal.0, FileRole::Journal, &observer);
+                    observe_file(self, journal.0, FileRole::Journal, &observer);
                 }
             }
         }

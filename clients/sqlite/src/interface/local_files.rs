@@ -18,10 +18,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{
-    ffi,
-    host::{Host, copy_string},
-};
+use super::{Connection, ffi, host::copy_string};
 use crate::{
     error::{Error, Result},
     header::{self, HEADER_BYTES},
@@ -31,6 +28,11 @@ use crate::{
 pub trait LocalFileObserver: Send + Sync {
     /// Is called before a write that SQLite cannot roll back.
     fn check_irreversible_write(&self) -> Result<()>;
+
+    fn has_write_lock(&self) -> bool;
+
+    /// Ends the first commit phase of a database with a rollback journal, and the rollback of a failed one.
+    fn check_local_commit(&self) -> Result<()>;
 
     fn check_local_pragma(&self, name: &str, argument: &str) -> Result<()>;
 
@@ -51,7 +53,7 @@ pub enum FileRole {
 
 #[derive(Clone)]
 struct Observation {
-    host: &'static Host,
+    connection: Connection,
     original_methods: &'static ffi::IoMethods,
     role: FileRole,
     observer: Weak<dyn LocalFileObserver>,
@@ -79,9 +81,9 @@ pub unsafe fn read_wal_flag(file: *mut ffi::File) -> Option<bool> {
 
 /// # Safety
 ///
-/// `file` must be an open file of a connection of `host` that the calling thread is using.
+/// `file` must be an open file of `connection`.
 pub unsafe fn observe_file(
-    host: &'static Host,
+    connection: Connection,
     file: *mut ffi::File,
     role: FileRole,
     observer: &Weak<dyn LocalFileObserver>,
@@ -89,7 +91,8 @@ pub unsafe fn observe_file(
     let (mut files, observer) = (OBSERVED_FILES.lock(), observer.clone());
     if let Some((observation, _)) = files.get_mut(&file.addr()) {
         observation.is_journal_mode_known &= observation.observer.ptr_eq(&observer);
-        (observation.role, observation.observer) = (role, observer);
+        (observation.connection, observation.role, observation.observer) =
+            (connection, role, observer);
         return;
     }
     // SAFETY: a method table outlives its files, and has the functions of its version.
@@ -117,7 +120,7 @@ pub unsafe fn observe_file(
             ptr::from_mut(&mut *methods).cast::<ffi::IoMethods>().add(1).cast();
         ptr::copy_nonoverlapping(original.add(1).cast(), later_functions, later_function_count);
         let observation = Observation {
-            host,
+            connection,
             original_methods: &*original,
             role,
             observer,
@@ -158,8 +161,8 @@ unsafe extern "C" fn write_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    let Observation { host, original_methods, role, observer, .. } = get_observation(file);
-    host.run_callback(ffi::SQLITE_IOERR_WRITE, || {
+    let Observation { connection, original_methods, role, observer, .. } = get_observation(file);
+    connection.host.run_callback(ffi::SQLITE_IOERR_WRITE, || {
         // SAFETY: `data` has `length` readable bytes.
         let mut data = unsafe { slice::from_raw_parts(data.cast(), length as usize) };
         let is_irreversible = match role {
@@ -189,17 +192,25 @@ unsafe extern "C" fn control_file(
     operation: c_int,
     argument: *mut c_void,
 ) -> c_int {
-    let Observation { host, original_methods, observer, .. } = get_observation(file);
+    let Observation { connection, original_methods, role, observer, .. } = get_observation(file);
     // SAFETY: the argument of a pragma is an array of the output, the name and a nullable value.
-    host.run_callback(ffi::SQLITE_ERROR, || unsafe {
+    connection.host.run_callback(ffi::SQLITE_ERROR, || unsafe {
         if operation == ffi::SQLITE_FCNTL_PRAGMA
             && let [output, name, value] = &mut *argument.cast::<[*mut c_char; 3]>()
             && let (Some(name), Some(value)) = (copy_string(*name), copy_string(*value))
             && let Some(observer) = observer.upgrade()
             && let Err(error) = observer.check_local_pragma(&name.to_ascii_lowercase(), &value)
         {
-            *output = host.allocate_string(&error.to_string());
+            *output = connection.host.allocate_string(&error.to_string());
             return Ok(ffi::SQLITE_ERROR);
+        }
+        if operation == ffi::SQLITE_FCNTL_SYNC
+            && matches!(role, FileRole::Database(_))
+            && let Some(observer) = observer.upgrade()
+            && observer.has_write_lock()
+            && connection.is_committing(file)
+        {
+            observer.check_local_commit()?;
         }
         Ok((original_methods.file_control)(file, operation, argument))
     })

@@ -67,19 +67,43 @@ fn a_transaction_that_changes_two_databases_changes_neither() {
 }
 
 #[test]
-fn a_transaction_that_locks_two_databases_can_change_either() {
+fn a_transaction_that_locks_a_pagestore_database_can_change_no_other() {
     test_database_pairs(|_, connection| {
         // Without a journal, SQLite gives no sign of which database has changed.
         let has_journals = ["main", "other"].iter().all(|schema| {
             query_value::<String>(connection, &format!("PRAGMA {schema}.journal_mode")) != "off"
         });
-        let begin = if has_journals { "BEGIN IMMEDIATE" } else { "BEGIN" };
-        for (schema, expected_counts) in [("main", [1, 0]), ("other", [1, 1]), ("main", [2, 1])] {
-            let sql = format!("{begin}; INSERT INTO {schema}.items VALUES (1); COMMIT");
-            connection.execute_batch(&sql).unwrap();
-            assert_eq!(count_rows(connection), expected_counts);
+        let mut expected_counts = [0, 0];
+        for (index, schema, locked_schema) in [(0, "main", "other"), (1, "other", "main")] {
+            let sql = format!(
+                "SELECT file LIKE '/%' FROM pragma_database_list WHERE name = '{locked_schema}'"
+            );
+            let is_lock_local: bool = query_value(connection, &sql);
+            let lock_by_statement =
+                format!("BEGIN; DELETE FROM {locked_schema}.items WHERE value = 2");
+            for begin in ["BEGIN IMMEDIATE", "BEGIN EXCLUSIVE", &lock_by_statement, "BEGIN"] {
+                let sql = format!("{begin}; INSERT INTO {schema}.items VALUES (1); COMMIT");
+                if begin == "BEGIN" || (is_lock_local && has_journals) {
+                    connection.execute_batch(&sql).unwrap();
+                    expected_counts[index] += 1;
+                } else if !is_lock_local {
+                    assert_failure(connection, &sql, SQLITE_IOERR_COMMIT_ATOMIC);
+                }
+                assert_eq!(count_rows(connection), expected_counts, "{sql}");
+            }
         }
     });
+}
+
+#[test]
+fn begin_immediate_commits_beside_a_read_only_database() {
+    let cluster = TestCluster::start(1);
+    cluster.open_connection("second", "").execute_batch("CREATE TABLE items AS SELECT 1").unwrap();
+    let connection = cluster.open_connection("first", "");
+    let sql = "ATTACH 'file:second?vfs=pagestore&mode=ro' AS other;
+               BEGIN IMMEDIATE; CREATE TABLE main.items AS SELECT * FROM other.items; COMMIT";
+    connection.execute_batch(sql).unwrap();
+    assert_eq!(count_rows(&connection), [1, 1]);
 }
 
 #[test]

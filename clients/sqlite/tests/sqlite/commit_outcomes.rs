@@ -111,25 +111,14 @@ fn an_empty_database_with_larger_pages_can_be_restored() {
     assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM sqlite_schema"), 0);
 }
 
+/// Opens `items`, with `archive` attached read-only.
 fn open_with_unchanged_attachment(cluster: &TestCluster) -> Connection {
     let connection = cluster.open_connection("items", "");
     let sql = "CREATE TABLE items(value); ATTACH 'file:archive?vfs=pagestore' AS archive;
-               CREATE TABLE archive.old_items(value)";
+               CREATE TABLE archive.old_items(value); DETACH archive;
+               ATTACH 'file:archive?vfs=pagestore&mode=ro' AS archive";
     connection.execute_batch(sql).unwrap();
     connection
-}
-
-#[test]
-fn an_unchanged_database_does_not_fail_a_stored_commit() {
-    let cluster = TestCluster::start(1);
-    let connection = open_with_unchanged_attachment(&cluster);
-    let token = cluster.issue_token("items", pagestore_client::Access::Write, 3600);
-    let sql = format!(
-        "PRAGMA synchronous = OFF; BEGIN IMMEDIATE; INSERT INTO items VALUES (1);
-         PRAGMA pagestore_token = '{token}'; COMMIT"
-    );
-    connection.execute_batch(&sql).unwrap();
-    assert_eq!(query_value::<i64>(&cluster.open_connection("items", ""), COUNT_ITEMS), 1);
 }
 
 #[test]
@@ -144,9 +133,13 @@ fn a_temporary_file_that_fails_after_the_commit_does_not_deny_it() {
     }
     let cluster = TestCluster::start(1);
     let connection = open_with_unchanged_attachment(&cluster);
-    let sql = "PRAGMA temp_store = FILE; CREATE TEMP TABLE staging(value); BEGIN IMMEDIATE;
-               INSERT INTO items VALUES (1); INSERT INTO staging VALUES (zeroblob(3000000))";
-    connection.execute_batch(sql).unwrap();
+    let sql = format!(
+        "ATTACH 'file:{}/local.db?vfs=unix' AS local; CREATE TABLE local.outbox(value);
+         PRAGMA temp_store = FILE; CREATE TEMP TABLE staging(value); BEGIN IMMEDIATE;
+         INSERT INTO items VALUES (1); INSERT INTO staging VALUES (zeroblob(3000000))",
+        cluster.directory.path().display()
+    );
+    connection.execute_batch(&sql).unwrap();
     // SAFETY: the temporary database has spilled to a file, whose new method table is never freed.
     unsafe {
         let mut file: *mut sqlite3_file = std::ptr::null_mut();
@@ -189,7 +182,7 @@ fn a_local_database_whose_mode_was_set_unobserved_does_not_commit_with_another()
     let wal = format!("PRAGMA main.journal_mode = WAL; ATTACH '{uri}' AS other; BEGIN");
     let later_wal = format!("ATTACH '{uri}' AS other; PRAGMA main.journal_mode = WAL; BEGIN");
     let no_journal = format!(
-        "ATTACH 'archive' AS archive; ATTACH '{local_uri}' AS local;
+        "ATTACH 'file:archive?mode=ro' AS archive; ATTACH '{local_uri}' AS local;
          PRAGMA local.journal_mode = OFF; BEGIN IMMEDIATE"
     );
     for (main_uri, setup) in [(&local_uri, wal), (&local_uri, later_wal), (&uri, no_journal)] {
@@ -293,11 +286,8 @@ fn open_with_later_files(cluster: &TestCluster, main_uri: &str, journal_mode: &s
     connection
 }
 
-fn create_main_uri(cluster: &TestCluster, is_local: bool) -> String {
-    match is_local {
-        true => format!("file:{}/main", cluster.directory.path().display()),
-        false => cluster.create_uri("notes", ""),
-    }
+fn create_main_uri(cluster: &TestCluster) -> String {
+    format!("file:{}/main", cluster.directory.path().display())
 }
 
 const INSERT_WITH_STAGING: &str =
@@ -313,37 +303,31 @@ fn assert_commit_count(cluster: &TestCluster, connection: &Connection, expected_
 
 #[test]
 fn an_unchanged_local_main_database_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
-    for is_local in [true, false] {
-        let cluster = TestCluster::start(1);
-        let connection =
-            open_with_later_files(&cluster, &create_main_uri(&cluster, is_local), "DELETE");
-        connection.execute_batch(INSERT_WITH_STAGING).unwrap();
-        connection.execute_batch("COMMIT").expect("the commit is refused");
-        connection.execute_batch(INSERT_WITH_STAGING).unwrap();
-        cluster.runtime.block_on(cluster.open_database("items").open_writer()).unwrap();
-        assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
-        assert_commit_count(&cluster, &connection, 1);
-        connection.execute_batch(&format!("{INSERT_WITH_STAGING}; COMMIT")).unwrap();
-        assert_commit_count(&cluster, &connection, 2);
-        for entry in fs::read_dir(cluster.directory.path()).unwrap() {
-            let name = entry.unwrap().file_name();
-            assert!(!name.to_str().unwrap().contains("-mj"), "the super-journal {name:?} remains");
-        }
+    let cluster = TestCluster::start(1);
+    let connection = open_with_later_files(&cluster, &create_main_uri(&cluster), "DELETE");
+    connection.execute_batch(INSERT_WITH_STAGING).unwrap();
+    connection.execute_batch("COMMIT").expect("the commit is refused");
+    connection.execute_batch(INSERT_WITH_STAGING).unwrap();
+    cluster.runtime.block_on(cluster.open_database("items").open_writer()).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
+    assert_commit_count(&cluster, &connection, 1);
+    connection.execute_batch(&format!("{INSERT_WITH_STAGING}; COMMIT")).unwrap();
+    assert_commit_count(&cluster, &connection, 2);
+    for entry in fs::read_dir(cluster.directory.path()).unwrap() {
+        let name = entry.unwrap().file_name();
+        assert!(!name.to_str().unwrap().contains("-mj"), "the super-journal {name:?} remains");
     }
 }
 
 #[test]
 fn the_rollback_of_a_temporary_table_does_not_send_a_refused_commit() {
-    for is_local in [true, false] {
-        let cluster = TestCluster::start(1);
-        let connection =
-            open_with_later_files(&cluster, &create_main_uri(&cluster, is_local), "OFF");
-        let sql = format!("{INSERT_WITH_STAGING}; INSERT INTO last.outbox VALUES (1)");
-        connection.execute_batch(&sql).unwrap();
-        assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
-        assert_commit_count(&cluster, &connection, 0);
-        assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM last.outbox"), 0);
-    }
+    let cluster = TestCluster::start(1);
+    let connection = open_with_later_files(&cluster, &create_main_uri(&cluster), "OFF");
+    let sql = format!("{INSERT_WITH_STAGING}; INSERT INTO last.outbox VALUES (1)");
+    connection.execute_batch(&sql).unwrap();
+    assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
+    assert_commit_count(&cluster, &connection, 0);
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM last.outbox"), 0);
 }
 
 /// A known issue: the super-journal of that main database does not pass through the extension.
@@ -351,7 +335,7 @@ fn the_rollback_of_a_temporary_table_does_not_send_a_refused_commit() {
 #[should_panic(expected = "the commit is refused")]
 fn a_main_database_of_another_vfs_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
     let cluster = TestCluster::start(1);
-    let main_uri = create_main_uri(&cluster, true) + "?vfs=unix";
+    let main_uri = create_main_uri(&cluster) + "?vfs=unix";
     let connection = open_with_later_files(&cluster, &main_uri, "DELETE");
     connection.execute_batch(INSERT_WITH_STAGING).unwrap();
     connection.execute_batch("COMMIT").expect("the commit is refused");

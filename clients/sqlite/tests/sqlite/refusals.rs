@@ -114,7 +114,7 @@ fn several_databases_are_refused_without_a_super_journal_too() {
     }
     let sql = "BEGIN; INSERT INTO first.items VALUES (1); INSERT INTO second.items VALUES (2); END";
     assert_failure(&connection, sql, SQLITE_IOERR_COMMIT_ATOMIC);
-    connection.execute_batch("BEGIN IMMEDIATE; INSERT INTO second.items VALUES (4); END").unwrap();
+    connection.execute_batch("BEGIN; INSERT INTO second.items VALUES (4); END").unwrap();
     let sql = "SELECT sum(value) FROM (SELECT * FROM first.items UNION SELECT * FROM second.items)";
     assert_eq!(query_value::<i64>(&connection, sql), 4);
 }
