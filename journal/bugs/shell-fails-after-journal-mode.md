@@ -2,5 +2,5 @@
 
 - **Found by** the tester of the SQLite fixes, a model.
 - **Cause:** SQLite requests the write lock to delete the journal, and ignores its refusal. [The shell's exit code](sqlite-shell-import-ignores-commit.md) counts every failed lock.
-- **Not fixed.** The change that caused it stays, because without it an import loses rows with exit code 0.
-- **Test:** `test_the_shell_changes_the_journal_mode_with_a_read_token`, an expected failure.
+- **Fix:** `SQLITE_READONLY` does not count while only a pragma runs.
+- **Test:** `test_the_shell_changes_the_journal_mode_with_a_read_token`.

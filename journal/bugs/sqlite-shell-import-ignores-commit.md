@@ -22,3 +22,7 @@ Now every failed read or lock counts, except `SQLITE_BUSY`, which may be retried
 
 **Tests.** In `stock`: `the_shell_fails_if_the_commit_of_an_import_fails`, `the_shell_fails_if_a_read_error_rolls_back_an_import` and `a_failed_commit_fails_a_clone_and_keeps_the_exit_code_of_a_statement`.
 `clients/python/tests/test_shell.py` has `test_the_shell_fails_after_a_failed_read_or_lock` and the expected failures.
+
+**Later: the shell exits.** An import stored 10 of 100,011 rows, and the next command removed its input. A shell that is not interactive now exits in the failed callback.
+A terminal on standard input is not enough to call it interactive, since a script passes its own on, so the arguments count too. Exiting on every error was rejected:
+a program that drives the shell through a pipe handles the errors of its own statements, which are recognized by their semicolon.

@@ -54,7 +54,7 @@ def test_a_plain_connection_reports_a_failed_commit_with_its_next_statement(clie
         assert connection.execute("SELECT value FROM items").fetchall() == [(b"old",)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit of the driver")
 def test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored(client, name, connection):
     writer = sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True)
     blob = writer.blobopen("items", "value", 1)

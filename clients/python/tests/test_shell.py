@@ -23,10 +23,6 @@ IMPORT = ".import /dev/stdin notes"
 TEMPORARY_IMPORT = ["CREATE TEMP TABLE staging(text)", ".import --schema temp /dev/stdin staging"]
 
 
-class KnownIssueError(Exception):
-    """The shell has shown a known issue of README.md."""
-
-
 def create_tables(name):
     with closing(pagestore.sqlite.connect(name)) as connection:
         connection.executescript(SCHEMA)
@@ -80,18 +76,15 @@ def test_an_import_through_a_temporary_table_is_atomic_and_stops_the_shell(clien
     assert (output, count_notes(name)) == ("staged\n", 0)
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a known issue")
 def test_the_shell_runs_no_command_after_a_failed_import(client, name):
     create_tables(name)
     with start_import(name, "", [IMPORT, ".print end"]) as shell:
         client.open_database(name).open_writer()
         output, _ = shell.communicate(timeout=HANG_TIMEOUT_S)
     assert shell.returncode > 0
-    if output:
-        raise KnownIssueError(f"a command after the failed import has printed {output!r}")
+    assert output == ""
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a known issue")
 @pytest.mark.parametrize("commands", [[IMPORT], ["BEGIN;", IMPORT, "COMMIT;"]])
 def test_an_import_stores_no_row_after_a_read_error(executable, name, tmp_path, commands):
     with run_cluster(executable, tmp_path) as description:
@@ -102,17 +95,15 @@ def test_an_import_stores_no_row_after_a_read_error(executable, name, tmp_path, 
                 for process_id in process_ids:
                     os.kill(process_id, signal.SIGSTOP)
                 print("read", file=shell.stdin, flush=True)
-                assert any("INSERT failed" in line for line in shell.stderr)
+                assert any("unavailable" in line for line in shell.stderr)
             finally:
                 for process_id in process_ids:
                     os.kill(process_id, signal.SIGCONT)
             shell.communicate("row\n" * 10, timeout=HANG_TIMEOUT_S)
         assert shell.returncode > 0
-        if row_count := count_notes(name):
-            raise KnownIssueError(f"the import has stored {row_count} rows after its rollback")
+        assert count_notes(name) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=KnownIssueError, reason="a known issue")
 def test_the_shell_changes_the_journal_mode_with_a_read_token(client, name):
     create_tables(name)
     token = client.issue_token(name, can_write=False)
@@ -120,5 +111,26 @@ def test_the_shell_changes_the_journal_mode_with_a_read_token(client, name):
     with start_import(name, f"token={token}", [*TEMPORARY_IMPORT, *pragmas]) as shell:
         output, _ = shell.communicate(timeout=HANG_TIMEOUT_S)
     assert output == "truncate\ndelete\n"
-    if shell.returncode:
-        raise KnownIssueError(f"the exit code is {shell.returncode}")
+    assert shell.returncode == 0
+
+
+@pytest.mark.parametrize(
+    ("option", "command", "continues"),
+    [
+        ("-batch", ".import rows.csv notes", False),
+        ("-batch", "INSERT INTO notes VALUES (1);", True),
+        ("-interactive", ".import rows.csv notes", True),
+    ],
+)
+def test_only_an_error_that_a_script_would_ignore_ends_the_shell(
+    client, name, tmp_path, option, command, continues
+):
+    create_tables(name)
+    (tmp_path / "rows.csv").write_text("row\n")
+    uri = f"file:{name}?vfs=pagestore&token={client.issue_token(name, can_write=False)}"
+    script = f".load {pagestore.sqlite.EXTENSION_PATH}\n.open {uri}\n{command}\n.shell touch end\n"
+    environment = {**os.environ, "SQLITE_HISTORY": str(tmp_path / "history")}
+    shell = subprocess.run(
+        ["sqlite3", option], input=script, text=True, cwd=tmp_path, env=environment, check=False
+    )
+    assert (shell.returncode, (tmp_path / "end").exists()) == (1, continues)

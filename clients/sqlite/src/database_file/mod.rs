@@ -30,7 +30,7 @@ use crate::{
     connection_state::{ConnectionState, ReadRegistration, WriteRegistration},
     error::{Error, Result, SessionError},
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
-    interface::{Connection, NewDatabase, set_failure_exit_code},
+    interface::{Connection, NewDatabase},
     options::OpenOptions,
     prefetch::SnapshotReader,
     virtual_file::{PragmaResult, VirtualFile},
@@ -330,9 +330,6 @@ impl VirtualFile for DatabaseFile {
         // After a stored commit, only its rollback can fail.
         if !matches!(self.write_state, WriteState::Writing(_)) {
             return;
-        }
-        if self.connection.is_in_shell() {
-            set_failure_exit_code();
         }
         if self.connection.may_be_committing_in_reset(is_page_access) {
             self.connection_state.record_unreported_failure(Error::FailedCommitInReset {

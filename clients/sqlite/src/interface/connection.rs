@@ -23,6 +23,7 @@ use super::{
     authorizer::{install_authorizer, take_pragma_observation},
     call_stack::has_caller,
     default_vfs::GUARDED_VFS_NAME,
+    extension::is_shell_connection,
     ffi,
     host::{Host, copy_string, create_c_string},
     io_methods::OpenFile,
@@ -724,8 +725,9 @@ impl Connection {
         self.query_text(NESTING_QUERY).map(|result| result != "0")
     }
 
-    pub fn is_in_shell(self) -> bool {
-        self.host.is_shell
+    pub(super) fn has_shell_functions(self) -> bool {
+        // SAFETY: the calling thread is using the connection.
+        unsafe { is_shell_connection(self.host.api, self.pointer) }
     }
 
     /// Returns whether the `sqlite3` shell may be committing an `.import`. A typed `COMMIT` has a semicolon.

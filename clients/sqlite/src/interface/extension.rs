@@ -76,7 +76,10 @@ unsafe extern "C" fn sqlite3_extension_init(
 /// # Safety
 ///
 /// The calling thread must be using `connection`.
-unsafe fn is_shell_connection(api: ffi::ApiRoutines, connection: *mut ffi::Sqlite) -> bool {
+pub(super) unsafe fn is_shell_connection(
+    api: ffi::ApiRoutines,
+    connection: *mut ffi::Sqlite,
+) -> bool {
     let prepare_statement = |sql: &CStr| {
         let mut statement = ptr::null_mut();
         // SAFETY: `sql` is NUL-terminated, and `finalize` accepts null.

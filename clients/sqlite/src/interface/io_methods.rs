@@ -12,6 +12,7 @@ use std::{
 use super::{
     Connection, ffi,
     host::{Host, copy_string},
+    shell,
 };
 use crate::{
     error::{Error, Result},
@@ -46,6 +47,15 @@ impl OpenFile {
         unsafe { ptr::eq((*file).methods, get_io_methods()).then(|| &*file.cast()) }
     }
 
+    /// Returns `None` for a journal, and until SQLite has finished opening the file.
+    fn find_connection(&self) -> Option<Connection> {
+        // SAFETY: SQLite has named this connection and busy handler as those of the file.
+        (!self.connection.get().is_null()).then(|| unsafe {
+            Connection::new(self.host, self.connection.get())
+                .with_file(&self.base, self.busy_handler.get())
+        })
+    }
+
     #[inline]
     pub fn use_content<T>(
         &self,
@@ -56,13 +66,8 @@ impl OpenFile {
             .try_borrow_mut()
             .map_err(|_| Error::create_internal("a reentrant call"))?;
         if let Content::Requested(request) = &*content
-            && !self.connection.get().is_null()
+            && let Some(connection) = self.find_connection()
         {
-            // SAFETY: SQLite has named this connection and busy handler as those of the file.
-            let connection = unsafe {
-                Connection::new(self.host, self.connection.get())
-                    .with_file(&self.base, self.busy_handler.get())
-            };
             *content = Content::Open(request.open_file(connection).map_err(Error::wrap_open)?);
         }
         match &mut *content {
@@ -129,25 +134,21 @@ fn run_method(
     file.host.run_callback(default_code, || file.use_content(body))
 }
 
-/// Like [`run_method`], for a read or a lock, whose failure some commands of the `sqlite3` shell ignore.
+/// Like [`run_method`], for a method whose failure some commands of the `sqlite3` shell ignore.
+/// `routine_codes` are no failures.
 #[inline]
 fn run_access_method(
     file: *mut ffi::File,
     default_code: c_int,
+    routine_codes: &[c_int],
     body: impl FnOnce(&mut dyn VirtualFile) -> Result<c_int>,
 ) -> c_int {
     let result_code = run_method(file, default_code, body);
-    let is_failure = !matches!(
-        result_code,
-        ffi::SQLITE_OK
-            | ffi::SQLITE_IOERR_SHORT_READ
-            | ffi::SQLITE_BUSY
-            | ffi::SQLITE_BUSY_SNAPSHOT
-            | ffi::SQLITE_INTERRUPT
-    );
     // SAFETY: see the module documentation.
-    if is_failure && unsafe { &*file.cast::<OpenFile>() }.host.is_shell {
-        super::set_failure_exit_code();
+    let file = unsafe { &*file.cast::<OpenFile>() };
+    if result_code != ffi::SQLITE_OK && file.host.is_shell && !routine_codes.contains(&result_code)
+    {
+        shell::handle_failure(file.find_connection(), result_code);
     }
     result_code
 }
@@ -159,7 +160,7 @@ fn run_write_method(
     default_code: c_int,
     body: impl FnOnce(&mut dyn VirtualFile) -> Result<()>,
 ) -> c_int {
-    run_method(file, default_code, |file| {
+    run_access_method(file, default_code, &[], |file| {
         body(file).inspect_err(|error| file.record_failure(error, default_code, false))?;
         Ok(ffi::SQLITE_OK)
     })
@@ -180,7 +181,7 @@ unsafe extern "C" fn read_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    run_access_method(file, ffi::SQLITE_IOERR_READ, |file| {
+    run_access_method(file, ffi::SQLITE_IOERR_READ, &[ffi::SQLITE_IOERR_SHORT_READ], |file| {
         // SAFETY: `buffer` has `length` writable bytes, which are only written here.
         let buffer = unsafe { slice::from_raw_parts_mut(buffer.cast(), length as usize) };
         let available_length = file.get_size().saturating_sub(offset as u64).min(length as u64);
@@ -219,7 +220,7 @@ unsafe extern "C" fn write_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    run_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
+    run_access_method(file, ffi::SQLITE_IOERR_WRITE, &[], |file| {
         // SAFETY: `data` has `length` readable bytes.
         let data = unsafe { slice::from_raw_parts(data.cast(), length as usize) };
         let result = file.write_at(data, offset as u64).map_err(Error::require_rollback);
@@ -250,13 +251,16 @@ unsafe extern "C" fn get_file_size(file: *mut ffi::File, size: *mut i64) -> c_in
 
 unsafe extern "C" fn lock_file(file: *mut ffi::File, level: c_int) -> c_int {
     if level == ffi::SQLITE_LOCK_SHARED {
-        run_access_method(file, ffi::SQLITE_IOERR_READ, |file| {
+        run_access_method(file, ffi::SQLITE_IOERR_READ, &[], |file| {
             file.begin_read().map(|()| ffi::SQLITE_OK)
         })
     } else {
-        run_access_method(file, ffi::SQLITE_IOERR_LOCK, |file| {
-            file.begin_write().map(|()| ffi::SQLITE_OK)
-        })
+        run_access_method(
+            file,
+            ffi::SQLITE_IOERR_LOCK,
+            &[ffi::SQLITE_BUSY, ffi::SQLITE_BUSY_SNAPSHOT],
+            |file| file.begin_write().map(|()| ffi::SQLITE_OK),
+        )
     }
 }
 

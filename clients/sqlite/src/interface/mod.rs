@@ -16,4 +16,3 @@ mod vfs;
 pub use connection::{Connection, JournalHandle, NewDatabase, OtherDatabase};
 pub use host::get_last_error;
 pub use local_files::LocalFileObserver;
-pub use shell::set_failure_exit_code;

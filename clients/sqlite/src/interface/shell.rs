@@ -1,10 +1,15 @@
-//! The exit code of the `sqlite3` shell, whose `.import`, `.clone` and `.dump` ignore I/O errors.
+//! Failures in the `sqlite3` shell, whose `.import`, `.clone` and `.dump` ignore I/O errors.
 
 use std::{
-    ffi::{c_int, c_void},
+    env,
+    ffi::{OsString, c_int, c_void},
+    io::{self, IsTerminal},
     mem, ptr,
     sync::Once,
 };
+
+use super::{Connection, ffi};
+use crate::write_prediction::starts_with_keyword;
 
 type ExitCallback = extern "C" fn(c_int, *mut c_void);
 /// glibc's `on_exit`, whose callback receives the exit code.
@@ -25,7 +30,7 @@ extern "C" fn replace_zero_exit_code(exit_code: c_int, _: *mut c_void) {
 }
 
 /// Makes the process exit with 1 instead of 0. Without `on_exit`, that replaces every exit code.
-pub fn set_failure_exit_code() {
+fn set_failure_exit_code() {
     static REGISTRATION: Once = Once::new();
     // SAFETY: the symbol is null or has the type `OnExit`, and this library is never unloaded.
     REGISTRATION.call_once(|| unsafe {
@@ -35,4 +40,73 @@ pub fn set_failure_exit_code() {
             None => libc::atexit(exit_with_failure),
         };
     });
+}
+
+/// Returns whether a shell with `arguments` takes its commands from a user. One that has commands as
+/// arguments does not, although a script passes its terminal on.
+fn is_interactive(mut arguments: impl Iterator<Item = OsString>, mut has_terminal: bool) -> bool {
+    let mut operand_count = 0;
+    while let Some(argument) = arguments.next() {
+        let argument = argument.to_string_lossy();
+        match argument.strip_prefix("--").or(argument.strip_prefix('-')) {
+            None => operand_count += 1,
+            Some("bail" | "batch") => return false,
+            Some("interactive") => has_terminal = true,
+            Some("lookaside" | "pagecache") => drop(arguments.nth(1)),
+            Some(
+                "cmd" | "escape" | "heap" | "init" | "maxsize" | "mmap" | "newline" | "nonce"
+                | "nullvalue" | "screenwidth" | "separator" | "sorterref" | "threadsafe" | "vfs",
+            ) => drop(arguments.next()),
+            Some(_) => {}
+        }
+    }
+    has_terminal && operand_count <= 1
+}
+
+/// Follows a callback that has failed with `result_code`. It ends a shell that is not interactive
+/// and may ignore the error: that one would store the rest of an import, and run its next command.
+pub fn handle_failure(connection: Option<Connection>, result_code: c_int) {
+    let is_running_only = |is_selected: fn(&[u8]) -> bool| {
+        connection.is_some_and(|connection| {
+            let mut statements = connection.list_running_statements().peekable();
+            statements.peek().is_some() && statements.all(|(sql, _)| is_selected(sql))
+        })
+    };
+    let is_interactive = is_interactive(env::args_os().skip(1), io::stdin().is_terminal());
+    match result_code {
+        // SQLite repeats the statement.
+        ffi::SQLITE_SCHEMA => return,
+        // `journal_mode` succeeds without the lock that it requests, and other pragmas report the error.
+        ffi::SQLITE_READONLY if is_running_only(|sql| starts_with_keyword(sql, "pragma")) => return,
+        ffi::SQLITE_INTERRUPT if is_interactive => return,
+        _ => set_failure_exit_code(),
+    }
+    // The statements of a dot command lack the semicolon, except on the second connection of `.clone`.
+    let is_reported = || {
+        is_running_only(|sql| sql.ends_with(b";"))
+            && connection.is_some_and(Connection::has_shell_functions)
+    };
+    if !is_interactive && !is_reported() {
+        exit_with_failure();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_shell_with_commands_as_arguments_is_not_interactive() {
+        for (arguments, has_terminal, expected) in [
+            (":memory:", true, true),
+            (":memory:", false, false),
+            ("-interactive", false, true),
+            ("-cmd .load --cmd .open :memory:", true, true),
+            ("-csv :memory: .import", true, false),
+            ("--batch", true, false),
+        ] {
+            let result = is_interactive(arguments.split(' ').map(OsString::from), has_terminal);
+            assert_eq!(result, expected, "{arguments}");
+        }
+    }
 }

@@ -4,7 +4,6 @@ mod bank;
 mod recipes;
 
 use std::{
-    fs,
     io::Write,
     path::{Path, PathBuf},
     process::{Command, Stdio},
@@ -64,16 +63,15 @@ fn create_shell_command(cluster: &TestCluster) -> Command {
 }
 
 /// Calls `inject_fault` in the transaction of an `.import` into `notes`, whose input ends with `last_rows`.
-/// Asserts that the shell fails, and returns the output of `next_command`.
+/// Asserts that the shell fails, and returns the output of the next command.
 fn run_failing_import(
     cluster: &TestCluster,
     inject_fault: impl FnOnce(),
     last_rows: &str,
-    next_command: &str,
 ) -> String {
     let mut command = create_shell_command(cluster);
     command.args([".open file:notes?vfs=pagestore", ".timeout 120000"]);
-    command.args([".import /dev/stdin notes", next_command]);
+    command.args([".import /dev/stdin notes", ".print end"]);
     let mut shell = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     // This exceeds the pipe's buffer, so the shell has inserted rows when the call returns.
     shell.stdin.as_mut().unwrap().write_all(&b"row\n".repeat(500_000)).unwrap();
@@ -90,18 +88,10 @@ fn the_shell_fails_if_the_commit_of_an_import_fails() {
     let cluster = TestCluster::start(1);
     let connection = cluster.open_connection("notes", "");
     connection.execute_batch("CREATE TABLE notes(text)").unwrap();
-    fs::write(cluster.directory.path().join("rows.csv"), "a\nb\nc\n").unwrap();
     let fence_writer =
         || drop(cluster.runtime.block_on(cluster.open_database("notes").open_writer()).unwrap());
-    let count_query = "SELECT count(*) FROM notes";
-    for (next_command, expected_output, expected_row_count) in
-        [(".print end", "end\n", 0), (".import rows.csv notes", "", 3), (count_query, "3\n", 3)]
-    {
-        let output = run_failing_import(&cluster, fence_writer, "row", next_command);
-        assert_eq!(output, expected_output);
-        assert_eq!(query_value::<i64>(&connection, count_query), expected_row_count);
-    }
-    assert_eq!(get_lsn(&connection), 2);
+    assert_eq!(run_failing_import(&cluster, fence_writer, "row"), "");
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM notes"), 0);
 }
 
 #[test]
@@ -122,7 +112,11 @@ fn the_shell_fails_if_a_read_error_rolls_back_an_import() {
             database.expire_versions(lsn).await.unwrap();
         })
     };
-    run_failing_import(&cluster, expire_snapshot, "read\nrow", ".print end");
+    assert_eq!(run_failing_import(&cluster, expire_snapshot, "read\nrow"), "");
+    assert_eq!(
+        query_value::<i64>(&cluster.open_connection("notes", ""), "SELECT count(*) FROM notes"),
+        0
+    );
 }
 
 #[test]
@@ -132,13 +126,15 @@ fn a_failed_commit_fails_a_clone_and_keeps_the_exit_code_of_a_statement() {
     cluster.open_connection("notes", "").execute_batch("CREATE TABLE notes(text)").unwrap();
     let update = LimitsUpdate { max_size_bytes: Some(Some(100_000)), ..Default::default() };
     cluster.runtime.block_on(cluster.open_database("notes").update_limits(update)).unwrap();
-    let creation = "CREATE TABLE blobs AS SELECT zeroblob(200000) AS value";
+    let creation = "CREATE TABLE blobs AS SELECT zeroblob(200000) AS value;";
     for (commands, expected_code) in [
         ([".open file:notes?vfs=pagestore", creation], rusqlite::ffi::SQLITE_FULL),
         ([creation, ".clone file:notes?vfs=pagestore"], 1),
     ] {
-        let output = create_shell_command(&cluster).args(commands).output().unwrap();
+        let output =
+            create_shell_command(&cluster).args(commands).arg(".print end").output().unwrap();
         assert_eq!(output.status.code(), Some(expected_code), "{output:?}");
+        assert!(!output.stdout.ends_with(b"end\n"), "{output:?}");
     }
 }
 
