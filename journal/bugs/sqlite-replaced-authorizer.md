@@ -25,3 +25,7 @@ and commit hooks have one owner each, like the authorizer, and a virtual table i
 Two more designs were rejected from reading. With `SQLITE_ENABLE_MEMORY_MANAGEMENT`, all caches share one limit, so `cache_size=0` does not evict the first page. A method table for the main file
 would make SQLite take a temporary database for one that it has already opened, and flush its pages to nowhere.
 The case cannot be refused either. The last callback precedes the replacement, and until then the connection acts like every correct one with a main database in memory.
+
+**Closed by a refusal.** A main database without a file can no longer attach a pagestore database. Refusing only explicit transactions would not do, since the application also runs
+between the rows of a query. Three cases stay allowed: a fixed version cannot become stale, `VACUUM INTO` runs no other statement, and a database of SQLite's `memdb` VFS is
+in memory but has a file, which sees the pragma. The authorizer and the `mmap_size` checks are deleted.

@@ -106,3 +106,16 @@ def test_a_commit_beside_a_large_temporary_table_is_atomic_if_the_authorizer_den
             FROM staging
         """).fetchall()
         assert totals == [(0, 0, 0) if failure else (1, 0, 1500)]
+
+
+def test_a_main_database_in_memory_commits_with_an_attached_one(name: str) -> None:
+    pagestore.sqlite.load_extension()
+    with closing(sqlite3.connect("file:main?vfs=memdb", uri=True)) as connection:
+        connection.executescript(f"""
+            CREATE TABLE items(value); ATTACH 'file:{name}?vfs=pagestore' AS other;
+            BEGIN; CREATE TABLE other.events AS SELECT 1; INSERT INTO items VALUES (2)
+        """)
+        with pytest.raises(sqlite3.OperationalError, match="EXCLUSIVE"):
+            connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+        connection.commit()
+        assert connection.execute("SELECT * FROM events, items").fetchall() == [(1, 2)]

@@ -64,8 +64,6 @@ struct Inner {
     stored_commit: Weak<()>,
     /// The failure of a commit whose result the driver may have ignored.
     unreported_failure: Option<Error>,
-    /// Whether a temporary database still has the header of a failed commit.
-    has_uncommitted_header: bool,
 }
 
 pub struct ConnectionState {
@@ -101,11 +99,6 @@ impl ConnectionState {
         })
     }
 
-    /// Returns `None` if the connection has no pagestore database.
-    pub fn find_by_id(connection_id: usize) -> Option<Arc<Self>> {
-        STATES.lock().get(&connection_id)?.state.upgrade()
-    }
-
     pub fn get_credentials(&self) -> Option<Credentials> {
         self.inner.lock().credentials.clone()
     }
@@ -129,14 +122,6 @@ impl ConnectionState {
         self.inner.lock().may_lack_journal |= mode.starts_with(['o', 'O']);
     }
 
-    pub fn set_uncommitted_header(&self, has_uncommitted_header: bool) {
-        self.inner.lock().has_uncommitted_header = has_uncommitted_header;
-    }
-
-    pub fn has_uncommitted_header(&self) -> bool {
-        self.inner.lock().has_uncommitted_header
-    }
-
     /// Keeps the first of several errors, which has caused the others.
     pub fn record_unreported_failure(&self, error: Error) {
         self.inner.lock().unreported_failure.get_or_insert(error);
@@ -153,6 +138,10 @@ impl ConnectionState {
 
     pub fn observe_local_files(self: &Arc<Self>, connection: Connection) {
         connection.observe_local_files(Arc::<Self>::downgrade(self));
+    }
+
+    pub fn observe_main_pragmas(self: &Arc<Self>, connection: Connection) -> bool {
+        connection.observe_main_pragmas(Arc::<Self>::downgrade(self))
     }
 
     pub fn inspect_local_files(self: &Arc<Self>, connection: Connection) {

@@ -47,11 +47,6 @@ pub enum Error {
     )]
     OpaqueBackup,
     #[error(
-        "a failed COMMIT is not yet rolled back in a temporary database, or one in memory; finish \
-         the connection's running queries first"
-    )]
-    UncommittedHeader,
-    #[error(
         "locking_mode EXCLUSIVE is not supported by the pagestore VFS; for a local main database, \
          use PRAGMA main.locking_mode"
     )]
@@ -62,11 +57,10 @@ pub enum Error {
     )]
     UnknownLockingMode,
     #[error(
-        "a connection whose main database is in memory or temporary can use an attached pagestore \
-         database only if it was opened after the extension was loaded and has no authorizer; open \
-         a new connection, or make a file or the pagestore database the main database"
+        "a pagestore database cannot be attached to a main database without a file; open \
+         'file:main?vfs=memdb' instead of ':memory:', or make the pagestore database the main one"
     )]
-    UnobservedPragmas,
+    MainDatabaseWithoutFile,
     #[error(
         "a URI was opened as a file name; turn on URIs in the driver, for example with uri=true \
          or SQLITE_USE_URI=1"

@@ -27,14 +27,6 @@ pub trait VirtualFile {
         Ok(())
     }
 
-    /// Precedes the use of a page other than the first, cached or not, if `mmap_size` is not zero.
-    fn check_page_access(&mut self) -> Result<()> {
-        Ok(())
-    }
-
-    /// Is called when `mmap_size` has been set to zero.
-    fn restore_page_access_checks(&mut self) {}
-
     /// Follows `begin_read`. It is called again for each stronger lock.
     fn begin_write(&mut self) -> Result<()> {
         Ok(())

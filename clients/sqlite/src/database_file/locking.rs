@@ -13,7 +13,6 @@ use crate::{
     header::{self, HEADER_BYTES, HashedSchema},
     prefetch::SnapshotReader,
     virtual_file::VirtualFile,
-    write_prediction::starts_with_keyword,
 };
 
 /// After a replacement of the token, the new one has this long to take its own hold.
@@ -25,6 +24,9 @@ impl DatabaseFile {
     /// In exclusive mode SQLite never unlocks, so it would read one snapshot forever. An attached
     /// database gets that mode from the connection, without a pragma of its own.
     pub(super) fn check_locking_mode(&mut self) -> Result<()> {
+        if self.requires_main_file && !self.connection_state.observe_main_pragmas(self.connection) {
+            return Err(Error::MainDatabaseWithoutFile);
+        }
         let pragma_count = self.connection_state.get_exclusive_pragma_count();
         let has_new_pragma = pragma_count != self.checked_exclusive_pragma_count;
         // The check would restart the busy timeout of a refused write.
@@ -37,19 +39,6 @@ impl DatabaseFile {
                 None if has_new_pragma => return Err(Error::UnknownLockingMode),
                 _ => self.checked_exclusive_pragma_count = pragma_count,
             }
-        }
-        // No pragma can run during a transaction that only loads the schema.
-        self.requires_authorizer = !self.is_main
-            && !self.connection.has_main_file()
-            && self
-                .connection
-                .list_running_statements()
-                .any(|(sql, _)| !starts_with_keyword(sql, "attach"));
-        if self.requires_authorizer && !is_repeated_write {
-            self.check_page_access()?;
-            // The authorizer can be replaced during the transaction, after which SQLite might never
-            // lock this file again.
-            self.connection.report_page_accesses();
         }
         self.has_checked_locking_mode = true;
         Ok(())
@@ -253,11 +242,8 @@ impl DatabaseFile {
         )?;
         if phase == CommitPhase::Second {
             let databases = connection.list_earlier_new_temporary_databases();
-            // After a failure, only the authorizer could hide their headers until the query ends.
-            if !databases.is_empty()
-                && connection.has_unfinished_query()
-                && !connection.has_own_authorizer()
-            {
+            // After a failure, they could not be cleared until the query ends.
+            if !databases.is_empty() && connection.has_unfinished_query() {
                 return Err(Error::TemporaryChangesBeforeLockedDatabase);
             }
             transaction.new_temporary_databases = databases;

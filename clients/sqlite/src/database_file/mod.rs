@@ -82,8 +82,8 @@ pub struct DatabaseFile {
     has_checked_locking_mode: bool,
     /// The connection's count of exclusive locking pragmas at the last check of the mode.
     checked_exclusive_pragma_count: u64,
-    /// Whether only the authorizer can keep the current transaction from becoming exclusive.
-    requires_authorizer: bool,
+    /// Whether an exclusive locking mode that is set on another file would keep this one at an old snapshot.
+    requires_main_file: bool,
     /// Whether the next read transaction only shows SQLite the page size.
     is_header_read: bool,
     /// Whether a prepared statement may have the result of a pragma.
@@ -263,19 +263,6 @@ impl VirtualFile for DatabaseFile {
         })
     }
 
-    fn check_page_access(&mut self) -> Result<()> {
-        match self.requires_authorizer && self.connection.lacks_authorizer() {
-            true => Err(Error::UnobservedPragmas),
-            false => Ok(()),
-        }
-    }
-
-    fn restore_page_access_checks(&mut self) {
-        if self.requires_authorizer && self.read_transaction.is_some() {
-            self.connection.report_page_accesses();
-        }
-    }
-
     fn begin_write(&mut self) -> Result<()> {
         match self.write_state {
             // The `EXCLUSIVE` lock precedes the first commit phase of every database.
@@ -313,13 +300,7 @@ impl VirtualFile for DatabaseFile {
         match &mut self.write_state {
             WriteState::Writing(transaction) if transaction.pages.has_changes() => {
                 let databases = std::mem::take(&mut transaction.new_temporary_databases);
-                self.send_commit().inspect_err(|_| {
-                    if !databases.is_empty() && self.connection.has_unfinished_query() {
-                        self.connection_state.set_uncommitted_header(true);
-                        self.connection.reauthorize_statements();
-                    }
-                    self.databases_to_clear = databases;
-                })
+                self.send_commit().inspect_err(|_| self.databases_to_clear = databases)
             }
             // Nothing may fail here, since another database may have stored the transaction.
             _ => Ok(()),
@@ -347,10 +328,8 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn end_read(&mut self) {
-        // An unfinished query keeps every database of the transaction locked, and these precede this one.
         for database in std::mem::take(&mut self.databases_to_clear) {
             self.connection.clear_database(&database);
-            self.connection_state.set_uncommitted_header(false);
         }
         self.is_header_read = false;
         self.snapshot_copy = None;

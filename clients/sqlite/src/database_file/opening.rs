@@ -16,6 +16,7 @@ use crate::{
     interface::Connection,
     options::{OpenOptions, get_cache_bytes},
     prefetch::SnapshotReader,
+    vacuum_output::is_vacuum_attachment,
 };
 
 /// How long an open waits for the server of a known database, which can be unavailable.
@@ -35,6 +36,9 @@ impl DatabaseFile {
             connection_state.set_credentials(credentials.clone());
         }
         connection_state.observe_local_files(connection);
+        let requires_main_file = !is_main
+            && !options.has_fixed_version()
+            && !connection.list_running_statements().any(|(sql, _)| is_vacuum_attachment(sql));
         let (process, name) = (Process::get_or_start(get_cache_bytes)?, options.name.clone());
         let mut file = Self {
             options,
@@ -51,7 +55,7 @@ impl DatabaseFile {
             is_name_confirmed: Arc::default(),
             has_confirmed_snapshot: false,
             has_checked_locking_mode: false,
-            requires_authorizer: false,
+            requires_main_file,
             is_header_read: false,
             has_prepared_pragma: false,
             commit_lsn: None,

@@ -7,7 +7,7 @@ use super::DatabaseFile;
 use crate::{
     error::{Error, Result},
     interface::get_last_error,
-    virtual_file::{PragmaResult, VirtualFile},
+    virtual_file::PragmaResult,
     write_prediction::starts_with_keyword,
 };
 
@@ -62,7 +62,6 @@ impl DatabaseFile {
                 if self.read_transaction.is_some()
                     && self.connection.is_preparing_unchecked_serialize() =>
             {
-                self.check_page_access()?;
                 self.inherit_credentials()?;
                 self.copy_snapshot_for_serialize()?;
             }

@@ -20,7 +20,6 @@ use std::{
 use pagestore_session::{Completion, PendingResult, WaitPolicy};
 
 use super::{
-    authorizer::{install_authorizer, take_pragma_observation},
     call_stack::has_caller,
     default_vfs::GUARDED_VFS_NAME,
     extension::is_shell_connection,
@@ -214,19 +213,19 @@ impl Connection {
         self.use_file(c"main", |_| Ok(())).unwrap_or(Ok(()))
     }
 
-    fn has_main_vfs(self, name: &CStr) -> bool {
-        // SAFETY: the name is NUL-terminated.
-        let vfs = unsafe { self.host.api.vfs_find()(name.as_ptr()) };
-        self.get_pointer(c"main", ffi::SQLITE_FCNTL_VFS_POINTER) == vfs
+    fn has_vfs(self, schema: &CStr, name: &CStr) -> bool {
+        let vfs: *mut ffi::Vfs = self.get_pointer(schema, ffi::SQLITE_FCNTL_VFS_POINTER);
+        // SAFETY: a VFS outlives its files, and its name is NUL-terminated.
+        unsafe { vfs.as_ref().is_some_and(|vfs| CStr::from_ptr(vfs.name) == name) }
     }
 
     pub(super) fn has_pagestore_vfs(self) -> bool {
-        self.has_main_vfs(VFS_NAME)
+        self.has_vfs(c"main", VFS_NAME)
     }
 
     /// Returns whether SQLite deletes the connection's super-journals through this library.
     pub fn reports_super_journal_deletion(self) -> bool {
-        self.has_pagestore_vfs() || self.has_main_vfs(GUARDED_VFS_NAME)
+        self.has_pagestore_vfs() || self.has_vfs(c"main", GUARDED_VFS_NAME)
     }
 
     /// Returns `None` unless `schema` names a file of this VFS.
@@ -285,7 +284,8 @@ impl Connection {
     fn is_temporary(self, schema: &CStr) -> bool {
         // SAFETY: the result is null or NUL-terminated.
         let path = unsafe { self.host.api.db_filename()(self.pointer, schema.as_ptr()).as_ref() };
-        path.is_none_or(|first_byte| *first_byte == 0)
+        // Older versions report a name for a database of that VFS.
+        path.is_none_or(|first_byte| *first_byte == 0) || self.has_vfs(schema, c"memdb")
     }
 
     /// Returns whether the open journal of the local database `schema` is a WAL.
@@ -300,31 +300,17 @@ impl Connection {
         }
     }
 
-    /// Returns false if the main database is in memory or temporary.
-    pub fn has_main_file(self) -> bool {
-        !self.is_temporary(c"main")
-    }
-
-    /// Returns whether a pragma can run without passing through the authorizer of this library.
-    pub fn lacks_authorizer(self) -> bool {
-        take_pragma_observation();
-        // While a schema is being loaded, SQLite calls no authorizer and refuses the schema name.
-        self.prepare_statement(c"PRAGMA main.locking_mode").result_code == ffi::SQLITE_OK
-            && !take_pragma_observation()
-    }
-
-    /// Returns whether the connection has the authorizer of this library.
-    pub fn has_own_authorizer(self) -> bool {
-        take_pragma_observation();
-        self.prepare_statement(c"PRAGMA main.locking_mode");
-        take_pragma_observation()
-    }
-
-    /// Makes each prepared statement pass the authorizer of this library again before its next run.
-    pub fn reauthorize_statements(self) {
-        if self.has_own_authorizer() {
-            // SAFETY: the calling thread is using the connection, which belongs to `host`.
-            unsafe { install_authorizer(self.host, self.pointer) };
+    /// Reports the pragmas without a schema name, which SQLite applies to all databases, but passes only
+    /// to the file of the main one. Returns false if that has no file.
+    pub fn observe_main_pragmas(self, observer: Weak<dyn LocalFileObserver>) -> bool {
+        let file = self.get_file(c"main");
+        // SAFETY: the file belongs to this connection. `observe_local_files` covers a durable one.
+        unsafe {
+            let is_open = !(*file).methods.is_null();
+            if is_open && self.is_temporary(c"main") {
+                observe_file(self, file, FileRole::Temporary, &observer);
+            }
+            is_open
         }
     }
 
@@ -337,13 +323,6 @@ impl Connection {
     pub fn is_loading_schema(self) -> bool {
         self.list_running_statements().next().is_none()
             && self.prepare_statement(c"PRAGMA main.locking_mode").result_code == ffi::SQLITE_ERROR
-    }
-
-    /// Makes SQLite call [`VirtualFile::check_page_access`] for this file.
-    pub fn report_page_accesses(self) {
-        if let Some(schema) = self.find_own_schema() {
-            self.query_pragma(schema, "mmap_size = 1");
-        }
     }
 
     fn is_write_locked(self, schema: &CStr) -> bool {

@@ -9,7 +9,6 @@ use parking_lot::Mutex;
 
 use super::{
     Connection,
-    authorizer::install_authorizer,
     default_vfs::guard_default_vfs,
     ffi,
     functions::register_functions,
@@ -63,10 +62,6 @@ unsafe extern "C" fn sqlite3_extension_init(
             host
         });
         register_functions(host, connection);
-        // The shell restricts statements with an authorizer only in safe mode, which refuses `.load`.
-        if host.is_shell && !Connection::new(host, connection).has_main_file() {
-            install_authorizer(host, connection);
-        }
     }
     ffi::SQLITE_OK_LOAD_PERMANENTLY
 }
@@ -106,9 +101,6 @@ unsafe extern "C" fn initialize_connection(
     host.run_callback(ffi::SQLITE_CANTOPEN, || unsafe {
         register_functions(host, pointer);
         let connection = Connection::new(host, pointer);
-        if !connection.has_main_file() {
-            install_authorizer(host, pointer);
-        }
         let Err(error) = open_main_database(connection) else { return Ok(ffi::SQLITE_OK) };
         host.report_error(&error, ffi::SQLITE_CANTOPEN);
         if !host.is_shell {

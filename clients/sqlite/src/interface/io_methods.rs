@@ -44,7 +44,7 @@ impl OpenFile {
     /// `file` must be valid for `'a`, and the calling thread must be using its connection.
     pub unsafe fn downcast<'a>(file: *mut ffi::File) -> Option<&'a Self> {
         // SAFETY: only `initialize_file` installs these methods.
-        unsafe { ptr::eq((*file).methods, get_io_methods()).then(|| &*file.cast()) }
+        unsafe { ptr::eq((*file).methods, &IO_METHODS).then(|| &*file.cast()) }
     }
 
     /// Returns `None` for a journal, and until SQLite has finished opening the file.
@@ -80,15 +80,8 @@ impl OpenFile {
 pub const FILE_STRUCT_SIZE: usize = size_of::<OpenFile>();
 
 /// Without shared memory, SQLite declines to enter WAL mode.
-static IO_METHODS: ffi::ExtendedIoMethods = ffi::ExtendedIoMethods {
-    base: BASE_METHODS,
-    shared_memory_functions: [None; 4],
-    fetch: Some(fetch_page),
-    unfetch: Some(release_page),
-};
-
-const BASE_METHODS: ffi::IoMethods = ffi::IoMethods {
-    version: 3,
+static IO_METHODS: ffi::IoMethods = ffi::IoMethods {
+    version: 1,
     close: close_file,
     read: read_file,
     write: write_file,
@@ -103,16 +96,12 @@ const BASE_METHODS: ffi::IoMethods = ffi::IoMethods {
     device_characteristics: get_device_characteristics,
 };
 
-fn get_io_methods() -> *const ffi::IoMethods {
-    ptr::from_ref(&IO_METHODS).cast()
-}
-
 /// # Safety
 ///
 /// `file` must point to [`FILE_STRUCT_SIZE`] writable bytes with the alignment of a pointer.
 pub unsafe fn initialize_file(file: *mut ffi::File, host: &'static Host, content: Content) {
     let open_file = OpenFile {
-        base: ffi::File { methods: get_io_methods() },
+        base: ffi::File { methods: &IO_METHODS },
         host,
         connection: Cell::new(ptr::null_mut()),
         busy_handler: Cell::new(None),
@@ -193,25 +182,6 @@ unsafe extern "C" fn read_file(
         missing.fill(0);
         Ok(if missing.is_empty() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
     })
-}
-
-/// With a nonzero `mmap_size`, SQLite calls this before it looks a page up in its cache. No page is
-/// mapped, so it then continues as usual.
-unsafe extern "C" fn fetch_page(
-    file: *mut ffi::File,
-    _offset: i64,
-    _length: c_int,
-    page: *mut *mut c_void,
-) -> c_int {
-    // SAFETY: SQLite passes a writable pointer.
-    unsafe { *page = ptr::null_mut() };
-    run_method(file, ffi::SQLITE_IOERR_READ, |file| {
-        file.check_page_access().map(|()| ffi::SQLITE_OK)
-    })
-}
-
-extern "C" fn release_page(_: *mut ffi::File, _offset: i64, _page: *mut c_void) -> c_int {
-    ffi::SQLITE_OK
 }
 
 unsafe extern "C" fn write_file(
@@ -295,19 +265,6 @@ unsafe extern "C" fn control_file(
             ffi::SQLITE_FCNTL_PDB => open_file.connection.set(*argument.cast()),
             ffi::SQLITE_FCNTL_VFSNAME => {
                 *argument.cast() = open_file.host.allocate_string("pagestore");
-            }
-            // The argument is the new limit. A file that is not open yet has no transaction.
-            ffi::SQLITE_FCNTL_MMAP_SIZE
-                if *argument.cast::<i64>() == 0
-                    && matches!(
-                        open_file.content.try_borrow().as_deref(),
-                        Ok(Content::Open(_))
-                    ) =>
-            {
-                return run_method(file, ffi::SQLITE_IOERR, |file| {
-                    file.restore_page_access_checks();
-                    Ok(ffi::SQLITE_NOTFOUND)
-                });
             }
             // The argument is the name of a super-journal, or null.
             ffi::SQLITE_FCNTL_SYNC => {

@@ -1,6 +1,5 @@
 //! The C interface, with every `unsafe` call into SQLite.
 
-mod authorizer;
 mod call_stack;
 mod connection;
 mod default_vfs;

@@ -109,7 +109,7 @@ fn begin_immediate_commits_beside_a_read_only_database() {
 #[test]
 fn a_failed_commit_also_rolls_back_a_database_in_memory() {
     let cluster = TestCluster::start(1);
-    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
+    let connection = open_pair(MEMORY_URI, &cluster.create_uri("first", ""));
     let sql = "BEGIN; INSERT INTO main.items VALUES (1); INSERT INTO other.items VALUES (1)";
     connection.execute_batch(sql).unwrap();
     cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
@@ -154,7 +154,7 @@ fn exclusive_locking_never_gives_an_attached_database_stale_rows() {
     let cluster = TestCluster::start(1);
     let uri = cluster.create_uri("first", "");
     let path = cluster.directory.path().join("local.db");
-    for main_uri in [path.to_str().unwrap(), ":memory:"] {
+    for main_uri in [path.to_str().unwrap(), MEMORY_URI] {
         let connection = open_pair(main_uri, &uri);
         query_value::<String>(&connection, "PRAGMA main.locking_mode = EXCLUSIVE");
         assert_eq!(count_rows(&connection), [0, 0]);
@@ -172,16 +172,17 @@ fn exclusive_locking_never_gives_an_attached_database_stale_rows() {
 }
 
 #[test]
-fn exclusive_locking_is_refused_in_a_transaction_without_a_main_file() {
+fn exclusive_locking_is_refused_in_a_transaction_with_a_main_database_in_memory() {
     let cluster = TestCluster::start(1);
-    for main_uri in [":memory:", "", "file:/main?vfs=memdb"] {
+    for main_uri in [MEMORY_URI, "file:/main?vfs=memdb"] {
         let connection = open_pair(main_uri, &cluster.create_uri("first", ""));
         connection.execute_batch("BEGIN; SELECT * FROM other.items").unwrap();
-        let result = connection.query_row("PRAGMA Locking_Mode = EXCLUSIVE", [], |_| Ok(()));
+        // SAFETY: the connection is open, and a null callback removes any authorizer.
+        unsafe { sqlite3_set_authorizer(connection.handle(), None, std::ptr::null_mut()) };
+        assert_failure(&connection, "PRAGMA Locking_Mode = EXCLUSIVE", SQLITE_ERROR);
         connection.execute_batch("COMMIT").unwrap();
         cluster.open_connection("first", "").execute_batch("INSERT INTO items VALUES (1)").unwrap();
-        assert_eq!(count_rows(&connection), [0, 1], "{main_uri:?}: {result:?}");
-        assert_last_error(&connection, "locking_mode EXCLUSIVE");
+        assert_eq!(count_rows(&connection), [0, 1], "{main_uri}");
     }
 }
 
@@ -218,31 +219,6 @@ fn exclusive_locking_is_noticed_after_a_refused_write_and_under_an_authorizer() 
 }
 
 #[test]
-fn a_connection_whose_pragmas_cannot_be_observed_is_refused() {
-    let cluster = TestCluster::start(1);
-    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
-    // SAFETY: the connection is open, and a null callback removes the authorizer.
-    unsafe { sqlite3_set_authorizer(connection.handle(), None, std::ptr::null_mut()) };
-    assert_failure(&connection, "SELECT * FROM other.items", SQLITE_IOERR_READ);
-    assert_last_error(&connection, "has no authorizer");
-}
-
-#[test]
-fn an_authorizer_that_is_replaced_in_a_transaction_gives_no_stale_rows() {
-    let cluster = TestCluster::start(1);
-    for main_uri in [":memory:", ""] {
-        let connection = open_pair(main_uri, &cluster.create_uri("first", ""));
-        connection.execute_batch("BEGIN; SELECT * FROM other.items").unwrap();
-        // SAFETY: the connection is open, and a null callback removes the authorizer.
-        unsafe { sqlite3_set_authorizer(connection.handle(), None, std::ptr::null_mut()) };
-        connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; COMMIT").unwrap();
-        cluster.open_connection("first", "").execute_batch("INSERT INTO items VALUES (1)").unwrap();
-        assert_failure(&connection, "SELECT * FROM other.items", SQLITE_IOERR_READ);
-        assert_last_error(&connection, "has no authorizer");
-    }
-}
-
-#[test]
 fn only_a_uri_that_names_the_vfs_creates_another_database() {
     let cluster = TestCluster::start(1);
     let connection = cluster.open_connection("first", "");
@@ -273,24 +249,6 @@ fn vacuum_into_fills_an_empty_file_that_the_application_has_open() {
 }
 
 #[test]
-fn a_replaced_authorizer_gives_no_stale_rows_after_a_reset_of_mmap_size() {
-    let cluster = TestCluster::start(1);
-    for sql in [
-        "PRAGMA mmap_size = 0; PRAGMA locking_mode = EXCLUSIVE; COMMIT",
-        "PRAGMA locking_mode = EXCLUSIVE; COMMIT; PRAGMA other.mmap_size = 0",
-    ] {
-        let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
-        connection.execute_batch("BEGIN; SELECT * FROM other.items").unwrap();
-        // SAFETY: the connection is open, and a null callback removes the authorizer.
-        unsafe { sqlite3_set_authorizer(connection.handle(), None, std::ptr::null_mut()) };
-        connection.execute_batch(sql).unwrap();
-        cluster.open_connection("first", "").execute_batch("INSERT INTO items VALUES (1)").unwrap();
-        assert_failure(&connection, "SELECT * FROM other.items", SQLITE_IOERR_READ);
-        assert_last_error(&connection, "has no authorizer");
-    }
-}
-
-#[test]
 fn a_second_copy_of_the_extension_leaves_the_first_in_use() {
     if run_in_child_process(&[]) {
         return;
@@ -304,34 +262,34 @@ fn a_second_copy_of_the_extension_leaves_the_first_in_use() {
         loader.load_extension_enable().unwrap();
         loader.load_extension(path, None::<&str>).unwrap();
     }
-    assert_eq!(count_rows(&open_pair(":memory:", &cluster.create_uri("first", ""))), [0, 0]);
+    assert_eq!(count_rows(&open_pair(MEMORY_URI, &cluster.create_uri("first", ""))), [0, 0]);
     let connection = cluster.open_connection("first", "");
     connection.execute_batch("INSERT INTO items VALUES (1)").unwrap();
     let lsn: i64 = query_value(&connection, "SELECT pagestore_lsn()");
     assert_eq!(lsn as u64, get_lsn(&connection));
 }
 
-/// A known issue: SQLite makes no call to the VFS for the first page.
 #[test]
-#[should_panic(expected = "user_version is stale")]
-fn an_authorizer_that_is_replaced_in_a_transaction_gives_no_stale_header() {
+fn a_main_database_without_a_file_attaches_only_a_fixed_version() {
     let cluster = TestCluster::start(1);
-    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
-    connection.execute_batch("BEGIN; SELECT * FROM other.items").unwrap();
-    // SAFETY: the connection is open, and a null callback removes the authorizer.
-    unsafe { sqlite3_set_authorizer(connection.handle(), None, std::ptr::null_mut()) };
-    connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE; COMMIT").unwrap();
-    cluster.open_connection("first", "").execute_batch("PRAGMA user_version = 1").unwrap();
-    let version = connection.query_row("PRAGMA other.user_version", [], |row| row.get::<_, i64>(0));
-    assert!(!matches!(version, Ok(0)), "user_version is stale");
+    for (name, main_uri) in [("first", ":memory:"), ("second", "")] {
+        let (connection, uri) = (Connection::open(main_uri).unwrap(), cluster.create_uri(name, ""));
+        connection
+            .execute_batch(&format!("CREATE TABLE items AS SELECT 1; VACUUM INTO '{uri}'"))
+            .unwrap();
+        assert_failure(&connection, &format!("ATTACH '{uri}' AS other"), SQLITE_IOERR_READ);
+        assert_last_error(&connection, MEMORY_URI);
+        connection.execute_batch(&format!("ATTACH '{uri}&immutable=1' AS other")).unwrap();
+        assert_eq!(count_rows(&connection), [1, 1]);
+    }
 }
 
 /// Opens a database in memory with `other`, a temporary table, and a later local database in `journal_mode`.
 fn open_with_later_database(cluster: &TestCluster, journal_mode: &str, store: &str) -> Connection {
-    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
+    let connection = open_pair(MEMORY_URI, &cluster.create_uri("first", ""));
     let sql = format!(
         "PRAGMA temp_store = {store}; CREATE TEMP TABLE staging AS SELECT zeroblob(5000000) AS value;
-         ATTACH '{}/{journal_mode}-{store}.db' AS local; PRAGMA local.journal_mode = {journal_mode};
+         ATTACH 'file:{}/{journal_mode}-{store}.db?vfs=unix' AS local; PRAGMA local.journal_mode = {journal_mode};
          CREATE TABLE local.notes(text)",
         cluster.directory.path().display()
     );
@@ -377,7 +335,7 @@ fn open_with_empty_main_database(cluster: &TestCluster, main_uri: &str) -> Conne
     let connection = Connection::open(main_uri).unwrap();
     let sql = format!(
         "ATTACH '{}' AS other; CREATE TABLE IF NOT EXISTS other.items(value); SELECT * FROM temp.sqlite_schema;
-         ATTACH '{}/local.db' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE IF NOT EXISTS local.notes(text)",
+         ATTACH 'file:{}/local.db?vfs=unix' AS local; PRAGMA local.journal_mode = WAL; CREATE TABLE IF NOT EXISTS local.notes(text)",
         cluster.create_uri("first", ""),
         cluster.directory.path().display()
     );
@@ -388,7 +346,7 @@ fn open_with_empty_main_database(cluster: &TestCluster, main_uri: &str) -> Conne
 #[test]
 fn an_empty_temporary_database_gets_no_commit_refused() {
     let cluster = TestCluster::start(1);
-    for main_uri in [":memory:", ""] {
+    for main_uri in [MEMORY_URI, "file:/empty-main?vfs=memdb"] {
         let connection = open_with_empty_main_database(&cluster, main_uri);
         connection
             .execute_batch("BEGIN IMMEDIATE; INSERT INTO other.items VALUES (1); COMMIT")
@@ -399,12 +357,9 @@ fn an_empty_temporary_database_gets_no_commit_refused() {
 #[test]
 fn a_failed_commit_keeps_no_first_table_of_a_temporary_database() {
     let cluster = TestCluster::start(1);
-    for (main_uri, schema, page_size) in [
-        (":memory:", "main", 4096),
-        (":memory:", "main", 1024),
-        ("", "main", 4096),
-        ("", "temp", 4096),
-    ] {
+    for (main_uri, schema, page_size) in
+        [(MEMORY_URI, "main", 4096), (MEMORY_URI, "main", 1024), (MEMORY_URI, "temp", 4096)]
+    {
         let connection = open_with_empty_main_database(&cluster, main_uri);
         connection.execute_batch(&format!("PRAGMA main.page_size = {page_size}")).unwrap();
         let sql = format!(
@@ -427,7 +382,7 @@ fn a_failed_commit_keeps_no_first_table_of_a_temporary_database() {
 #[test]
 fn a_failed_commit_keeps_what_another_connection_has_written_to_a_shared_database_in_memory() {
     let cluster = TestCluster::start(1);
-    let main_uri = "file:shared-main?mode=memory&cache=shared";
+    let main_uri = "file:/shared-main?vfs=memdb";
     let connection = open_with_empty_main_database(&cluster, main_uri);
     connection.execute_batch("BEGIN IMMEDIATE; INSERT INTO other.items VALUES (1)").unwrap();
     cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
@@ -442,57 +397,12 @@ fn a_failed_commit_keeps_what_another_connection_has_written_to_a_shared_databas
     assert_eq!(query_value::<i64>(&other, "SELECT count(*) FROM sqlite_schema"), 1);
 }
 
-/// Fails a commit that has created the first table of `main_uri`, while a query of `queried_table` is
-/// unfinished. `check_state` runs before the end of that query.
-fn fail_commit_beside_query(main_uri: &str, queried_table: &str, check_state: fn(&Connection)) {
-    let cluster = TestCluster::start(1);
-    let connection = open_with_empty_main_database(&cluster, main_uri);
-    let sql = "BEGIN IMMEDIATE; CREATE TABLE main.staging AS SELECT 1; PRAGMA user_version = 1;
-         INSERT INTO items VALUES (1)";
-    connection.execute_batch(sql).unwrap();
-    let mut query = connection.prepare(&format!("SELECT * FROM {queried_table}")).unwrap();
-    let mut rows = query.query([]).unwrap();
-    rows.next().unwrap().unwrap();
-    cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
-    assert_failure(&connection, "COMMIT", SQLITE_IOERR_LOCK);
-    check_state(&connection);
-    drop(rows);
-    let table_count: i64 = query_value(&connection, "SELECT count(*) FROM main.sqlite_schema");
-    assert_eq!(table_count, 0, "the new table has committed");
-    connection.busy_timeout(Duration::from_secs(120)).unwrap();
-    connection.execute_batch(&format!("{}; COMMIT", sql.replace(" IMMEDIATE", ""))).unwrap();
-    assert_integrity(&connection);
-}
-
-#[test]
-fn a_failed_commit_keeps_no_first_table_of_a_temporary_database_beside_an_unfinished_query() {
-    for main_uri in [":memory:", ""] {
-        for table in ["other.items", "main.staging", "local.sqlite_schema"] {
-            fail_commit_beside_query(main_uri, table, |connection| {
-                assert_failure(connection, "SELECT * FROM main.staging", SQLITE_IOERR_LOCK);
-            });
-        }
-    }
-}
-
-#[test]
-fn a_failed_commit_restores_the_header_of_a_new_temporary_database_before_a_query_ends() {
-    fail_commit_beside_query(":memory:", "other.items", |connection| {
-        let version = connection.query_row("PRAGMA user_version", [], |row| row.get::<_, i64>(0));
-        assert!(!matches!(version, Ok(1)), "user_version has committed");
-    });
-}
-
 #[test]
 fn a_prepared_pragma_reads_no_header_of_a_failed_commit_beside_an_unfinished_query() {
     let cluster = TestCluster::start(1);
     let main_path = format!("{}/main.db", cluster.directory.path().display());
     Connection::open(&main_path).unwrap().execute_batch("PRAGMA journal_mode = WAL").unwrap();
-    for (main_uri, schema, expected_code) in [
-        (":memory:", "main", SQLITE_IOERR_LOCK),
-        ("", "temp", SQLITE_IOERR_LOCK),
-        (main_path.as_str(), "temp", SQLITE_IOERR_COMMIT_ATOMIC),
-    ] {
+    for (main_uri, schema) in [(MEMORY_URI, "main"), (MEMORY_URI, "temp"), (&main_path, "temp")] {
         let connection = open_with_empty_main_database(&cluster, main_uri);
         let pragma = format!("PRAGMA {schema}.application_id");
         let sql = format!("BEGIN IMMEDIATE; {pragma} = 1; INSERT INTO other.items VALUES (1)");
@@ -502,7 +412,7 @@ fn a_prepared_pragma_reads_no_header_of_a_failed_commit_beside_an_unfinished_que
         let mut rows = query.query([]).unwrap();
         rows.next().unwrap().unwrap();
         cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
-        assert_failure(&connection, "COMMIT", expected_code);
+        assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
         let value = (connection.prepare_cached(&pragma))
             .and_then(|mut statement| statement.query_row([], |row| row.get::<_, i64>(0)));
         assert!(!matches!(value, Ok(1)), "application_id has committed with {main_uri:?}");
@@ -517,10 +427,12 @@ fn a_prepared_pragma_reads_no_header_of_a_failed_commit_beside_an_unfinished_que
 #[should_panic(expected = "the commit is refused")]
 fn a_changed_database_in_memory_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
     let cluster = TestCluster::start(1);
-    let connection = open_pair(":memory:", &cluster.create_uri("first", ""));
+    let connection = open_pair(MEMORY_URI, &cluster.create_uri("first", ""));
     let path = cluster.directory.path().join("local.db");
     Connection::open(&path).unwrap().execute_batch("CREATE TABLE notes(text)").unwrap();
-    connection.execute_batch(&format!("ATTACH '{}' AS local", path.display())).unwrap();
+    connection
+        .execute_batch(&format!("ATTACH 'file:{}?vfs=unix' AS local", path.display()))
+        .unwrap();
     set_pragma_denial(&connection);
     let sql =
         "BEGIN IMMEDIATE; INSERT INTO main.items VALUES (1); INSERT INTO other.items VALUES (1)";

@@ -160,7 +160,7 @@ fn a_refused_commit_of_an_attached_database_rolls_back_a_temporary_table() {
     cluster.open_connection("items", "").execute_batch("CREATE TABLE items(value)").unwrap();
     let update = LimitsUpdate { max_size_bytes: Some(Some(100_000)), ..Default::default() };
     cluster.runtime.block_on(cluster.open_database("items").update_limits(update)).unwrap();
-    let connection = Connection::open_in_memory().unwrap();
+    let connection = Connection::open(MEMORY_URI).unwrap();
     let sql = format!(
         "PRAGMA temp_store = FILE; ATTACH '{}' AS other; CREATE TEMP TABLE staging AS {};
          BEGIN; INSERT INTO items SELECT * FROM staging; DELETE FROM staging",

@@ -106,7 +106,7 @@ fn a_transaction_that_writes_several_databases_is_refused() {
 #[test]
 fn several_databases_are_refused_without_a_super_journal_too() {
     let cluster = TestCluster::start(1);
-    let connection = Connection::open_in_memory().unwrap();
+    let connection = Connection::open(MEMORY_URI).unwrap();
     for name in ["first", "second"] {
         let uri = cluster.create_uri(name, "");
         let sql = format!("ATTACH '{uri}' AS {name}; CREATE TABLE {name}.items(value)");

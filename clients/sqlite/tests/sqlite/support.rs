@@ -21,6 +21,9 @@ use rusqlite::{Connection, types::FromSql};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
+/// A main database in memory to which pagestore databases can be attached.
+pub const MEMORY_URI: &str = "file:main?vfs=memdb";
+
 /// A cluster that the test has started.
 pub struct TestCluster {
     pub processes: LocalCluster,
