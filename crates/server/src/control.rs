@@ -17,7 +17,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    state::{ATTACH_TIMEOUT, ServerState, get_wait_timeout},
+    settings::get_wait_timeout,
+    state::{ATTACH_TIMEOUT, ServerState},
     token_lifetime::acquire_token_permit,
 };
 

@@ -10,7 +10,6 @@ use pagestore_storage::{AttachMode, Attachment, StorageEngine};
 use pagestore_types::{ApiError, DatabaseId};
 use tokio::{sync::watch, time::timeout};
 
-pub(crate) use crate::settings::get_wait_timeout;
 use crate::{
     ServerSettings,
     admission::FrontEndResources,

@@ -13,9 +13,8 @@ mod turn;
 pub(crate) use self::{
     buffer_account::BufferAccount,
     poll_quota::PollQuota,
-    read_queue::{DurableRead, QueueSummary, ReadQueue},
+    read_queue::{QueuedRead, ReadQueue, ReadStage},
     resources::FrontEndResources,
-    shedding::LoadShedder,
     turn::{
         Bottleneck, INPUT_QUANTUM_BYTES, MAX_FIRST_TURN_DURATION, MIN_TURN_COST,
         PAGES_PER_CLOCK_READ, Turn,

@@ -1,103 +1,232 @@
-//! A queue of reads in which the databases of one connection are served round robin.
+//! The queue of the reads that wait for the reactor or the disk. It orders them and refuses the excess.
+//!
+//! Each stage serves its databases round robin, and a database's reads in order. A database's reads in
+//! both stages count toward its overload. The queue is generic over its entries, and takes no lock.
+//!
+//! Invariants:
+//! - The `order` of a stage lists exactly the databases that have a read in it, once each.
+//! - Each entry of `databases` has a read in some stage.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, time::Duration};
 
-use pagestore_protocol::{ReadRequest, RequestId};
-use pagestore_storage::Attachment;
 use pagestore_types::DatabaseId;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-/// The fetch of a page holds a future, an index block and a disk buffer, however small the page is.
-const MIN_PAGE_FETCH_BYTES: usize = 8 << 10;
+use super::shedding::{LoadShedder, QueueSummary};
 
-/// A read whose `request.lsn` is durable in `attachment`.
-pub(crate) struct DurableRead {
-    pub request_id: RequestId,
-    pub arrival_time: Instant,
-    /// When it became ready for its lookup, by the clock of the connection's load shedder.
-    pub queue_entry_time: Instant,
-    pub request: ReadRequest,
-    pub attachment: Arc<Attachment>,
-}
-
-impl DurableRead {
-    pub fn get_response_bytes(&self) -> usize {
-        self.request.pages.len() * self.attachment.get_page_size().as_usize()
-    }
-
-    pub fn get_fetch_bytes(&self) -> usize {
-        self.get_response_bytes().max(self.request.pages.len() * MIN_PAGE_FETCH_BYTES)
-    }
-}
-
-/// The queued reads of one database, of which there is at least one.
+/// What a queued read waits for.
 #[derive(Clone, Copy)]
-pub(crate) struct QueueSummary {
-    pub database_id: DatabaseId,
-    pub read_count: usize,
-    pub oldest_entry_time: Instant,
+pub(crate) enum ReadStage {
+    /// Reactor time, to look its pages up in memory.
+    Lookup,
+    /// Its turn to fetch the missing pages.
+    Fetch,
 }
 
-impl QueueSummary {
-    /// Returns `None` if none of `queues` has a read of `database_id`.
-    #[inline]
-    pub fn from_queues<const N: usize>(
-        database_id: DatabaseId,
-        queues: [&ReadQueue; N],
-    ) -> Option<Self> {
-        let queues = queues.map(|queue| queue.queues.get(&database_id));
-        let queues = queues.iter().flatten();
-        let oldest_entry_time = queues.clone().map(|reads| reads[0].queue_entry_time).min()?;
-        let read_count = queues.map(|reads| reads.len()).sum();
-        Some(Self { database_id, read_count, oldest_entry_time })
-    }
+impl ReadStage {
+    pub const ALL: &[Self] = &[Self::Lookup, Self::Fetch];
 }
 
-/// Invariant: `order` lists each key of `queues` once, and none of `queues` is empty.
+pub(crate) trait QueuedRead {
+    fn get_database_id(&self) -> DatabaseId;
+    /// Returns when it entered its first stage, by [`ReadQueue::get_queue_time`].
+    fn get_entry_time(&self) -> Instant;
+    fn get_retained_bytes(&self) -> usize;
+}
+
 #[derive(Default)]
-pub(crate) struct ReadQueue {
-    queues: FxHashMap<DatabaseId, VecDeque<DurableRead>>,
+struct StageState {
     order: VecDeque<DatabaseId>,
     read_count: usize,
-    page_count: usize,
+    retained_bytes: usize,
 }
 
-impl ReadQueue {
-    pub fn count_reads(&self) -> usize {
-        self.read_count
+/// The arrays are indexed by [`ReadStage`].
+pub(crate) struct ReadQueue<Read> {
+    databases: FxHashMap<DatabaseId, [VecDeque<Read>; 2]>,
+    stages: [StageState; 2],
+    shedder: LoadShedder,
+}
+
+impl<Read: QueuedRead> ReadQueue<Read> {
+    pub fn new(queue_timeout: Duration) -> Self {
+        let (databases, stages) = Default::default();
+        Self { databases, stages, shedder: LoadShedder::new(queue_timeout) }
     }
 
-    pub fn get_retained_bytes(&self) -> usize {
-        self.read_count * size_of::<DurableRead>() + self.page_count * size_of::<u64>()
+    /// `blocked_time` is the time since the previous turn in which no response could be sent.
+    #[inline]
+    pub fn start_turn(&mut self, now: Instant, blocked_time: Duration) {
+        self.shedder.blocked_time += blocked_time;
+        self.shedder.remove_expired_queues(now);
     }
 
-    pub fn push_read(&mut self, read: DurableRead) {
-        let queue = self.queues.entry(read.request.database_id).or_default();
-        if queue.is_empty() {
-            self.order.push_back(read.request.database_id);
-        }
-        self.read_count += 1;
-        self.page_count += read.request.pages.len();
-        queue.push_back(read);
-    }
-
-    pub fn peek_read(&self) -> Option<&DurableRead> {
-        self.queues.get(self.order.front()?)?.front()
+    /// Converts `now` to the clock of the queue, which stops while no response can be sent.
+    #[inline]
+    pub fn get_queue_time(&self, now: Instant) -> Instant {
+        self.shedder.get_queue_time(now)
     }
 
     #[inline]
-    pub fn pop_read(&mut self) -> Option<DurableRead> {
-        let database_id = self.order.pop_front()?;
-        let queue = self.queues.get_mut(&database_id)?;
-        let read = queue.pop_front()?;
-        if queue.is_empty() {
-            self.queues.remove(&database_id);
-        } else {
-            self.order.push_back(database_id);
+    pub fn count_reads(&self, stage: ReadStage) -> usize {
+        self.stages[stage as usize].read_count
+    }
+
+    #[inline]
+    pub fn get_retained_bytes(&self, stage: ReadStage) -> usize {
+        self.stages[stage as usize].retained_bytes
+    }
+
+    pub fn push_read(&mut self, stage: ReadStage, read: Read) {
+        let (database_id, state) = (read.get_database_id(), &mut self.stages[stage as usize]);
+        let reads = &mut self.databases.entry(database_id).or_default()[stage as usize];
+        if reads.is_empty() {
+            state.order.push_back(database_id);
         }
-        self.read_count -= 1;
-        self.page_count -= read.request.pages.len();
+        state.read_count += 1;
+        state.retained_bytes += read.get_retained_bytes();
+        reads.push_back(read);
+    }
+
+    #[inline]
+    pub fn peek_read(&self, stage: ReadStage) -> Option<&Read> {
+        self.databases.get(self.stages[stage as usize].order.front()?)?[stage as usize].front()
+    }
+
+    #[inline]
+    pub fn pop_read(&mut self, stage: ReadStage) -> Option<Read> {
+        let state = &mut self.stages[stage as usize];
+        let database_id = state.order.pop_front()?;
+        let reads = self.databases.get_mut(&database_id)?;
+        let read = reads[stage as usize].pop_front()?;
+        if !reads[stage as usize].is_empty() {
+            state.order.push_back(database_id);
+        } else if reads.iter().all(VecDeque::is_empty) {
+            self.databases.remove(&database_id);
+        } else {
+            reads[stage as usize].shrink_to_fit();
+        }
+        state.read_count -= 1;
+        state.retained_bytes -= read.get_retained_bytes();
         Some(read)
+    }
+
+    /// Returns whether a read is refused that would wait behind those of its database in `stages`.
+    #[inline]
+    pub fn refuses_new_read(
+        &mut self,
+        database_id: DatabaseId,
+        stages: &[ReadStage],
+        now: Instant,
+    ) -> bool {
+        let summary = self.summarize_reads(database_id, stages);
+        summary.is_some_and(|summary| self.shedder.refuses_new_read(summary, now))
+    }
+
+    /// Returns whether the read that [`Self::pop_read`] returns next is refused.
+    pub fn refuses_next_read(&mut self, stage: ReadStage, now: Instant) -> bool {
+        let Some(read) = self.peek_read(stage) else { return false };
+        let entry_time = read.get_entry_time();
+        let summary = self.summarize_reads(read.get_database_id(), ReadStage::ALL);
+        summary.is_some_and(|summary| self.shedder.refuses_queued_read(summary, entry_time, now))
+    }
+
+    /// Records that `read` is answered or starts its fetch.
+    pub fn record_service(&mut self, read: &Read, now: Instant) {
+        self.shedder.record_service(read.get_database_id(), read.get_entry_time(), now);
+    }
+
+    pub fn is_overloaded(&self, database_id: DatabaseId) -> bool {
+        self.shedder.is_overloaded(database_id)
+    }
+
+    /// Returns `None` if the database has no read in `stages`.
+    #[inline]
+    fn summarize_reads(
+        &self,
+        database_id: DatabaseId,
+        stages: &[ReadStage],
+    ) -> Option<QueueSummary> {
+        let reads = self.databases.get(&database_id)?;
+        let queues = stages.iter().map(|&stage| &reads[stage as usize]);
+        let oldest_entry_time =
+            queues.clone().filter_map(VecDeque::front).map(Read::get_entry_time).min()?;
+        Some(QueueSummary {
+            database_id,
+            read_count: queues.map(VecDeque::len).sum(),
+            oldest_entry_time,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{ReadStage::*, *};
+
+    const QUEUE_TIMEOUT: Duration = Duration::from_millis(20);
+
+    struct TestRead {
+        database_id: DatabaseId,
+        index: usize,
+        entry_time: Instant,
+    }
+
+    impl QueuedRead for TestRead {
+        fn get_database_id(&self) -> DatabaseId {
+            self.database_id
+        }
+
+        fn get_entry_time(&self) -> Instant {
+            self.entry_time
+        }
+
+        fn get_retained_bytes(&self) -> usize {
+            10
+        }
+    }
+
+    fn create_queue(reads: &[(ReadStage, DatabaseId)], entry_time: Instant) -> ReadQueue<TestRead> {
+        let mut queue = ReadQueue::new(QUEUE_TIMEOUT);
+        for (index, &(stage, database_id)) in reads.iter().enumerate() {
+            queue.push_read(stage, TestRead { database_id, index, entry_time });
+        }
+        queue
+    }
+
+    #[test]
+    fn each_stage_serves_its_databases_round_robin() {
+        let reads = [(Lookup, 1), (Lookup, 1), (Fetch, 1), (Lookup, 2), (Fetch, 1), (Fetch, 3)];
+        let mut queue =
+            create_queue(&reads.map(|(stage, id)| (stage, DatabaseId(id))), Instant::now());
+        for (stage, expected) in [(Lookup, [0, 3, 1]), (Fetch, [2, 5, 4])] {
+            assert_eq!((queue.count_reads(stage), queue.get_retained_bytes(stage)), (3, 30));
+            let indexes = std::iter::from_fn(|| queue.pop_read(stage)).map(|read| read.index);
+            assert_eq!(Vec::from_iter(indexes), expected);
+            assert_eq!((queue.count_reads(stage), queue.get_retained_bytes(stage)), (0, 0));
+        }
+        assert!(queue.databases.is_empty());
+    }
+
+    #[test]
+    fn both_stages_count_toward_an_overload_but_blocked_time_does_not() {
+        let (id, start_time, interval) =
+            (DatabaseId(1), Instant::now(), Duration::from_millis(100));
+        for (fetch_count, blocked_time, expected) in
+            [(20, Duration::ZERO, true), (0, Duration::ZERO, false), (20, interval, false)]
+        {
+            let reads = [vec![(Lookup, id); 20], vec![(Fetch, id); fetch_count]].concat();
+            let mut queue = create_queue(&reads, start_time);
+            let refusals = Vec::from_iter((1..=10).map(|turn_number| {
+                let now = start_time + turn_number * interval;
+                queue.start_turn(now, blocked_time);
+                queue.refuses_next_read(Lookup, now)
+            }));
+            assert_eq!(
+                [refusals[0], refusals[9]],
+                [false, expected],
+                "{fetch_count}, {blocked_time:?}"
+            );
+        }
     }
 }

@@ -1,4 +1,4 @@
-//! Decides when the queued reads of a connection are refused.
+//! Decides when queued reads are refused.
 //!
 //! A database has a *standing queue* while many of its reads wait and the oldest has waited for half of
 //! the queue timeout. That alone may be a burst, or the backlog of a pause, which drains by itself. The
@@ -14,8 +14,6 @@ use pagestore_types::DatabaseId;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::read_queue::QueueSummary;
-
 /// A client with no more reads of a database in flight limits its own rate, as a scan does.
 const MAX_SHALLOW_READ_COUNT: usize = 32;
 /// The backlog after a pause of the server, its host or the client drains sooner than this.
@@ -26,7 +24,15 @@ const RECOVERY_DURATION: Duration = Duration::from_millis(200);
 /// a step of 1 would make the limit oscillate between nothing and twice its right value.
 const LENGTH_LIMIT_STEP: f32 = 0.25;
 
-pub(crate) struct LoadShedder {
+/// The queued reads of one database, of which there is at least one.
+#[derive(Clone, Copy)]
+pub(super) struct QueueSummary {
+    pub database_id: DatabaseId,
+    pub read_count: usize,
+    pub oldest_entry_time: Instant,
+}
+
+pub(super) struct LoadShedder {
     queue_timeout: Duration,
     /// The total time for which the socket has accepted no output.
     pub blocked_time: Duration,

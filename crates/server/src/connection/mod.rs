@@ -22,11 +22,8 @@ mod attachment_cache;
 mod commit_assembly;
 mod dispatch;
 mod large_frames;
-mod lookups;
 mod metered_stream;
-mod page_fetch;
 mod reads;
-mod refusals;
 mod timeouts;
 mod waits;
 mod writes;
@@ -52,17 +49,13 @@ use tokio_util::task::AbortOnDropHandle;
 use self::{
     attachment_cache::AttachmentCache,
     commit_assembly::CommitAssembler,
-    lookups::Lookups,
     metered_stream::MeteredStream,
     reads::{ReadEvent, ReadState},
     timeouts::ActivityMonitor,
     writes::{WriteEvent, WriteState},
 };
 use crate::{
-    admission::{
-        BufferAccount, INPUT_QUANTUM_BYTES, LoadShedder, MAX_FIRST_TURN_DURATION, MIN_TURN_COST,
-        Turn,
-    },
+    admission::{BufferAccount, INPUT_QUANTUM_BYTES, MAX_FIRST_TURN_DURATION, MIN_TURN_COST, Turn},
     membership::OutputGate,
     metrics::ReactorMetrics,
     reactor::ConnectionLoad,
@@ -78,8 +71,6 @@ const READ_REQUEST_COST_BYTES: usize = 512;
 const OTHER_REQUEST_COST_BYTES: usize = 1024;
 /// Receiving and validating a byte of records takes this many times as long as sending one of a page.
 const RECORD_COST_FACTOR: usize = 4;
-/// The cost of advancing the fetch of one page: starting its I/O, or decoding what has arrived.
-const PAGE_POLL_COST_BYTES: usize = 8 << 10;
 
 /// The result of a future in [`Connection::pending`].
 enum Event {
@@ -116,8 +107,6 @@ struct Connection {
     pending: FuturesUnordered<BoxFuture<'static, Event>>,
     attachments: AttachmentCache,
     reads: ReadState,
-    lookups: Lookups,
-    shedder: LoadShedder,
     writes: WriteState,
     assembler: CommitAssembler,
     activity: ActivityMonitor,
@@ -176,9 +165,7 @@ impl Connection {
             output_gate: OutputGate::default(),
             pending: FuturesUnordered::new(),
             attachments: AttachmentCache::new(connection.principal),
-            reads: ReadState::default(),
-            lookups: Lookups::default(),
-            shedder: LoadShedder::new(server.settings.read_queue_timeout),
+            reads: ReadState::new(server.settings.read_queue_timeout),
             writes: WriteState::default(),
             assembler: CommitAssembler::default(),
             activity: ActivityMonitor::new(server.settings.idle_timeout),
@@ -265,16 +252,12 @@ impl Connection {
         waiter_count: Option<usize>,
     ) -> Result<TurnOutcome, ApiError> {
         self.turn = Turn::start(waiter_count);
-        if let Some(block_time) = self.output_block_time {
-            self.shedder.blocked_time += self.turn.start_time - block_time;
-        }
+        let blocked_time = self.output_block_time.map(|time| self.turn.start_time - time);
+        self.reads.start_turn(&self.turn, blocked_time.unwrap_or_default());
         let free_bytes = self.buffer_account.update_allowance();
         self.input.set_max_read_bytes(free_bytes.min(MAX_READ_BYTES));
-        self.shedder.remove_expired_queues(self.turn.start_time);
         // The responses of a whole quantum, and the refusals beside them, fit in one write.
         self.stream.reset_quota(self.turn.quantum_bytes + INPUT_QUANTUM_BYTES / 2);
-        self.reads.has_unpolled_fetches = self.reads.poll_quota.has_deferred_poll();
-        self.reads.poll_quota.reset(self.turn.quantum_bytes / PAGE_POLL_COST_BYTES);
         let accepts_input = self.output.get_queued_bytes() < self.turn.quantum_bytes;
         // Earlier requests go first, so that a stream of new ones cannot starve them.
         self.start_queued_fetches();
@@ -300,14 +283,12 @@ impl Connection {
         self.buffer_account.set_usage(self.get_retained_bytes());
         self.poll_timeouts(context)?;
         let is_input_closed = input_state == Poll::Ready(ControlFlow::Break(()));
-        if is_input_closed && output_state.is_ready() && self.lookups.count_reads() == 0 {
+        if is_input_closed && output_state.is_ready() && self.reads.count_lookups() == 0 {
             return Ok(TurnOutcome::Closed);
         }
-        let has_queued_work = input_state.is_ready()
-            || self.reads.can_start_fetch()
-            || self.lookups.count_reads() > 0;
+        let has_queued_work = input_state.is_ready() || self.reads.has_runnable_read();
         let has_backlog = self.stream.has_deferred_io()
-            || self.reads.poll_quota.has_deferred_poll()
+            || self.reads.has_deferred_fetch()
             || (output_state.is_ready() && has_queued_work);
         self.output_block_time = (output_state.is_pending() && !has_backlog).then_some(turn_end);
         Ok(match self.load.record_turn(self.turn.start_time, turn_end) {
@@ -365,10 +346,7 @@ impl Connection {
     }
 
     fn count_requests_in_flight(&self) -> usize {
-        self.pending.len()
-            + self.reads.count_queued_reads()
-            + self.lookups.count_reads()
-            + self.writes.count_queued_writes()
+        self.pending.len() + self.reads.count_queued_reads() + self.writes.count_queued_writes()
     }
 
     /// Returns the memory that only this connection accounts for.
@@ -376,7 +354,6 @@ impl Connection {
         self.input.get_allocated_bytes()
             + self.output.get_queued_bytes()
             + self.reads.get_retained_bytes()
-            + self.lookups.get_retained_bytes()
             + self.writes.get_retained_bytes()
     }
 

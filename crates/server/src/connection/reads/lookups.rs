@@ -5,39 +5,23 @@
 
 use pagestore_types::ApiError;
 
-use super::{Connection, READ_REQUEST_COST_BYTES, page_fetch::PageList};
-use crate::admission::{DurableRead, PAGES_PER_CLOCK_READ, ReadQueue};
-
-#[derive(Default)]
-pub(super) struct Lookups {
-    pub queue: ReadQueue,
-    /// The read whose lookup has begun, with its pages so far.
-    current: Option<Box<(DurableRead, PageList)>>,
-}
-
-impl Lookups {
-    #[inline]
-    pub fn count_reads(&self) -> usize {
-        self.queue.count_reads() + usize::from(self.current.is_some())
-    }
-
-    pub fn get_retained_bytes(&self) -> usize {
-        let current_bytes = self.current.as_ref().map_or(0, |it| it.0.get_response_bytes());
-        self.queue.get_retained_bytes() + current_bytes
-    }
-}
+use super::{DurableRead, page_fetch::PageList};
+use crate::{
+    admission::{PAGES_PER_CLOCK_READ, ReadStage::Lookup},
+    connection::{Connection, READ_REQUEST_COST_BYTES},
+};
 
 impl Connection {
     pub(super) fn queue_lookup(&mut self, read: DurableRead) -> Result<(), ApiError> {
-        self.reserve_queue_entry(self.lookups.queue.get_retained_bytes())?;
-        self.lookups.queue.push_read(read);
+        self.reserve_queue_entry(self.reads.queue.get_retained_bytes(Lookup))?;
+        self.reads.queue.push_read(Lookup, read);
         Ok(())
     }
 
     #[inline]
-    pub(super) fn continue_lookups(&mut self) {
-        while self.lookups.count_reads() > 0 && self.has_quantum_left() {
-            let current = self.lookups.current.take().map(|current| *current);
+    pub(in crate::connection) fn continue_lookups(&mut self) {
+        while self.reads.count_lookups() > 0 && self.has_quantum_left() {
+            let current = self.reads.partial_lookup.take().map(|current| *current);
             if let Some((read, pages)) = current.or_else(|| self.start_next_lookup()) {
                 self.continue_lookup(read, pages);
             }
@@ -46,10 +30,8 @@ impl Connection {
 
     /// Returns `None` if the next read is refused.
     fn start_next_lookup(&mut self) -> Option<(DurableRead, PageList)> {
-        let next_read = self.lookups.queue.peek_read()?;
-        let is_refused =
-            self.refuses_queued_read(next_read.request.database_id, next_read.queue_entry_time);
-        let read = self.lookups.queue.pop_read()?;
+        let is_refused = self.reads.queue.refuses_next_read(Lookup, self.turn.start_time);
+        let read = self.reads.queue.pop_read(Lookup)?;
         self.turn.response_cost_bytes += READ_REQUEST_COST_BYTES;
         if is_refused {
             self.refuse_excess_read(read.request_id);
@@ -68,7 +50,7 @@ impl Connection {
         pages.reserve_exact(read.request.pages.len() - pages.len());
         while let Some(&page) = read.request.pages.get(pages.len()) {
             if pages.len() >= PAGES_PER_CLOCK_READ && !self.has_quantum_left() {
-                self.lookups.current = Some(Box::new((read, pages)));
+                self.reads.partial_lookup = Some(Box::new((read, pages)));
                 return;
             }
             match read.attachment.try_read_page(page, read.request.lsn) {
@@ -82,8 +64,8 @@ impl Connection {
             self.turn.record_lookups(1);
         }
         // A cached read says nothing about the queue for the disk.
-        if !self.reads.is_window_full {
-            self.record_service(&read);
+        if !self.reads.window.is_full {
+            self.reads.queue.record_service(&read, self.turn.start_time);
         }
         self.send_pages(&read, &pages);
         self.turn.response_cost_bytes += read.get_response_bytes();

@@ -10,14 +10,14 @@ use crate::admission::Bottleneck;
 impl Connection {
     pub(super) fn refuse_excess_read(&mut self, request_id: RequestId) {
         let bottleneck =
-            if self.reads.is_window_full { Bottleneck::Disk } else { Bottleneck::Reactor };
+            if self.reads.window.is_full { Bottleneck::Disk } else { Bottleneck::Reactor };
         let refusal = &self.server.reactors[self.reactor_index].read_refusals[bottleneck as usize];
         self.output.push_encoded_error(request_id, &refusal.error);
         self.turn.refusal_counts[bottleneck as usize] += 1;
     }
 
     #[inline]
-    pub(super) fn record_refusals(&self) {
+    pub(in crate::connection) fn record_refusals(&self) {
         for (index, count) in self.turn.refusal_counts.into_iter().enumerate() {
             if count > 0 {
                 let refusal = &self.server.reactors[self.reactor_index].read_refusals[index];

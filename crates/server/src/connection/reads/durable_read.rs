@@ -1,0 +1,91 @@
+//! A read at a durable LSN, and the wait for its attachment and LSN that precedes it.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use pagestore_protocol::{ReadRequest, RequestId};
+use pagestore_storage::Attachment;
+use pagestore_types::{ApiError, DatabaseId};
+use tokio::time::Instant;
+
+use crate::{admission::QueuedRead, settings::get_wait_timeout};
+
+/// The fetch of a page holds a future, an index block and a disk buffer, however small the page is.
+const MIN_PAGE_FETCH_BYTES: usize = 8 << 10;
+
+/// A read whose `request.lsn` is durable in `attachment`.
+pub(in crate::connection) struct DurableRead {
+    pub request_id: RequestId,
+    pub arrival_time: Instant,
+    /// When it became ready for its lookup, by the clock of the read queue.
+    pub queue_entry_time: Instant,
+    pub request: ReadRequest,
+    pub attachment: Arc<Attachment>,
+}
+
+impl DurableRead {
+    pub fn get_response_bytes(&self) -> usize {
+        self.request.pages.len() * self.attachment.get_page_size().as_usize()
+    }
+
+    pub fn get_fetch_bytes(&self) -> usize {
+        self.get_response_bytes().max(self.request.pages.len() * MIN_PAGE_FETCH_BYTES)
+    }
+}
+
+impl QueuedRead for DurableRead {
+    fn get_database_id(&self) -> DatabaseId {
+        self.request.database_id
+    }
+
+    fn get_entry_time(&self) -> Instant {
+        self.queue_entry_time
+    }
+
+    fn get_retained_bytes(&self) -> usize {
+        size_of::<Self>() + size_of_val(&self.request.pages[..])
+    }
+}
+
+pub(super) enum ReadSource {
+    Attachment(Arc<Attachment>),
+    /// The database has no active attachment yet.
+    Attach(BoxFuture<'static, Result<Arc<Attachment>, ApiError>>),
+}
+
+impl ReadSource {
+    pub fn get_heap_bytes(&self) -> usize {
+        match self {
+            Self::Attachment(_) => 0,
+            Self::Attach(future) => size_of_val(&**future),
+        }
+    }
+}
+
+pub(super) async fn wait_until_durable(
+    source: ReadSource,
+    request_id: RequestId,
+    arrival_time: Instant,
+    mut request: ReadRequest,
+) -> Result<DurableRead, ApiError> {
+    let mut timeout = get_wait_timeout(request.timeout_ms);
+    let attachment = match source {
+        ReadSource::Attachment(attachment) => attachment,
+        ReadSource::Attach(attach) => {
+            let attachment = attach.await?;
+            timeout = timeout.saturating_sub(arrival_time.elapsed());
+            attachment
+        }
+    };
+    request.lsn = attachment
+        .wait_for_lsn(&request.pages, request.lsn, request.not_modified_since, timeout)
+        .await?;
+    attachment.charge_reads(request.pages.len())?;
+    Ok(DurableRead {
+        request_id,
+        arrival_time,
+        queue_entry_time: arrival_time,
+        request,
+        attachment,
+    })
+}
