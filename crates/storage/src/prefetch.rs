@@ -8,7 +8,6 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagestore_layer_store::{FileMap, FileServices, Layer, LayerStore, Priority};
-use pagestore_layers::LayerHandle;
 use pagestore_manifest::{
     LayerCatalog, LayerDescriptor, LayerId, ManifestError, Ownership, read_manifest,
 };
@@ -79,12 +78,11 @@ impl Attachment {
             self.flush().await?;
         }
         let map = self.view.load_map()?;
-        let min_access_s = self.store.disk_cache.get_clock_s().saturating_sub(HOT_PERIOD_S);
-        let is_cached = |layer: &&Arc<Layer>| {
-            layer.is_local() || self.store.block_cache.has_file(layer.get_cache_id())
-        };
-        let (mut current_layers, mut history_layers): (Vec<_>, _) =
-            map.iter_files().filter(is_cached).partition(|layer| !is_below_image(&map, layer));
+        let min_access_s = self.store.get_clock_s().saturating_sub(HOT_PERIOD_S);
+        let (mut current_layers, mut history_layers): (Vec<_>, _) = map
+            .iter_files()
+            .filter(|layer| layer.is_cached())
+            .partition(|layer| !is_below_image(&map, layer));
         // A read that finds its page in the cache accesses no layer.
         let is_being_read = self.store.get_page_reads_per_s() > 0.0;
         current_layers.retain(|layer| is_being_read || layer.get_last_access_s() >= min_access_s);
@@ -132,7 +130,7 @@ pub(crate) async fn prefetch_layers(
     }
     // A deletion that cannot reach this server waits for this timeout, so it covers every step.
     let start_time = tokio::time::Instant::now();
-    let bucket = files.remote.get_bucket(Priority::Prefetch);
+    let bucket = files.get_bucket(Priority::Prefetch);
     let read_catalog = async {
         let stored = read_manifest(bucket, database_id).await?;
         let manifest = stored.map(|it| it.manifest).filter(|it| it.ownership != Ownership::Deleted);

@@ -11,7 +11,9 @@ use syn::{Item, UseTree, visit::Visit};
 
 const CHECKED_CRATES: &[&str] = &[
     "bucket", // One directory of `crates/` per line.
-    "server", "storage",
+    "layer-store",
+    "server",
+    "storage",
 ];
 
 type ItemPath = Vec<String>;

@@ -85,7 +85,7 @@ impl StorageEngine {
             }
             let mut manifest = stored.manifest.clone();
             manifest.ownership = Ownership::Released { successor: successor.clone() };
-            let bucket = self.files.remote.get_bucket(Priority::Foreground);
+            let bucket = self.files.get_bucket(Priority::Foreground);
             if let CasOutcome::Written(_) = replace_manifest(bucket, &stored, manifest).await? {
                 return Ok(true);
             }
@@ -110,16 +110,16 @@ impl StorageEngine {
         let takeover = &self.takeover;
         let ensure_owner_stopped =
             |owner, log_id| takeover.ensure_owner_stopped(database_id, owner, log_id);
-        let bucket = self.files.remote.get_bucket(Priority::Foreground);
+        let bucket = self.files.get_bucket(Priority::Foreground);
         write_tombstone(bucket, database_id, ensure_owner_stopped).await?;
         self.attachments.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
-        self.files.disk_cache.remove_spare_directory(database_id).await;
+        self.files.remove_spare_directory(database_id).await;
         Ok(())
     }
 
     /// Removes the objects of a purged database without branches, except its tombstone.
     pub async fn purge(&self, database_id: DatabaseId) -> Result<()> {
-        let bucket = self.files.remote.get_bucket(Priority::Compaction).clone();
+        let bucket = self.files.get_bucket(Priority::Compaction).clone();
         let purge = async move {
             let stored = read_manifest(&bucket, database_id).await?;
             if !stored.is_some_and(|stored| {

@@ -38,20 +38,19 @@ pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
 
 async fn manage_disk(files: &FileServices) {
     loop {
-        files.disk_cache.free_space().await;
+        files.free_disk_space().await;
         sleep(SCAN_INTERVAL / 4).await;
     }
 }
 
 /// Removes the spare directories of databases that were deleted through another server.
 async fn remove_deleted_spares(engine: &StorageEngine) {
-    let disk_cache = &engine.files.disk_cache;
     loop {
-        for database_id in disk_cache.select_spares_to_check(MAX_SPARE_CHECKS_PER_SCAN) {
+        for database_id in engine.files.select_spares_to_check(MAX_SPARE_CHECKS_PER_SCAN) {
             let result =
                 engine.takeover.read_live_manifest(database_id, Priority::Foreground).await;
             if result.is_err_and(|error| error.code == ErrorCode::DatabaseNotFound) {
-                disk_cache.remove_spare_directory(database_id).await;
+                engine.files.remove_spare_directory(database_id).await;
             }
         }
         sleep(SCAN_INTERVAL).await;
@@ -59,14 +58,10 @@ async fn remove_deleted_spares(engine: &StorageEngine) {
 }
 
 async fn manage_memory(engine: &StorageEngine) {
-    let FileServices { config, memory, block_cache, disk_cache, .. } = &*engine.files;
+    let FileServices { config, memory, .. } = &*engine.files;
     let start_time = Instant::now();
     loop {
-        block_cache.set_clock(start_time.elapsed());
-        disk_cache.set_clock_s(start_time.elapsed().as_secs() as u32);
-        disk_cache
-            .delayed_layers
-            .start_due_writes(disk_cache.get_clock_s(), memory.get_buffer_cache_bytes(config));
+        engine.files.advance_clock(start_time.elapsed());
         let unflushed_bytes = memory.unflushed.get_usage();
         engine.scheduler.set_backlog(
             WorkClass::Flush,
@@ -106,7 +101,7 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
     loop {
         start_flushes(engine).await;
         // A change of either concerns the idle attachments too.
-        let format_level = engine.files.remote.get_bucket(Priority::Foreground).get_format_level();
+        let format_level = engine.files.get_bucket(Priority::Foreground).get_format_level();
         let settings = (**engine.attachments.default_limits.load(), format_level);
         engine.check_attachments(checked_settings.replace(settings) != Some(settings)).await;
         engine.recover_failed_databases();

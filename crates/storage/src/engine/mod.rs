@@ -176,7 +176,7 @@ impl StorageEngine {
         let (scheduler, attach_limit) = (Scheduler::default(), compute_attach_limit(&bucket));
         let process = Process::new(environment, log.get_id(), foreground.clone(), background);
         let files = FileServices::new(config, &scheduler, process, disk, bucket, background_bucket);
-        files.disk_cache.scan_directories().await.map_err(|error| {
+        files.scan_directories().await.map_err(|error| {
             ApiError::unavailable(format!("cannot read the local cache directory: {error}"))
         })?;
         let attachments = Arc::new(AttachmentServices::new(
@@ -415,16 +415,13 @@ impl StorageEngine {
 
     /// Returns the memory that caches, commits and jobs occupy.
     pub fn get_used_memory_bytes(&self) -> u64 {
-        self.files.block_cache.get_used_bytes() + self.files.memory.get_borrowed_bytes()
+        self.files.get_used_memory_bytes()
     }
 
     /// Allows up to `count` open files beyond `max_open_file_count`, and at most twice that number.
     pub fn set_extra_descriptor_count(&self, count: usize) {
         let base_count = self.files.config.max_open_file_count;
-        self.files
-            .disk_cache
-            .open_files
-            .set_capacity((base_count + count.min(2 * base_count)) as u64);
+        self.files.set_max_open_file_count(base_count + count.min(2 * base_count));
     }
 
     /// Makes the cache smaller than its share by `byte_count`, for a process that is near its limit.
@@ -434,13 +431,8 @@ impl StorageEngine {
 
     /// Gives the cache the memory that all other uses leave, and evicts what exceeds it.
     pub async fn resize_cache(&self) {
-        let FileServices { memory, block_cache, disk_cache, .. } = &*self.files;
-        let metadata_bytes = disk_cache.block_files.get_memory_bytes()
-            + self.files.memory.attachments.get_usage()
-            + self.registry.lock().get_deferred_maintenance_bytes();
-        block_cache
-            .set_capacity(memory.update_cache_capacity().saturating_sub(metadata_bytes))
-            .await;
+        let registry_bytes = self.registry.lock().get_deferred_maintenance_bytes();
+        self.files.resize_block_cache(registry_bytes).await;
     }
 
     /// Returns the memory that the next checkpoint of the commit log will allocate.
@@ -450,18 +442,14 @@ impl StorageEngine {
 
     /// Returns the keys of up to `max_count` layer objects that are corrupt or missing.
     pub fn list_damaged_objects(&self, max_count: usize) -> Vec<String> {
-        self.files.remote.damaged_keys.lock().iter().take(max_count).cloned().collect()
+        self.files.list_damaged_objects(max_count)
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {
-        let FileServices { memory, block_cache, disk_cache, counters, .. } = &*self.files;
         EngineStatistics {
             attachment_count: self.attachments.active_count.load(Ordering::Relaxed),
             layer_count: self.registry.lock().layer_count,
-            unflushed_bytes: memory.unflushed.get_usage() + memory.large_commits.get_usage(),
-            cache_bytes: block_cache.get_used_bytes() + memory.new_files.get_usage(),
-            local_disk_bytes: disk_cache.get_used_bytes(),
-            ..counters.take_snapshot()
+            ..self.files.get_statistics()
         }
     }
 }

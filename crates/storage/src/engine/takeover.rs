@@ -91,7 +91,7 @@ impl Takeover {
         server: ServerAddress,
     ) -> Self {
         let background_recovery =
-            recovery.with_bucket(files.remote.get_bucket(Priority::Handover).clone());
+            recovery.with_bucket(files.get_bucket(Priority::Handover).clone());
         Self {
             files,
             attachments,
@@ -123,7 +123,7 @@ impl Takeover {
         database_id: DatabaseId,
         priority: Priority,
     ) -> Result<StoredManifest> {
-        let bucket = self.files.remote.get_bucket(priority);
+        let bucket = self.files.get_bucket(priority);
         let known_version =
             self.attachments.failures.manifest_versions.lock().get(&database_id).copied();
         let stored = read_existing_manifest(bucket, database_id).await?;
@@ -156,7 +156,7 @@ impl Takeover {
     ) -> Result<Arc<Attachment>> {
         let mut suspect_version = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let bucket = self.files.remote.get_bucket(priority);
+            let bucket = self.files.get_bucket(priority);
             let listing = async move { Ok(bucket.list(&get_layer_prefix(database_id)).await?) }
                 .boxed()
                 .shared();
@@ -190,7 +190,7 @@ impl Takeover {
             store.dispose_of_directory(true).await;
             // No CAS has named these layers. If a late release has won, no sweep would find them.
             let unused_keys = std::mem::take(&mut store.objects.lock().deletable_keys);
-            self.files.remote.get_bucket(priority).delete(&unused_keys).await?;
+            self.files.get_bucket(priority).delete(&unused_keys).await?;
             let error = match error {
                 AttemptError::Conflict => continue,
                 AttemptError::Failed(error) => error,
@@ -219,7 +219,7 @@ impl Takeover {
         mode: AttachMode,
         priority: Priority,
     ) -> Result<Arc<Attachment>, AttemptError> {
-        let bucket = self.files.remote.get_bucket(priority);
+        let bucket = self.files.get_bucket(priority);
         let previous = &current.manifest;
         let load_catalog = async { Ok(LayerCatalog::load(bucket, previous).await?) };
         let (catalog, reader) =

@@ -132,7 +132,7 @@ impl Backpressure {
     fn compute_long_step_rate(&self, read_depth: usize) -> Option<f64> {
         let (config, start_s) = (&self.store.config, self.step_start_s.load(Relaxed));
         let max_read_depth = config.compaction.get_max_read_depth();
-        let duration_s = self.store.disk_cache.get_clock_s().saturating_sub(start_s + LONG_STEP_S);
+        let duration_s = self.store.get_clock_s().saturating_sub(start_s + LONG_STEP_S);
         let is_paced = read_depth as f64 > PACING_START * max_read_depth as f64;
         (start_s > 0 && duration_s > 0 && is_paced).then(|| {
             let run_count = self.get_stop_depth().saturating_sub(read_depth).max(1) as u64;
@@ -171,7 +171,7 @@ impl Backpressure {
     }
 
     pub(crate) fn start_compaction_step(&self) {
-        self.step_start_s.store(self.store.disk_cache.get_clock_s().max(1), Relaxed);
+        self.step_start_s.store(self.store.get_clock_s().max(1), Relaxed);
     }
 
     pub(crate) fn end_compaction_step(&self) {

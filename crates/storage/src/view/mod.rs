@@ -188,7 +188,7 @@ impl DatabaseView {
             for layer in
                 map.memory_layers.iter().filter(|layer| layer.start_lsn < manifest.flushed.lsn)
             {
-                self.store.block_cache.set_layer_retired(layer.id, true);
+                self.store.retire_memory_layer(layer.id);
             }
             map.set_flushed(manifest.flushed);
             map.oldest_lsn = manifest.oldest_lsn;

@@ -56,7 +56,7 @@ impl LoadState {
     }
 
     #[inline]
-    pub fn is_cold(&self) -> bool {
+    pub(crate) fn is_cold(&self) -> bool {
         self.is_cold.load(Relaxed)
     }
 }

@@ -6,6 +6,9 @@
 //! - The local directory has a name that is never reused. A system call that was already blocked
 //!   at that time can therefore not affect a later attachment.
 
+mod manifest_copy;
+pub(crate) mod sweep_schedule;
+
 use std::{
     collections::{BTreeSet, VecDeque},
     ops::Deref,
@@ -22,28 +25,25 @@ use pagestore_layers::{DELTA_BYTES_PER_IMAGE_BYTE, PageVersion};
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
 use pagestore_manifest::{LayerId, ObjectName};
 use pagestore_platform::{Disk, DiskCaller, OperationGuard};
-use pagestore_scheduler::{Consumer, Scheduler};
+use pagestore_scheduler::{Consumer, Permit, Resource};
 use pagestore_types::{ApiError, DatabaseId, Generation, PageSize, envelope::FormatLevel};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{
-    DiskCache, FileMap, Layer, RemoteStorage, sweep_schedule::SweepSchedule,
-    write_behind::MAX_DELAY_S,
-};
+use self::sweep_schedule::SweepSchedule;
 use crate::{
-    Result, StorageConfig,
-    activity::{Activity, CheckQueue},
-    cache::{BlockCache, VersionEntry},
-    memory_pool::MemoryPool,
-    process::{Priority, Process},
-    statistics::Counters,
+    Result,
+    activity::Activity,
+    cache::VersionEntry,
+    disk_cache::{DiskCache, delayed_layers::MAX_DELAY_S, evictable_layer::EvictableLayer},
+    process::Priority,
+    services::FileServices,
 };
 
 /// The names of the tasks that store objects.
 pub const FLUSH_TASK: &str = "flush";
 pub const COMPACTION_TASK: &str = "compaction";
-pub(super) const UPLOAD_TASK: &str = "upload";
+pub(crate) const UPLOAD_TASK: &str = "upload";
 
 const GATE_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -91,40 +91,6 @@ impl DiskCaller for DiskOperation {
     }
 }
 
-/// What the layer files of all databases share: the cache hierarchy and the memory behind it.
-pub struct FileServices {
-    pub config: StorageConfig,
-    pub process: Process,
-    pub counters: Counters,
-    pub memory: MemoryPool,
-    pub block_cache: BlockCache,
-    pub disk_cache: DiskCache,
-    pub remote: RemoteStorage,
-    pub check_queue: CheckQueue,
-}
-
-impl FileServices {
-    pub fn new(
-        config: StorageConfig,
-        scheduler: &Scheduler,
-        process: Process,
-        disk: Arc<dyn Disk>,
-        foreground_bucket: Bucket,
-        background_bucket: Bucket,
-    ) -> Arc<Self> {
-        Arc::new(Self {
-            process,
-            counters: Counters::default(),
-            memory: MemoryPool::new(&config, scheduler),
-            block_cache: BlockCache::new(&config),
-            disk_cache: DiskCache::new(&config, disk),
-            remote: RemoteStorage::new(&config, scheduler, foreground_bucket, background_bucket),
-            check_queue: CheckQueue::default(),
-            config,
-        })
-    }
-}
-
 /// Stops the tasks and operations of a store that no attachment owns, if its user is cancelled.
 pub struct CancelGuard<'a>(Option<&'a LayerStore>);
 
@@ -157,12 +123,12 @@ pub struct LayerStore {
     /// The root of the cancellation tree.
     pub scope: TaskScope,
     pub activity: Activity,
-    pub directory: PathBuf,
-    pub has_directory: AtomicBool,
+    pub(crate) directory: PathBuf,
+    pub(crate) has_directory: AtomicBool,
     /// Held by disk operations alone, each until its last system call has returned.
     directory_gate: Gate,
     pub objects: Mutex<ObjectTracker>,
-    pub(super) has_generation_copy: AtomicBool,
+    pub(crate) has_generation_copy: AtomicBool,
     /// The sequence of the id under which the versions of pages are cached.
     version_cache_sequence: AtomicU64,
     /// The bits of the mean number of reads per second of one page.
@@ -170,9 +136,9 @@ pub struct LayerStore {
     /// The bits of the rate at which compaction is expected to read each page for an image.
     images_per_s: AtomicU32,
     /// Until this clock value, new layers are expected to be superseded soon.
-    pub(super) short_lifetime_end_s: AtomicU32,
+    pub(crate) short_lifetime_end_s: AtomicU32,
     /// The layers that were superseded last, whose local files new layers may overwrite.
-    pub(super) superseded_layers: Mutex<VecDeque<Weak<Layer>>>,
+    pub(crate) superseded_layers: Mutex<VecDeque<Weak<dyn EvictableLayer>>>,
     handle: RevocableHandle<Arc<FileServices>>,
 }
 
@@ -255,6 +221,11 @@ impl LayerStore {
         self.block_cache.set_layer_retired(LayerId { log_id, sequence }, true);
     }
 
+    /// Makes the cached pages of a memory layer that has been flushed preferred victims.
+    pub fn retire_memory_layer(&self, layer_id: LayerId) {
+        self.block_cache.set_layer_retired(layer_id, true);
+    }
+
     pub fn get_page_reads_per_s(&self) -> f32 {
         f32::from_bits(self.page_reads_per_s.load(Ordering::Relaxed))
     }
@@ -283,7 +254,7 @@ impl LayerStore {
             .then(|| images_per_s + self.get_page_reads_per_s() * mean_run_count)
     }
 
-    pub(super) fn has_short_lived_layers(&self) -> bool {
+    pub(crate) fn has_short_lived_layers(&self) -> bool {
         self.disk_cache.get_clock_s() < self.short_lifetime_end_s.load(Ordering::Relaxed)
     }
 
@@ -392,8 +363,8 @@ impl LayerStore {
         outcome.map_err(|failure| ApiError::unavailable(failure.to_string()))
     }
 
-    /// Returns whether objects may remain that a manifest with the files of `map` does not list.
-    pub fn may_leave_objects(&self, map: &FileMap) -> bool {
+    /// Returns whether objects may remain that a manifest with `layer_count` layers does not list.
+    pub fn may_leave_objects(&self, layer_count: usize) -> bool {
         let is_writing = |(holder, _): &(&str, usize)| {
             [FLUSH_TASK, COMPACTION_TASK, UPLOAD_TASK].contains(holder)
         };
@@ -401,7 +372,7 @@ impl LayerStore {
         objects.needs_cleanup()
             || objects.sweeps.has_early_sweep()
             || objects.has_unfinished_update
-            || objects.live_ids.len() != map.iter_files().len()
+            || objects.live_ids.len() != layer_count
             || self.scope.get_gate().list_holders().iter().any(is_writing)
     }
 
@@ -435,6 +406,20 @@ impl LayerStore {
         } else {
             // A call that is blocked in the kernel can still create the directory, or a file in it.
             disk_cache.defer_removal(path, self.directory_gate.clone());
+        }
+    }
+
+    /// Waits for a permit. A client's read is refused in an overload, and other work waits.
+    pub(crate) async fn acquire_for_read(
+        &self,
+        resource: &Resource,
+        priority: Priority,
+        cost: u64,
+    ) -> Result<Permit> {
+        let consumer = self.get_consumer(priority);
+        match priority {
+            Priority::Foreground => Ok(resource.acquire_unless_overloaded(consumer, cost).await?),
+            _ => Ok(resource.acquire(consumer, cost).await),
         }
     }
 }

@@ -20,11 +20,11 @@ pub struct RemoteStorage {
     /// Concurrent reads of layers.
     pub reads: Resource,
     /// Fetches of blocks that continue after their caller has been dropped.
-    pub(super) abandoned_fetches: Resource,
+    pub(crate) abandoned_fetches: Resource,
     /// The layer objects of attached databases that are corrupt or missing.
     pub damaged_keys: Mutex<BTreeSet<String>>,
     /// When the next search for orphans may start.
-    pub(super) next_sweep_time: Mutex<Instant>,
+    pub(crate) next_sweep_time: Mutex<Instant>,
 }
 
 impl RemoteStorage {

@@ -6,6 +6,13 @@
 //! - A layer counts as listed from before the first CAS that names it, because a CAS that failed
 //!   may still take effect.
 
+mod block_file;
+mod fetch;
+mod load;
+mod local_file;
+mod shared_window;
+mod write_behind;
+
 use std::sync::{
     Arc, OnceLock,
     atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering},
@@ -15,15 +22,20 @@ use arc_swap::ArcSwapOption;
 use pagestore_layers::{Block, BlockAddress, FileContent, LayerHandle, LayerIdentity, Summary};
 use pagestore_manifest::{LayerDescriptor, LayerId};
 
-use super::{
-    LayerStore,
-    block_file::BlockFile,
-    load::LoadState,
-    local_file::LocalFile,
-    shared_window::SharedWindows,
-    write_behind::{LayerBuffer, MAX_DELAY_S},
+use self::{
+    block_file::BlockFile, load::LoadState, local_file::LocalFile, shared_window::SharedWindows,
+    write_behind::LayerBuffer,
 };
-use crate::{byte_budget::Reservation, cache::CachedLayer, process::Priority};
+use crate::{
+    byte_budget::Reservation,
+    cache::CachedLayer,
+    disk_cache::{
+        delayed_layers::MAX_DELAY_S,
+        evictable_layer::{EvictableLayer, UnusedFile},
+    },
+    process::Priority,
+    store::LayerStore,
+};
 
 /// A superseded layer is obsolete once it has not been read for half as long as it was current, and
 /// at least for this long.
@@ -31,29 +43,31 @@ const MIN_OBSOLETE_IDLE_S: u32 = 3;
 const MAX_SUPERSEDED_LAYER_COUNT: usize = 256;
 const NO_SEQUENCE: u64 = u64::MAX;
 
+pub type FileMap = pagestore_layers::LayerMap<Layer>;
+
 pub struct Layer {
     pub descriptor: LayerDescriptor,
     summary: OnceLock<(Arc<Summary>, Reservation)>,
     is_summary_pinned: AtomicBool,
     /// The sequence of the id that [`Self::discard_cached_blocks`] has allocated, or [`NO_SEQUENCE`].
     cache_sequence: AtomicU64,
-    pub store: Arc<LayerStore>,
-    pub(super) buffer: ArcSwapOption<LayerBuffer>,
-    pub(super) local_file: ArcSwapOption<LocalFile>,
-    pub(super) block_file: ArcSwapOption<BlockFile>,
-    pub(super) load_state: LoadState,
+    pub(crate) store: Arc<LayerStore>,
+    buffer: ArcSwapOption<LayerBuffer>,
+    local_file: ArcSwapOption<LocalFile>,
+    block_file: ArcSwapOption<BlockFile>,
+    load_state: LoadState,
     /// Held while a read fetches the whole of a small object, so that it is read once.
-    pub(super) download_lock: tokio::sync::Mutex<()>,
-    pub(super) shared_windows: SharedWindows,
+    download_lock: tokio::sync::Mutex<()>,
+    shared_windows: SharedWindows,
     /// The reads from object storage since the layer last had a local file.
-    pub(super) remote_read_count: AtomicU32,
+    remote_read_count: AtomicU32,
     /// The clock when `remote_read_count` last started from 1.
-    pub(super) remote_read_start_s: AtomicU32,
+    remote_read_start_s: AtomicU32,
     last_access_s: AtomicU32,
     is_listed: AtomicBool,
     is_damaged: AtomicBool,
     /// The clock when this handle was made.
-    pub(super) creation_s: u32,
+    creation_s: u32,
     /// For how long the layer was current before an image covered all its pages, if one has.
     lifetime_s: OnceLock<u32>,
 }
@@ -154,6 +168,11 @@ impl Layer {
         self.local_file.load().is_some() || self.buffer.load().is_some()
     }
 
+    /// Returns whether the local disk or the block cache has the layer.
+    pub fn is_cached(&self) -> bool {
+        self.is_local() || self.store.block_cache.has_file(self.get_cache_id())
+    }
+
     /// Records that only reads of history need this layer from now on.
     pub fn mark_as_superseded(self: &Arc<Self>) {
         let (store, clock_s) = (&self.store, self.store.disk_cache.get_clock_s());
@@ -163,7 +182,7 @@ impl Layer {
         self.retire_cached_blocks();
         let mut layers = store.superseded_layers.lock();
         layers.truncate(MAX_SUPERSEDED_LAYER_COUNT - 1);
-        layers.push_front(Arc::downgrade(self));
+        layers.push_front(Arc::<Self>::downgrade(self));
     }
 
     /// Makes the cached blocks of this layer preferred victims, unless other databases may share them.
@@ -175,14 +194,14 @@ impl Layer {
 
     /// Offers the blocks of the whole file to the cache. A corrupt block is reported to the read
     /// that needs it.
-    pub(super) fn fill_block_cache(&self, content: &FileContent) {
+    fn fill_block_cache(&self, content: &FileContent) {
         let store = &self.store;
         let has_version =
             |page| store.find_version_entry(page).reaches_lsn(self.descriptor.end_lsn);
         _ = store.block_cache.insert_file(self, content, store.get_page_reads_per_s(), has_version);
     }
 
-    pub(super) fn cache_block(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) {
+    pub(crate) fn cache_block(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) {
         let store = &self.store;
         store.block_cache.insert(
             self.get_cache_id(),
@@ -193,20 +212,13 @@ impl Layer {
         );
     }
 
-    /// Returns whether the layer is history that nobody is reading.
-    pub fn is_obsolete(&self, clock_s: u32) -> bool {
-        self.lifetime_s.get().is_some_and(|lifetime_s| {
-            clock_s >= self.get_last_access_s() + (lifetime_s / 2).max(MIN_OBSOLETE_IDLE_S)
-        })
-    }
-
     pub fn get_last_access_s(&self) -> u32 {
         self.last_access_s.load(Ordering::Relaxed)
     }
 
     /// Writes at most once per second, so that readers on many cores share the cache line.
     #[inline]
-    pub fn record_access(&self, clock_s: u32) {
+    pub(crate) fn record_access(&self, clock_s: u32) {
         if self.get_last_access_s() != clock_s {
             self.last_access_s.store(clock_s, Ordering::Relaxed);
         }
@@ -214,7 +226,7 @@ impl Layer {
 
     /// If `block` is the summary, keeps it for the life of the handle while the budget lasts.
     #[inline]
-    pub fn pin_summary(&self, block: &Block) {
+    pub(crate) fn pin_summary(&self, block: &Block) {
         if let Block::Summary(summary) = block
             && let Some(reservation) = self.store.block_cache.reserve_pinned_bytes(block)
         {
@@ -236,18 +248,53 @@ impl Layer {
         }
     }
 
-    pub(super) fn take_local_file(&self) -> Option<Arc<LocalFile>> {
+    fn take_local_file(&self) -> Option<Arc<LocalFile>> {
         let file = self.local_file.swap(None)?;
         self.store.counters.evicted_layers.add(1);
         self.remote_read_count.store(0, Ordering::Relaxed);
         Some(file)
     }
+}
 
-    /// Evicts the layer in a task of its own attachment, so that a stuck one delays no other.
-    pub fn start_eviction(self: Arc<Self>) {
+impl EvictableLayer for Layer {
+    fn get_byte_count(&self) -> u64 {
+        self.descriptor.byte_count
+    }
+
+    fn get_creation_s(&self) -> u32 {
+        self.creation_s
+    }
+
+    fn get_last_access_s(&self) -> u32 {
+        Layer::get_last_access_s(self)
+    }
+
+    fn is_obsolete(&self, clock_s: u32) -> bool {
+        self.lifetime_s.get().is_some_and(|lifetime_s| {
+            clock_s >= self.get_last_access_s() + (lifetime_s / 2).max(MIN_OBSOLETE_IDLE_S)
+        })
+    }
+
+    fn start_eviction(self: Arc<Self>) {
         let store = self.store.clone();
         let eviction = async move { self.evict().await };
         let _ = store.spawn(&store.scope, Priority::Flush, "eviction", eviction);
+    }
+
+    fn has_local_file(&self) -> bool {
+        self.local_file.load().is_some()
+    }
+
+    fn take_unused_file(&self) -> Option<UnusedFile> {
+        Some(Box::new(Arc::into_inner(self.take_local_file()?)?))
+    }
+
+    fn drop_block_file(&self) {
+        self.block_file.store(None);
+    }
+
+    fn end_write_delay(self: Arc<Self>) {
+        self.start_write();
     }
 }
 

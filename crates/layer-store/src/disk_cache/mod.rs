@@ -7,6 +7,11 @@
 //! - A spare directory belongs to no attachment. Whoever takes it from the map owns it.
 //! - The removal of a directory is repeated until it succeeds after the last call of its attachment.
 
+pub(crate) mod block_files;
+pub(crate) mod copy_usage;
+pub(crate) mod delayed_layers;
+pub(crate) mod evictable_layer;
+
 use std::{
     cmp::Reverse,
     collections::BTreeMap,
@@ -31,10 +36,10 @@ use quick_cache::{
 use rustc_hash::FxBuildHasher;
 use tokio::time::{Instant, timeout};
 
-use super::{
-    block_file::BlockFileServices,
+use self::{
+    block_files::BlockFileServices,
     copy_usage::{Candidate, CopyUsage, VictimEstimate},
-    write_behind::DelayedLayers,
+    delayed_layers::DelayedLayers,
 };
 use crate::{
     StorageConfig,
@@ -42,7 +47,7 @@ use crate::{
 };
 
 const ROOT_DIRECTORY: &str = "attachments";
-pub(super) const FILE_BLOCK_BYTES: u64 = 4096;
+pub(crate) const FILE_BLOCK_BYTES: u64 = 4096;
 /// How long a writer waits for eviction before it does without a local copy.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a shutdown waits for the disk to remove or list its directory.
@@ -64,11 +69,11 @@ pub struct SpareDirectory {
 }
 
 pub struct DiskCache {
-    pub(super) disk: Arc<dyn Disk>,
+    pub(crate) disk: Arc<dyn Disk>,
     limit_bytes: u64,
     budget: Arc<ByteBudget>,
     /// The layers whose download is queued or in progress.
-    pub(super) pending_downloads: Arc<ByteBudget>,
+    pub(crate) pending_downloads: Arc<ByteBudget>,
     /// Keyed by the id of the local copy.
     copies: Mutex<BTreeMap<u64, Arc<CopyUsage>>>,
     pub delayed_layers: DelayedLayers,
@@ -141,7 +146,7 @@ impl DiskCache {
     }
 
     /// Housekeeping updates the estimate only while it is in use.
-    pub(super) fn get_victim_estimate(&self) -> VictimEstimate {
+    pub(crate) fn get_victim_estimate(&self) -> VictimEstimate {
         self.is_estimate_in_use.store(true, Ordering::Relaxed);
         *self.victim_estimate.lock()
     }
@@ -174,7 +179,7 @@ impl DiskCache {
         timeout(RESERVATION_TIMEOUT, wait_for_space).await.ok()
     }
 
-    pub(super) fn register(&self, copy_id: u64, usage: Arc<CopyUsage>) {
+    pub(crate) fn register(&self, copy_id: u64, usage: Arc<CopyUsage>) {
         self.copies.lock().insert(copy_id, usage);
     }
 

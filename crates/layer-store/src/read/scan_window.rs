@@ -9,8 +9,7 @@ use bytes::Bytes;
 use pagestore_layers::{Block, BlockAddress};
 use pagestore_lifecycle::TaskHandle;
 
-use super::Layer;
-use crate::{Result, process::Priority};
+use crate::{Result, layer::Layer, process::Priority};
 
 /// With a round trip of 30 ms, this many reads of `MAX_PENDING_READ_BYTES` carry 140 MB/s.
 const MAX_PENDING_READ_COUNT: u64 = 8;

@@ -16,11 +16,8 @@ use pagestore_scheduler::Permit;
 use pagestore_types::{ApiError, ErrorCode, Lsn};
 use rustc_hash::FxHashMap;
 
-use super::{
-    Layer, LayerStore,
-    scan_window::{ScanOptions, ScanWindow},
-};
-use crate::{Result, process::Priority};
+use super::scan_window::{ScanOptions, ScanWindow};
+use crate::{Result, layer::Layer, process::Priority, store::LayerStore};
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
 /// A search may hold chunks of this many pages, of at least `MIN_COUNTED_PAGE_BYTES`, without a charge.
@@ -129,7 +126,7 @@ fn get_chunk_bytes(block: &Block) -> u64 {
     if let Block::Chunk(chunk) = block { chunk.get_byte_count() as u64 } else { 0 }
 }
 
-pub(super) async fn run_replay(mut replay: PageReplay) -> Bytes {
+pub(crate) async fn run_replay(mut replay: PageReplay) -> Bytes {
     loop {
         match replay.run_slice() {
             Some(page) => return page,
@@ -387,7 +384,7 @@ impl<'a> ScanProvider<'a> {
 
     /// Divides the size of one layer among the windows of `run_count` runs. Reads from object
     /// storage may request as much again in advance.
-    pub fn for_runs(store: &'a LayerStore, priority: Priority, run_count: usize) -> Self {
+    pub(crate) fn for_runs(store: &'a LayerStore, priority: Priority, run_count: usize) -> Self {
         let window_bytes = (store.config.compaction.target_layer_bytes / run_count as u64)
             .clamp(MIN_SCAN_WINDOW_BYTES, MAX_SCAN_WINDOW_BYTES);
         Self {
@@ -404,7 +401,7 @@ impl<'a> ScanProvider<'a> {
         self.window_bytes = 0;
     }
 
-    pub fn drop_window(&mut self, layer: &Layer) {
+    pub(crate) fn drop_window(&mut self, layer: &Layer) {
         self.windows.remove(&layer.get_cache_id());
     }
 

@@ -12,11 +12,16 @@ use pagestore_scheduler::Permit;
 use pagestore_types::{Lsn, Operation};
 use tokio::time::{Instant, timeout};
 
-use super::{
-    BlockProvider, CacheProvider, FileMap, Layer, LayerStore, PageChunk, provider::run_replay,
-    store::UPLOAD_TASK,
+use crate::{
+    Result,
+    layer::{FileMap, Layer},
+    process::Priority,
+    read::{
+        chunk_merger::PageChunk,
+        provider::{BlockProvider, CacheProvider, run_replay},
+    },
+    store::{LayerStore, UPLOAD_TASK},
 };
-use crate::{Result, process::Priority};
 
 /// A job yields after writing this much, so that it can be cancelled and shares its thread.
 const YIELD_INTERVAL_BYTES: usize = 256 * 1024;

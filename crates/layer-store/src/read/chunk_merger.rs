@@ -9,8 +9,8 @@ use std::{
 use pagestore_layers::{BlockSource, Chunk, IndexEntry};
 use pagestore_types::{Lsn, Operation};
 
-use super::{BlockProvider, Layer, ScanProvider};
-use crate::Result;
+use super::provider::{BlockProvider, ScanProvider};
+use crate::{Result, layer::Layer};
 
 /// The index of a layer is fetched this many blocks at a time.
 const INDEX_READ_AHEAD_BLOCK_COUNT: usize = 16;

@@ -13,11 +13,16 @@ use pagestore_scheduler::Permit;
 use pagestore_types::{Commit, CommitInfo, ErrorCode, Lsn, Operation, Timestamp};
 use tokio::task::{coop::consume_budget, yield_now};
 
-use super::{
-    BlockProvider, ChunkMerger, FileMap, Layer, LayerStore, OutputOptions, PageChunk, RunWriter,
-    ScanProvider, Uploader, provider::run_replay,
+use super::run_writer::{OutputOptions, RunWriter, Uploader};
+use crate::{
+    Result,
+    layer::{FileMap, Layer},
+    read::{
+        chunk_merger::{ChunkMerger, PageChunk},
+        provider::{BlockProvider, ScanProvider, run_replay},
+    },
+    store::LayerStore,
 };
-use crate::Result;
 
 /// What a merge buffers for each run, at least: part of its index, and a window of its chunks.
 const MERGE_BYTES_PER_RUN: u64 = 96 << 10;

@@ -22,8 +22,13 @@ use pagestore_platform::{Backoff, DiskFile, is_disk_unavailable};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
-use super::{Layer, LayerStore, copy_usage::CopyUsage, disk_cache::SpareDirectory};
-use crate::{byte_budget::Reservation, process::Priority};
+use super::Layer;
+use crate::{
+    byte_budget::Reservation,
+    disk_cache::{SpareDirectory, copy_usage::CopyUsage, evictable_layer::UnusedFile},
+    process::Priority,
+    store::LayerStore,
+};
 
 const TEMPORARY_EXTENSION: &str = "tmp";
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -136,6 +141,12 @@ impl LocalFile {
     }
 }
 
+impl AsRef<Path> for LocalFile {
+    fn as_ref(&self) -> &Path {
+        &self.path
+    }
+}
+
 impl Drop for LocalFile {
     /// Once the gate is closed the file stays, and is kept or removed with its directory.
     fn drop(&mut self) {
@@ -194,25 +205,25 @@ impl Layer {
 
     /// Evicts the obsolete layer of this database whose file has the most similar size, if any, and
     /// returns that file unless a read is using it.
-    fn take_reusable_file(&self) -> Option<LocalFile> {
+    fn take_reusable_file(&self) -> Option<UnusedFile> {
         let (clock_s, byte_count) =
             (self.store.disk_cache.get_clock_s(), self.descriptor.byte_count);
         let layers: Vec<_> =
             self.store.superseded_layers.lock().iter().filter_map(Weak::upgrade).collect();
         let layers = layers.iter().filter(|layer| {
             layer.is_obsolete(clock_s)
-                && layer.local_file.load().is_some()
-                && layer.descriptor.byte_count <= 2 * byte_count
+                && layer.has_local_file()
+                && layer.get_byte_count() <= 2 * byte_count
         });
-        let layer = layers.min_by_key(|layer| layer.descriptor.byte_count.abs_diff(byte_count))?;
-        Arc::into_inner(layer.take_local_file()?)
+        let layer = layers.min_by_key(|layer| layer.get_byte_count().abs_diff(byte_count))?;
+        layer.take_unused_file()
     }
 
     async fn create_local_file(
         self: &Arc<Self>,
         content: FileContent,
         reservation: Reservation,
-        reusable_file: Option<LocalFile>,
+        reusable_file: Option<UnusedFile>,
         priority: Priority,
     ) -> io::Result<LocalFile> {
         let store = &self.store;
@@ -223,7 +234,7 @@ impl Layer {
         match reusable_file {
             Some(reusable_file) => {
                 // Dropping `reusable_file` unlinks its old name, which is harmless after the rename.
-                disk.rename(&reusable_file.path, &file.path, guard).await?;
+                disk.rename((*reusable_file).as_ref(), &file.path, guard).await?;
                 drop(reusable_file);
                 let (disk, guard) = store.enter_disk(priority, "write file")?;
                 disk.overwrite_file(&file.path, content.list_pieces(), guard).await?;

@@ -5,21 +5,21 @@ use std::sync::{
     atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
 };
 
-use super::Layer;
+use super::evictable_layer::EvictableLayer;
 
 /// The count of a copy's disk reads is halved at each multiple of this.
 const HALF_LIFE_S: u32 = 2;
 
-pub(super) struct CopyUsage {
-    layer: Weak<Layer>,
+pub(crate) struct CopyUsage {
+    layer: Weak<dyn EvictableLayer>,
     byte_count: AtomicU64,
     read_count: AtomicU32,
     last_read_s: AtomicU32,
 }
 
 /// A copy that eviction may select.
-pub(super) struct Candidate {
-    pub layer: Arc<Layer>,
+pub(crate) struct Candidate {
+    pub layer: Arc<dyn EvictableLayer>,
     pub byte_count: u64,
     /// The expected time until the next read. That of a partial copy is scaled to the size of its layer.
     pub read_interval_s: f32,
@@ -27,19 +27,19 @@ pub(super) struct Candidate {
 
 impl Candidate {
     pub fn is_partial(&self) -> bool {
-        self.byte_count < self.layer.descriptor.byte_count
+        self.byte_count < self.layer.get_byte_count()
     }
 
     pub fn start_eviction(self) {
         match self.is_partial() {
-            true => self.layer.block_file.store(None),
+            true => self.layer.drop_block_file(),
             false => self.layer.start_eviction(),
         }
     }
 }
 
 impl CopyUsage {
-    pub fn new(layer: Weak<Layer>, byte_count: u64, clock_s: u32) -> Arc<Self> {
+    pub fn new(layer: Weak<dyn EvictableLayer>, byte_count: u64, clock_s: u32) -> Arc<Self> {
         Arc::new(Self {
             layer,
             byte_count: byte_count.into(),
@@ -68,11 +68,10 @@ impl CopyUsage {
     /// The idle time orders the copies, except those in current use, whose rate of disk reads does.
     pub fn create_candidate(&self, clock_s: u32) -> Option<Candidate> {
         let (layer, byte_count) = (self.layer.upgrade()?, self.byte_count.load(Relaxed));
-        let (last_use_s, fraction) = match byte_count < layer.descriptor.byte_count {
-            true => (
-                self.last_read_s.load(Relaxed),
-                byte_count as f32 / layer.descriptor.byte_count as f32,
-            ),
+        let (last_use_s, fraction) = match byte_count < layer.get_byte_count() {
+            true => {
+                (self.last_read_s.load(Relaxed), byte_count as f32 / layer.get_byte_count() as f32)
+            }
             false => (layer.get_last_access_s(), 1.0),
         };
         // On average, the count covers one and a half periods.
@@ -87,7 +86,7 @@ impl CopyUsage {
 
 /// Describes the copies that an addition to a full disk would evict.
 #[derive(Clone, Copy)]
-pub(super) struct VictimEstimate {
+pub(crate) struct VictimEstimate {
     pub read_interval_s: f32,
     /// The mean size of their layers.
     pub layer_bytes: u64,
@@ -105,7 +104,7 @@ impl VictimEstimate {
             remaining_bytes == 0
         })?;
         let total_bytes: u64 =
-            candidates[..=index].iter().map(|it| it.layer.descriptor.byte_count).sum();
+            candidates[..=index].iter().map(|it| it.layer.get_byte_count()).sum();
         let layer_bytes = total_bytes / (index as u64 + 1);
         Some(Self { read_interval_s: candidates[index].read_interval_s, layer_bytes })
     }

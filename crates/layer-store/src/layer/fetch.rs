@@ -16,11 +16,11 @@ use pagestore_bucket::{Bucket, BucketError};
 use pagestore_layers::{Block, BlockAddress, BlockKind};
 use pagestore_manifest::{LayerCatalog, Manifest, Ownership, read_existing_manifest};
 use pagestore_platform::is_disk_unavailable;
-use pagestore_scheduler::{Overloaded, Permit, Resource};
+use pagestore_scheduler::Overloaded;
 use pagestore_types::{ApiError, envelope::FormatError};
 use tokio::sync::oneshot;
 
-use super::{Layer, LayerStore, shared_window::WindowRole};
+use super::{Layer, shared_window::WindowRole};
 use crate::{Result, cache::CachedLayer, process::Priority};
 
 /// Reading this much from object storage costs about as much as reading one block.
@@ -33,31 +33,15 @@ const READS_BEFORE_DOWNLOAD: u32 = 4;
 pub(super) const MIN_READ_RATE_RATIO: f32 = 4.0;
 
 /// Why the local file cannot supply a block.
-pub(super) enum LocalMiss {
+pub(crate) enum LocalMiss {
     /// There is no local file, it was bad, or the disk is stalled.
     Unreadable,
     Overloaded(Overloaded),
 }
 
-impl LayerStore {
-    /// Waits for a permit. A client's read is refused in an overload, and other work waits.
-    pub(super) async fn acquire_for_read(
-        &self,
-        resource: &Resource,
-        priority: Priority,
-        cost: u64,
-    ) -> Result<Permit> {
-        let consumer = self.get_consumer(priority);
-        match priority {
-            Priority::Foreground => Ok(resource.acquire_unless_overloaded(consumer, cost).await?),
-            _ => Ok(resource.acquire(consumer, cost).await),
-        }
-    }
-}
-
 impl Layer {
     /// Fetches a block that the cache does not have, and caches it.
-    pub async fn fetch_block(
+    pub(crate) async fn fetch_block(
         self: &Arc<Self>,
         priority: Priority,
         address: BlockAddress,
@@ -119,7 +103,7 @@ impl Layer {
         }
     }
 
-    pub(super) async fn read_local<T>(
+    pub(crate) async fn read_local<T>(
         &self,
         priority: Priority,
         range: Range<u64>,
@@ -149,7 +133,7 @@ impl Layer {
 
     /// Reads `range` of the object. A failed checksum is retried once, since the network may have
     /// caused it.
-    pub(super) async fn read_remote<T>(
+    pub(crate) async fn read_remote<T>(
         &self,
         priority: Priority,
         range: Range<u64>,
@@ -283,7 +267,7 @@ impl Layer {
     }
 
     /// Decodes a block from `content`, the bytes of this layer from `offset` on.
-    pub(super) fn decode_block(
+    pub(crate) fn decode_block(
         &self,
         offset: u64,
         content: &[u8],

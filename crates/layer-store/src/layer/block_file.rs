@@ -8,90 +8,22 @@
 //! - A block enters the index after it has been written, and an append changes no earlier byte.
 //! - Only the first append creates the file, so a late write cannot bring back an unlinked one.
 
-use std::{
-    hash::BuildHasher,
-    io,
-    ops::Range,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-};
+use std::{hash::BuildHasher, io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pagestore_layers::{BlockAddress, LayerHandle};
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashMap};
-use tokio::sync::Semaphore;
 
 use super::{
     Layer,
-    disk_cache::FILE_BLOCK_BYTES,
     fetch::{MIN_READ_RATE_RATIO, REQUEST_EQUIVALENT_BYTES},
     local_file::LocalFile,
 };
-use crate::{
-    StorageConfig,
-    byte_budget::{ByteBudget, Reservation},
-    process::Priority,
-};
+use crate::{byte_budget::Reservation, disk_cache::FILE_BLOCK_BYTES, process::Priority};
 
 /// An entry of 13 bytes in a hash table that has just grown.
 const INDEX_ENTRY_BYTES: u64 = 30;
-/// Blocks that arrive while this much waits for the disk are not kept.
-const MAX_QUEUED_BYTES: usize = 4 << 20;
-/// The other threads of the disk remain for new layers.
-const MAX_CONCURRENT_APPENDS: usize = 4;
-/// The history has one slot for each part of the disk of this size, which is that of a common page.
-const DISK_BYTES_PER_HISTORY_SLOT: u64 = 8 << 10;
-
-/// What all block files of a server share.
-pub struct BlockFileServices {
-    /// Recent reads from object storage: 16 bits of the block's hash, and 16 bits of the clock.
-    history: OnceLock<(Box<[AtomicU32]>, Reservation)>,
-    history_length: u64,
-    memory: Arc<ByteBudget>,
-    max_memory_bytes: u64,
-    queued_bytes: Arc<Semaphore>,
-    appends: Semaphore,
-}
-
-impl BlockFileServices {
-    pub fn new(config: &StorageConfig) -> Self {
-        let max_memory_bytes = config.file_buffer_bytes.max(config.shared_memory_bytes / 16) / 2;
-        Self {
-            history: OnceLock::new(),
-            history_length: (config.local_disk_bytes / DISK_BYTES_PER_HISTORY_SLOT)
-                .min(max_memory_bytes / 16)
-                .max(1),
-            memory: Arc::default(),
-            max_memory_bytes,
-            queued_bytes: Arc::new(Semaphore::new(MAX_QUEUED_BYTES)),
-            appends: Semaphore::new(MAX_CONCURRENT_APPENDS),
-        }
-    }
-
-    pub fn get_memory_bytes(&self) -> u64 {
-        self.memory.get_used_bytes()
-    }
-
-    pub fn is_memory_short(&self) -> bool {
-        self.get_memory_bytes() > self.max_memory_bytes - self.max_memory_bytes / 16
-    }
-
-    /// Records a read of the block with `hash`, and returns the seconds since the last, if known.
-    fn record_remote_read(&self, hash: u64, clock_s: u32) -> Option<u16> {
-        let (slots, _) = self.history.get_or_init(|| {
-            let slots = Box::from_iter((0..self.history_length).map(|_| AtomicU32::new(0)));
-            (slots, self.memory.reserve(4 * self.history_length))
-        });
-        let tag = (hash >> 48).max(1) as u32;
-        let previous = slots[(hash % self.history_length) as usize]
-            .swap(tag << 16 | clock_s & 0xffff, Relaxed);
-        (previous >> 16 == tag).then(|| (clock_s as u16).wrapping_sub(previous as u16))
-    }
-}
-
 /// The offset of a block in its layer, and its length.
 type BlockKey = (u32, u32);
 
