@@ -41,7 +41,8 @@ async fn commit_and_verify(cluster: &TestCluster, last_lsn: &mut u64) {
     assert_eq!(database["max_size_bytes"].as_u64().unwrap_or(0), (step_count - 1) << 30);
     let update = json!({"retention_s": null, "max_size_bytes": step_count << 30});
     cluster.call("PATCH /v1/databases/a", update).await;
-    cluster.run_command(&format!("db branch b branch-{step_count}")).await;
+    let branch = json!({"name": format!("branch-{step_count}"), "request_id": step_count});
+    cluster.call("POST /v1/databases/b/branches", branch).await;
     for step in 1..=step_count {
         cluster.assert_counter(&format!("branch-{step}"), 2 * step).await;
     }
