@@ -9,5 +9,5 @@ The tests share one process and a few names, so a cluster that got the controlle
 
 **Fix of the tests.** They start a cluster again if its URL has been used.
 
-**Open.** The same happens after a deletion and a creation with the same name. It was found too late to change the client's retries safely.
-`concurrency::a_token_opens_a_recreated_database_although_the_server_of_the_former_one_is_stopped` is expected to fail.
+**Fix.** The same happened after a deletion and a creation with the same name. An open now also looks the name up if the remembered server has not answered within 250 ms.
+The test is `concurrency::a_token_opens_a_recreated_database_although_the_server_of_the_former_one_is_stopped`.

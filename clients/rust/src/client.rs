@@ -23,8 +23,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout_at;
 
 use crate::{
-    ClientConfig, Database, endpoint_pool::EndpointPool, known_databases::KnownDatabases,
-    retry::Retry, route::Route,
+    ClientConfig, Database, SavedRoute, endpoint_pool::EndpointPool,
+    known_databases::KnownDatabases, retry::Retry, route::Route,
 };
 
 /// A lookup costs less than the owner's confirmation, so it has this long to answer alone.
@@ -158,11 +158,17 @@ impl Client {
     /// Opens a database that another client has opened, with this client's token and connections.
     /// A handle whose server fails tries the one that the other has found.
     pub fn reopen_database(&self, database: &Database) -> Database {
-        self.0.controller.inherit_cluster_identity(&database.get_route().controller);
-        let mut route = self.create_route(database.get_id(), database.get_server());
-        route.latest_server = database.get_route().latest_server.clone();
-        let (page_size, name_version) = (database.get_page_size(), database.get_name_version());
-        Database::new(page_size, name_version, route, self.0.config.clone())
+        self.open_saved_route(&database.save_route())
+    }
+
+    /// Like [`Self::reopen_database`], for a database that may have been closed since.
+    pub fn open_saved_route(&self, saved: &SavedRoute) -> Database {
+        self.0.controller.inherit_cluster_identity(&saved.cluster_identity);
+        let latest_server = saved.latest_server.lock().clone();
+        let mut route = self
+            .create_route(saved.database_id, latest_server.unwrap_or_else(|| saved.server.clone()));
+        route.latest_server = saved.latest_server.clone();
+        Database::new(saved.page_size, saved.name_version, route, self.0.config.clone())
     }
 
     fn open_database_at(

@@ -10,7 +10,7 @@ use std::{
 };
 
 use pagestore_protocol::{
-    CallHeader, CommitRequest, Request, Response, WriterState,
+    CallHeader, ClusterIdentity, CommitRequest, Request, Response, WriterState,
     control::{ReservationReply, ReservationRequest, ServerRequest, WithNameVersion},
 };
 use pagestore_types::{
@@ -54,6 +54,19 @@ pub struct ChangeQuery {
 pub struct WriterCondition {
     pub expected_epoch: Option<WriterEpoch>,
     pub expected_lsn: Option<Lsn>,
+}
+
+/// What [`Client::open_saved_route`](crate::Client::open_saved_route) needs to reach a database without
+/// a lookup. It has no token, and keeps no connection open.
+#[derive(Clone, Debug)]
+pub struct SavedRoute {
+    pub(crate) database_id: DatabaseId,
+    pub(crate) page_size: PageSize,
+    pub(crate) name_version: u64,
+    pub(crate) server: ServerAddress,
+    /// Is shared with the database's handles, so it follows their redirects.
+    pub(crate) latest_server: Arc<Mutex<Option<ServerAddress>>>,
+    pub(crate) cluster_identity: ClusterIdentity,
 }
 
 struct Shared {
@@ -149,8 +162,16 @@ impl Database {
         self.shared.is_renamed.load(Relaxed)
     }
 
-    pub(crate) fn get_name_version(&self) -> u64 {
-        self.shared.name_version
+    pub fn save_route(&self) -> SavedRoute {
+        let Shared { page_size, name_version, route, .. } = &*self.shared;
+        SavedRoute {
+            database_id: route.database_id,
+            page_size: *page_size,
+            name_version: *name_version,
+            server: route.get_server(),
+            latest_server: route.latest_server.clone(),
+            cluster_identity: route.controller.get_cluster_identity(),
+        }
     }
 
     fn decode_with_name_version<T: DeserializeOwned>(

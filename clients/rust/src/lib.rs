@@ -32,7 +32,7 @@ mod writer;
 pub use client::Client;
 pub use commit_queue::CommitAcknowledgement;
 pub use config::ClientConfig;
-pub use database::{ChangeQuery, Database, WriterCondition};
+pub use database::{ChangeQuery, Database, SavedRoute, WriterCondition};
 pub use pagestore_protocol::{
     Access, DatabaseGrant, MAX_PAGES_PER_READ, Pages, WriterState,
     control::{

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - A handle is registered only after the cluster has accepted its token for its database.
-//! - The registry is a cache: a name may have been deleted or reused since, which the open
+//! - The registry and the routes are caches: a name may have been deleted or reused since, which the open
 //!   of a connection detects.
 //! - No lock is held during a request.
 
@@ -10,12 +10,15 @@ use std::{
     collections::{HashMap, VecDeque},
     hash::Hash,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use pagestore_client::{
-    ApiError, Client, CreateOptions, DatabaseId, DatabaseInfo, DatabaseName, ErrorCode, PageSize,
+    ApiError, Client, CreateOptions, Database, DatabaseId, DatabaseInfo, DatabaseName,
+    DatabaseStatus, ErrorCode, PageSize, SavedRoute,
 };
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 
 use crate::{
     credentials::{ClusterOptions, Credentials},
@@ -26,9 +29,13 @@ use crate::{
     shared_client::SharedClient,
 };
 
-/// This many recently opened databases keep their route, cached pages and writer epoch without a
-/// connection, for applications that connect once per request.
+/// This many recently opened databases keep their socket, cached pages and writer epoch after they
+/// are closed, for applications that connect once per request.
 const RETAINED_HANDLE_COUNT: usize = 256;
+/// This many keep their route, with which they open in an outage of the controller or the object store.
+const MAX_ROUTE_COUNT: usize = 1 << 17;
+/// The server of a saved route has this long to answer before the controller is asked too.
+const LOOKUP_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 /// A map that does not keep its values alive.
 struct WeakMap<K, V>(HashMap<K, Weak<V>>);
@@ -62,8 +69,6 @@ impl<K: Eq + Hash, V> WeakMap<K, V> {
 struct Registry {
     clients: WeakMap<Credentials, SharedClient>,
     handles: WeakMap<(Credentials, DatabaseName), DatabaseHandle>,
-    /// The handle that was registered last, with any token.
-    latest_handles: WeakMap<(ClusterOptions, DatabaseName), DatabaseHandle>,
     databases: WeakMap<(ClusterOptions, DatabaseId), SharedDatabase>,
     last_commits: WeakMap<DatabaseId, LastCommit>,
     retained_handles: VecDeque<Arc<DatabaseHandle>>,
@@ -72,6 +77,7 @@ struct Registry {
 pub struct Process {
     pub runtime: Runtime,
     pages: PageStore,
+    routes: Cache<(ClusterOptions, DatabaseName), SavedRoute>,
     registry: Mutex<Registry>,
 }
 
@@ -89,6 +95,7 @@ impl Process {
         Ok(current.insert(Box::leak(Box::new(Self {
             runtime: Runtime::start()?,
             pages: PageStore::new(cache_bytes),
+            routes: Cache::new(MAX_ROUTE_COUNT),
             registry: Mutex::default(),
         }))))
     }
@@ -113,35 +120,56 @@ impl DatabaseLocator {
     pub fn forget_handle(&self) {
         let mut registry = self.process.registry.lock();
         registry.handles.0.remove(&(self.credentials.clone(), self.name.clone()));
-        registry.latest_handles.0.remove(&(self.credentials.cluster.clone(), self.name.clone()));
+        self.process.routes.remove(&self.create_route_key());
     }
 
     /// Needs no controller if the process has opened the database with any token.
     pub async fn open_database(self) -> Result<Arc<DatabaseHandle>> {
-        let key = (self.credentials.cluster.clone(), self.name.clone());
-        let other_handle = self.process.registry.lock().latest_handles.get(&key);
-        if let Some(other_handle) = other_handle {
-            match self.clone().reopen_database(other_handle).await {
-                // The name may belong to another database by now, or the URL to another cluster.
-                Err(error)
-                    if error.has_code(ErrorCode::DatabaseNotFound)
-                        || error.has_code(ErrorCode::Unauthenticated)
-                        || error.has_code(ErrorCode::PermissionDenied) => {}
-                Ok(handle) if handle.remote.is_renamed() => self.forget_handle(),
-                result => return result,
-            }
+        let Some(route) = self.process.routes.get(&self.create_route_key()) else {
+            return self.look_up_database().await;
+        };
+        // The route may be that of a deleted database, whose server is gone.
+        let delayed_lookup = async {
+            tokio::time::sleep(LOOKUP_HEDGE_DELAY).await;
+            self.clone().look_up_database().await
+        };
+        let result = tokio::select! {
+            biased;
+            result = self.clone().open_saved_route(&route) => result,
+            Ok(handle) = delayed_lookup => return Ok(handle),
+        };
+        match result {
+            Ok(Some(handle)) => return Ok(handle),
+            Ok(None) => self.forget_handle(),
+            // The name may belong to another database by now, or the URL to another cluster.
+            Err(error)
+                if error.has_code(ErrorCode::Unauthenticated)
+                    || error.has_code(ErrorCode::PermissionDenied) => {}
+            Err(error) => return Err(error),
         }
+        self.look_up_database().await
+    }
+
+    async fn look_up_database(self) -> Result<Arc<DatabaseHandle>> {
         let client = self.connect_client().await?;
         let info = client.get_database(self.name.clone()).await?;
         self.create_handle(client, info).await
     }
 
+    /// Returns `None` if the database has been deleted, or may have lost the name.
+    async fn open_saved_route(self, route: &SavedRoute) -> Result<Option<Arc<DatabaseHandle>>> {
+        let client = self.get_or_create_client()?;
+        let remote = client.open_saved_route(route);
+        match remote.get_status().await {
+            Err(error) if error.code == ErrorCode::DatabaseNotFound => Ok(None),
+            Ok(_) if remote.is_renamed() => Ok(None),
+            status => Ok(Some(self.register_database(client, remote, status?))),
+        }
+    }
+
     /// Opens the database of `handle` with this token, at its server.
     pub async fn reopen_database(self, handle: Arc<DatabaseHandle>) -> Result<Arc<DatabaseHandle>> {
-        let client = match self.find_client() {
-            Some(client) => client,
-            None => self.share_client(Client::new(self.credentials.create_client_config()?)?),
-        };
+        let client = self.get_or_create_client()?;
         let remote = client.reopen_database(&handle.remote);
         let retention_s = handle.holds.get_known_retention_s();
         let handle = DatabaseHandle::new(handle.shared.clone(), client, remote, retention_s);
@@ -186,6 +214,17 @@ impl DatabaseLocator {
         }
     }
 
+    fn create_route_key(&self) -> (ClusterOptions, DatabaseName) {
+        (self.credentials.cluster.clone(), self.name.clone())
+    }
+
+    fn get_or_create_client(&self) -> Result<Arc<SharedClient>> {
+        Ok(match self.find_client() {
+            Some(client) => client,
+            None => self.share_client(Client::new(self.credentials.create_client_config()?)?),
+        })
+    }
+
     fn find_client(&self) -> Option<Arc<SharedClient>> {
         self.process.registry.lock().clients.get(&self.credentials)
     }
@@ -216,7 +255,17 @@ impl DatabaseLocator {
     ) -> Result<Arc<DatabaseHandle>> {
         let remote = client.open_database_from_info(info);
         let status = remote.get_status().await?;
-        let Process { runtime, pages, registry } = self.process;
+        Ok(self.register_database(client, remote, status))
+    }
+
+    fn register_database(
+        self,
+        client: Arc<SharedClient>,
+        remote: Database,
+        status: DatabaseStatus,
+    ) -> Arc<DatabaseHandle> {
+        let Process { runtime, pages, routes, registry } = self.process;
+        routes.insert(self.create_route_key(), remote.save_route());
         let mut registry = registry.lock();
         let last_commit = registry.last_commits.get_or_insert_with(status.id, Mutex::default);
         let shared = (registry.databases)
@@ -224,7 +273,7 @@ impl DatabaseLocator {
                 SharedDatabase::new(runtime, pages, &status, last_commit)
             });
         drop(registry);
-        Ok(self.register_handle(DatabaseHandle::new(shared, client, remote, status.retention_s)))
+        self.register_handle(DatabaseHandle::new(shared, client, remote, status.retention_s))
     }
 
     fn register_handle(self, handle: Arc<DatabaseHandle>) -> Arc<DatabaseHandle> {
@@ -233,7 +282,6 @@ impl DatabaseLocator {
         registry.retained_handles.retain(|retained| !Arc::ptr_eq(retained, &handle));
         registry.retained_handles.push_front(handle.clone());
         registry.retained_handles.truncate(RETAINED_HANDLE_COUNT);
-        registry.latest_handles.insert((credentials.cluster.clone(), name.clone()), handle.clone());
         registry.handles.insert((credentials, name), handle)
     }
 }

@@ -14,7 +14,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, ErrorCode, Secret};
+use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -85,6 +85,13 @@ pub struct CallFailure {
     pub refusal: Option<String>,
 }
 
+/// What a client needs to tell the nodes of its cluster from those on a copy of the store.
+#[derive(Clone, Debug)]
+pub struct ClusterIdentity {
+    store_locations: Vec<u32>,
+    controller_id: Option<ProcessId>,
+}
+
 /// The connections to the controllers.
 pub struct ControllerLink {
     pub connector: Arc<Connector>,
@@ -145,12 +152,18 @@ impl ControllerLink {
         }
     }
 
-    /// Adopts what `other` knows about the cluster, for a route that `other` has looked up.
-    pub fn inherit_cluster_identity(&self, other: &Self) {
-        self.store_locations.add_locations(&other.store_locations.list_presented_locations());
-        let other_id = *other.connector.controller_id.lock();
+    pub fn get_cluster_identity(&self) -> ClusterIdentity {
+        ClusterIdentity {
+            store_locations: self.store_locations.list_presented_locations(),
+            controller_id: *self.connector.controller_id.lock(),
+        }
+    }
+
+    /// Adopts what another link knows about the cluster, for a route that it has looked up.
+    pub fn inherit_cluster_identity(&self, identity: &ClusterIdentity) {
+        self.store_locations.add_locations(&identity.store_locations);
         let mut controller_id = self.connector.controller_id.lock();
-        *controller_id = controller_id.or(other_id);
+        *controller_id = controller_id.or(identity.controller_id);
     }
 
     /// Connects a client to a page server. Fails with `unavailable` unless that server uses the store

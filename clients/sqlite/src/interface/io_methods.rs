@@ -235,6 +235,12 @@ unsafe extern "C" fn lock_file(file: *mut ffi::File, level: c_int) -> c_int {
 }
 
 unsafe extern "C" fn unlock_file(file: *mut ffi::File, level: c_int) -> c_int {
+    // SAFETY: see the module documentation.
+    let content = &unsafe { &*file.cast::<OpenFile>() }.content;
+    // SQLite also unlocks a file whose open has failed, which must not repeat that open.
+    if matches!(content.try_borrow().as_deref(), Ok(Content::Requested(_))) {
+        return ffi::SQLITE_OK;
+    }
     run_method(file, ffi::SQLITE_IOERR, |file| {
         file.end_write();
         if level == ffi::SQLITE_LOCK_NONE {

@@ -307,10 +307,7 @@ fn an_interrupt_ends_a_blocked_read_and_a_wait_for_the_lock() {
     assert_eq!(get_counter(&connection), 2);
 }
 
-/// A known issue: the controller refuses the token's lookup of the former database, so the open keeps
-/// trying the server that the process remembers.
 #[test]
-#[should_panic(expected = "the recreated database does not open")]
 fn a_token_opens_a_recreated_database_although_the_server_of_the_former_one_is_stopped() {
     let cluster = TestCluster::start(2);
     cluster.open_isolated_connection("counter", "").execute_batch(SCHEMA).unwrap();

@@ -15,6 +15,7 @@ mod renames;
 mod requests;
 mod resets;
 mod restores;
+mod routes;
 mod stock;
 mod support;
 mod versions;
