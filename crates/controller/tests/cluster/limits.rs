@@ -177,7 +177,7 @@ async fn usage_listing_is_paged_and_attaches_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_null_retention_of_release_0_1_0_overrides_the_default() {
+async fn a_null_retention_without_is_retention_unlimited_overrides_the_default() {
     let cluster = Cluster::start(1).await;
     let call = async |method, uri, body| cluster.call_http_api(CONTROLLER, method, uri, body).await;
     call("PATCH", "/v1/cluster/defaults", r#"{"retention_s": 60}"#).await;

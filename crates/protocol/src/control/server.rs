@@ -216,9 +216,7 @@ pub struct ReservationReply {
     #[serde(flatten)]
     pub outcome: ReservationOutcome,
     /// For a request with `transaction`, what changed after `previous_lsn`.
-    #[serde(default)]
     pub changes: Option<ChangeSet>,
-    #[serde(default)]
     pub opened_epoch: Option<WriterEpoch>,
 }
 
@@ -227,7 +225,6 @@ pub struct ReservationReply {
 pub struct WithNameVersion<T> {
     #[serde(flatten)]
     pub result: T,
-    #[serde(default)]
     pub name_version: u64,
 }
 

@@ -8,8 +8,7 @@
 //!
 //! Invariants:
 //! - Epochs ascend, and each ends at the `start_lsn` of the next entry.
-//! - Where epochs are omitted, the one before them is repeated with its final LSN. Release 0.1.0 reads
-//!   such a list correctly.
+//! - Where epochs are omitted, the one before them is repeated with its final LSN.
 //! - Omitted epochs have the same attachment as the entries on both sides of them.
 
 use std::{collections::BTreeSet, ops::RangeInclusive};
