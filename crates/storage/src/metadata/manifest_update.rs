@@ -129,7 +129,10 @@ impl ManifestWriter {
             return Ok(());
         }
         self.usage.record_usage(&mut manifest);
-        store.objects.lock().has_unfinished_update = true;
+        // The success of this update clears the only trace of a cancelled one.
+        if std::mem::replace(&mut store.objects.lock().has_unfinished_update, true) {
+            store.schedule_orphan_sweep();
+        }
         self.store_layer_lists(priority, &new_lists).await?;
 
         added.iter().for_each(|layer| layer.set_listed(true));

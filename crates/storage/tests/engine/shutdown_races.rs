@@ -290,3 +290,30 @@ async fn a_server_shutdown_paces_its_releases_and_outlasts_stuck_ones() {
     };
     tokio::join!(expect_timely(a.engine.shut_down()), observe_releases);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_layers_of_a_cancelled_manifest_update_are_swept_although_a_flush_follows_it() {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(4).await;
+    wait_for_background_work().await;
+    let filter = RequestFilter::new(RequestKind::Put, "/manifest").with_max_match_count(1);
+    let stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    let _compaction = database.start_compaction();
+    stall.wait_until_reached().await;
+    database.commit_additions(4).await;
+    let flush = database.start_flush();
+    sleep(Duration::from_millis(100)).await;
+    // The release cancels the compaction, and the flush ends while it waits for this commit.
+    let ingest = a.pause_at("ingest.before_apply", &database);
+    let _submission = database.submit_next();
+    ingest.wait_until_reached().await;
+    let release = a.start_release(&database, &b);
+    flush.await.unwrap().unwrap();
+    drop(ingest);
+    release.await.unwrap().unwrap();
+
+    database.attach(&b).await;
+    sleep(Duration::from_secs(600)).await;
+    let layer_count = cluster.read_manifest(&database).await.layers.len();
+    assert_eq!(cluster.list_layer_keys(&database).len(), layer_count);
+}
