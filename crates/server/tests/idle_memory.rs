@@ -84,7 +84,8 @@ async fn idle_databases_and_connections_retain_little_memory() {
     .await;
 
     println!("{database_bytes} bytes per database, {connection_bytes} bytes per connection");
-    assert!(database_bytes < 16 << 10, "{database_bytes}");
+    // An attachment with one layer is charged this much.
+    assert!(database_bytes < 13 << 10, "{database_bytes}");
     assert!(connection_bytes < 16 << 10, "{connection_bytes}");
 }
 

@@ -7,8 +7,13 @@
 //! - An attach has its permit before it allocates, and keeps it until its shutdown has finished.
 //! - An eviction starts under the operation lock of its slot, so it interrupts no move or deletion.
 //! - Requests and maintenance are interrupted only for an attach that waits, and a streamed commit never.
+//! - Deferred maintenance interrupts no other maintenance, or two databases could evict each other forever.
 
-use std::{ops::Bound, sync::Arc, time::Duration};
+use std::{
+    ops::Bound,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pagestore_layer_store::Priority;
@@ -61,11 +66,12 @@ impl StorageEngine {
         }
         let reserve_bytes = reserve_bytes.max(ATTACHMENT_BASE_BYTES);
         let waiter_count = self.files.memory.attachments.create_report().waiter_count as u64;
-        let needed_bytes = reserve_bytes.min(waiter_count * ATTACHMENT_BASE_BYTES);
+        let request_count = waiter_count.saturating_sub(self.resumption_count.load(Relaxed));
+        let compute_bytes = |count: u64| reserve_bytes.min(count * ATTACHMENT_BASE_BYTES);
         for (free_bytes, max_work, age_factor) in [
             (reserve_bytes, PendingWork::None, 1),
-            (needed_bytes, PendingWork::Requests, REQUEST_AGE_FACTOR),
-            (needed_bytes, PendingWork::Maintenance, MAINTENANCE_AGE_FACTOR),
+            (compute_bytes(waiter_count), PendingWork::Requests, REQUEST_AGE_FACTOR),
+            (compute_bytes(request_count), PendingWork::Maintenance, MAINTENANCE_AGE_FACTOR),
         ] {
             let is_victim = move |work, age, _| work <= max_work && age >= age_factor * min_age;
             self.evict_down_to(capacity.saturating_sub(free_bytes), is_victim).await;
@@ -136,6 +142,7 @@ impl StorageEngine {
             {
                 resumptions.push(self.attach_for_maintenance(database_id).boxed());
             }
+            self.resumption_count.store(resumptions.len() as u64, Relaxed);
             tokio::select! {
                 biased;
                 Some(()) = resumptions.next() => {}

@@ -152,6 +152,8 @@ pub struct StorageEngine {
     registry: Mutex<Registry>,
     /// Notified by each attach before it takes its memory.
     attach_signal: Notify,
+    /// The attaches for deferred maintenance that are in progress.
+    resumption_count: AtomicU64,
     redirects: Redirects,
     /// Set once the process is about to exit.
     restart_warm_up_deadline: OnceLock<Instant>,
@@ -195,6 +197,7 @@ impl StorageEngine {
             unattached_ids: Mutex::default(),
             registry: Mutex::default(),
             attach_signal: Notify::new(),
+            resumption_count: AtomicU64::new(0),
             redirects: Redirects::default(),
             restart_warm_up_deadline: OnceLock::new(),
             scope: TaskScope::new(Gate::new()),

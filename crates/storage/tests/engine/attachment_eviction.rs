@@ -203,3 +203,18 @@ async fn the_orphan_sweeps_after_a_failover_continue_across_evictions_and_end() 
     sleep(Duration::from_secs(2 * 3600)).await;
     expect_no_attach(&b).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn deferred_maintenance_waits_for_the_maintenance_of_another_database() {
+    let (cluster, a, _, mut first) = start_cluster(create_config(1)).await;
+    overwrite_secret(&mut first).await;
+    let mut second = cluster.create_database(&a).await;
+    second.commit_additions(4).await;
+    let pause = a.pause_at("flush.before_manifest", &second);
+    let flush = second.start_flush();
+    sleep(ERASURE_DEADLINE).await;
+    drop(pause);
+    flush.await.unwrap().unwrap();
+    wait_for_background_work().await;
+    assert!(!has_secret(&cluster, &first));
+}
