@@ -30,7 +30,6 @@ pub(crate) enum DurableEntry<'a> {
 
 /// A large commit in a memory layer of its own, which no map has yet.
 pub(crate) struct IndexedCommit {
-    previous_lsn: Lsn,
     commit: CommitInfo,
     layer: Arc<MemoryLayer>,
     outcome: AppendOutcome,
@@ -55,22 +54,27 @@ impl Drop for Publication<'_> {
     }
 }
 
+fn check_continuity(applied_lsn: Lsn, previous_lsn: Lsn) -> Result<(), LogGap> {
+    if previous_lsn == applied_lsn { Ok(()) } else { Err(LogGap { applied_lsn, previous_lsn }) }
+}
+
 fn create_commit_info(commit: &Commit, time: Timestamp) -> CommitInfo {
     CommitInfo { lsn: commit.lsn, time, page_count: commit.page_count }
 }
 
 impl DatabaseView {
     /// Indexes a commit that follows the durable LSN. It yields between slices, and changes nothing.
-    pub(crate) async fn index_commit(&self, commit: &Commit, time: Timestamp) -> IndexedCommit {
-        let layer = self.create_memory_layer(self.get_durable_commit());
+    pub(crate) async fn index_commit(
+        &self,
+        commit: &Commit,
+        time: Timestamp,
+    ) -> Result<IndexedCommit, LogGap> {
+        let previous_commit = self.get_durable_commit();
+        check_continuity(previous_commit.lsn, commit.previous_lsn)?;
+        let layer = self.create_memory_layer(previous_commit);
         let now = self.store.process.environment.get_cluster_time().latest;
         let outcome = layer.append_in_slices(commit, time, now, yield_now).await;
-        IndexedCommit {
-            previous_lsn: commit.previous_lsn,
-            commit: create_commit_info(commit, time),
-            layer,
-            outcome,
-        }
+        Ok(IndexedCommit { commit: create_commit_info(commit, time), layer, outcome })
     }
 
     fn create_memory_layer(&self, previous_commit: CommitInfo) -> Arc<MemoryLayer> {
@@ -104,8 +108,7 @@ impl LogApplier {
 
     /// Fails unless a commit after `previous_lsn` continues the applied ones.
     pub fn check_continuity(&self, previous_lsn: Lsn) -> Result<(), LogGap> {
-        let applied_lsn = self.state.commit.lsn;
-        if previous_lsn == applied_lsn { Ok(()) } else { Err(LogGap { applied_lsn, previous_lsn }) }
+        check_continuity(self.state.commit.lsn, previous_lsn)
     }
 
     /// Applies the next entry of the log. Returns its effect on the open layer, if it has one.
@@ -128,8 +131,7 @@ impl LogApplier {
                 self.state.commit = create_commit_info(commit, time);
                 Ok(Some(outcome))
             }
-            DurableEntry::IndexedCommit(IndexedCommit { previous_lsn, commit, layer, outcome }) => {
-                self.check_continuity(previous_lsn)?;
+            DurableEntry::IndexedCommit(IndexedCommit { commit, layer, outcome }) => {
                 self.check_continuity(layer.start_lsn)?;
                 (self.open_layer, self.state.commit) = (Some(add_layer(layer)), commit);
                 Ok(Some(outcome))

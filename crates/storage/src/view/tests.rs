@@ -72,7 +72,7 @@ async fn view_without_a_log_serves_every_applied_version() {
     applier.apply_entry(DurableEntry::WriterEpoch(start)).unwrap();
     apply_commit(&mut applier, 0, 10).unwrap();
     applier.publish_entries();
-    let indexed_commit = view.index_commit(&create_commit(10, 20), Timestamp(20)).await;
+    let indexed_commit = view.index_commit(&create_commit(10, 20), Timestamp(20)).await.unwrap();
     applier.apply_entry(DurableEntry::IndexedCommit(indexed_commit)).unwrap();
     applier.freeze_layer();
     apply_commit(&mut applier, 20, 30).unwrap();
@@ -118,11 +118,14 @@ async fn commit_that_does_not_continue_the_log_changes_nothing() {
         let expected = Err(LogGap { applied_lsn: Lsn(1), previous_lsn: Lsn(previous_lsn) });
         assert_eq!(apply_commit(&mut applier, previous_lsn, lsn), expected);
         let commit = view.index_commit(&create_commit(previous_lsn, 3), Timestamp(3)).await;
-        assert_eq!(applier.apply_entry(DurableEntry::IndexedCommit(commit)).map(drop), expected);
+        assert_eq!(commit.map(drop), expected);
     }
     assert_eq!(applier.publish_entries().lsn, Lsn(1));
 
+    let duplicate = view.index_commit(&create_commit(1, 2), Timestamp(2)).await.unwrap();
     apply_commit(&mut applier, 1, 2).unwrap();
+    let outcome = applier.apply_entry(DurableEntry::IndexedCommit(duplicate));
+    assert_eq!(outcome.map(drop), Err(LogGap { applied_lsn: Lsn(2), previous_lsn: Lsn(1) }));
     applier.publish_entries();
     assert_eq!(read_counter(&view, 2).await, Ok(3));
 }

@@ -192,7 +192,8 @@ impl IngestQueue {
             if let Some(LogPayload::Commit { commit, time }) = &payload
                 && charged_bytes > MAX_UNSLICED_COMMIT_BYTES
             {
-                indexed_commit = Some(self.view.index_commit(commit, *time).await);
+                let outcome = self.view.index_commit(commit, *time).await;
+                indexed_commit = Some(outcome.expect("admission has checked previous_lsn"));
             }
             if !self.apply_and_acknowledge(
                 &mut self.applied.lock(),
