@@ -2,7 +2,11 @@
 
 use std::path::Path;
 
-use crate::{ClusterError, Node, Secrets, files::create_directory, node_options::BUCKET_NAME};
+use crate::{
+    ClusterError, Node, Secrets,
+    files::create_directory,
+    node_options::{BACKUP_BUCKET_NAME, BUCKET_NAME},
+};
 
 pub(crate) fn replace_with_minio(
     node: &mut Node,
@@ -11,6 +15,7 @@ pub(crate) fn replace_with_minio(
 ) -> Result<(), ClusterError> {
     // On a single drive, each directory is a bucket.
     create_directory(&node.data_directory.join(BUCKET_NAME))?;
+    create_directory(&node.data_directory.join(BACKUP_BUCKET_NAME))?;
     let [executable, directory] =
         [executable, &node.data_directory].map(|path| path.display().to_string());
     let command = [&executable, "server", "--quiet", "--address", &node.get_address(), &directory];

@@ -8,7 +8,7 @@ use crate::{
 
 /// The name of the bucket on the object servers.
 pub(crate) const BUCKET_NAME: &str = "pagestore";
-const BACKUP_BUCKET_NAME: &str = "pagestore-backup";
+pub(crate) const BACKUP_BUCKET_NAME: &str = "pagestore-backup";
 
 /// What all nodes of a cluster have in common.
 pub(crate) struct SharedOptions<'a> {
