@@ -17,10 +17,7 @@ TIMEOUT_S = 600
 # A scenario may need a particular order of events, so the right behavior must hold in each of these runs.
 RUN_COUNT = 3
 # The output by which the scenario of each open issue fails.
-KNOWN_FAILURES = {
-    "empty_log_servers_on_older_copy": "a commit is acknowledged during the refusal",
-    "standby_behind_load_balancer": "the refusal prevents the takeover by the standby",
-}
+KNOWN_FAILURES: dict[str, str] = {}
 
 
 class KnownIssueError(Exception):

@@ -10,7 +10,6 @@
 //! - Once the cluster is known, no result comes from a store that lacks its data; see [`StoreVerifier`].
 
 use std::{
-    any::Any,
     fmt,
     ops::Range,
     pin::pin,
@@ -59,7 +58,7 @@ const MAX_AGE_AT_RESPONSE: Duration = Duration::from_secs(1);
 /// A store cannot restart without a pause or a failed connection, so a result counts only with a check
 /// that started after the last such failure, and shortly before the request or later.
 #[async_trait]
-pub trait StoreVerifier: Any + Send + Sync {
+pub trait StoreVerifier: Send + Sync {
     /// Waits for a successful check of the store at `position` that started after its last failure,
     /// and at most `max_age` ago.
     async fn verify_store(
@@ -231,17 +230,17 @@ impl Bucket {
         self.cluster_id.get_or_init(|| cluster_id);
     }
 
-    /// Returns the verifier of all clones, which applies once they are bound to a cluster.
-    pub fn get_or_create_verifier(
-        &self,
-        create_verifier: impl FnOnce() -> Arc<dyn StoreVerifier>,
-    ) -> &Arc<dyn StoreVerifier> {
-        self.verifier.get_or_init(create_verifier)
+    /// Sets the verifier of all clones, unless they have one. It applies to handles that are bound to a cluster.
+    pub fn set_verifier(&self, verifier: Arc<dyn StoreVerifier>) {
+        _ = self.verifier.set(verifier);
     }
 
-    /// Returns a handle that is bound to `cluster_id`, without binding this one.
-    pub fn create_bound_handle(&self, cluster_id: ClusterId) -> Self {
-        Self { cluster_id: Arc::new(cluster_id.into()), ..self.clone() }
+    /// Returns a handle that is bound to `cluster_id`, or to no cluster, whatever this one is bound to.
+    pub fn create_handle(&self, cluster_id: Option<ClusterId>) -> Self {
+        Self {
+            cluster_id: Arc::new(cluster_id.map(OnceLock::from).unwrap_or_default()),
+            ..self.clone()
+        }
     }
 
     /// Returns `None` until this handle has been verified or bound to a cluster.

@@ -31,10 +31,7 @@ pub use memory::{
 };
 pub use object::{ListedObject, ObjectVersion, Payload, StoredObject, WriteOutcome};
 pub use probe::{ProbeError, StoreDefect, probe_store};
-pub use request_context::{
-    CLUSTER_ID_HEADER, DIRECTORY_LOCATION_HEADER, RECORDED_SEQUENCE_HEADER, STORE_CONFIRMED_HEADER,
-    WRITE_SEQUENCE_HEADER,
-};
+pub use request_context::{CLUSTER_ID_HEADER, WRITE_SEQUENCE_HEADER};
 pub use retry::RetryPolicy;
 pub use routing::{LOG_PREFIX, StorePosition};
 pub use statistics::{BucketStatistics, RequestStatistics};

@@ -13,13 +13,6 @@ pub const CLUSTER_ID_HEADER: &str = "x-pagestore-cluster-id";
 /// In a response of the object server: a number that every write raises. In a request: the highest
 /// such number that the client has received.
 pub const WRITE_SEQUENCE_HEADER: &str = "x-pagestore-write-sequence";
-/// In a response of the object server: a hash of the host, file system and path of its directory.
-pub const DIRECTORY_LOCATION_HEADER: &str = "x-pagestore-directory-location";
-/// In a request of a starting node: `{write sequence},{directory location},{description of the node}`.
-/// The numbers are those of its sentinel file.
-pub const RECORDED_SEQUENCE_HEADER: &str = "x-pagestore-recorded-sequence";
-/// Present in a request to the object server if the process has confirmed that store.
-pub const STORE_CONFIRMED_HEADER: &str = "x-pagestore-store-confirmed";
 
 tokio::task_local! {
     /// The cluster id is `None` until the start-up check has identified the cluster.

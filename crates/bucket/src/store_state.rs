@@ -39,15 +39,8 @@ pub struct StoreState {
     creation_time: Instant,
     /// The highest write sequence that the object server has reported.
     write_sequence: AtomicU64,
-    /// The location that the object server has last reported with a write sequence, or 0.
-    pub directory_location: AtomicU64,
-    /// The value of `RECORDED_SEQUENCE_HEADER`.
-    pub recorded_sequence: OnceLock<String>,
     /// The last response had no write sequence, so the store does not check requests itself.
     needs_check: AtomicBool,
-    pub is_confirmed: AtomicBool,
-    /// The object server has accepted a request since this was last cleared.
-    pub has_accepted_request: AtomicBool,
     pub(crate) unconfirmed_uploads: UnconfirmedUploads,
     /// Whether the start-up probe has seen the store refuse an upload for its CRC-64 alone.
     pub(crate) verifies_crc: OnceLock<bool>,
@@ -70,11 +63,7 @@ impl Default for StoreState {
         Self {
             creation_time: Instant::now(),
             write_sequence: 0.into(),
-            directory_location: 0.into(),
-            recorded_sequence: OnceLock::new(),
             needs_check: false.into(),
-            is_confirmed: false.into(),
-            has_accepted_request: false.into(),
             unconfirmed_uploads: UnconfirmedUploads::default(),
             verifies_crc: OnceLock::new(),
             has_versioning: false.into(),
@@ -94,6 +83,10 @@ impl StoreState {
 
     pub fn raise_write_sequence(&self, write_sequence: u64) {
         self.write_sequence.fetch_max(write_sequence, SeqCst);
+    }
+
+    pub fn reset_write_sequence(&self) {
+        self.write_sequence.store(0, SeqCst);
     }
 
     pub fn needs_check(&self) -> bool {

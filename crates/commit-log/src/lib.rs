@@ -34,4 +34,5 @@ pub use owner::{
 };
 pub use recovery::{
     DamagedLog, DamagedObject, EntryReader, LogRecovery, SalvageReport, SalvagedDatabase,
+    has_log_position,
 };

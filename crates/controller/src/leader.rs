@@ -12,6 +12,7 @@ use pagestore_bucket::Bucket;
 use pagestore_node::ProcessMarker;
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, ChangeSequencer, compute_location_checksum};
+use pagestore_store_identity::WitnessRegistry;
 use pagestore_types::DatabaseName;
 use tokio_util::sync::CancellationToken;
 
@@ -38,6 +39,7 @@ pub(crate) struct Leader {
     pub term: Term,
     pub fleet: Arc<Fleet>,
     pub log_servers: Arc<LogServers>,
+    pub witnesses: WitnessRegistry,
     pub reconciler: Arc<Reconciler>,
     pub routes: Arc<Routes>,
     pub servers: ServerAdministration,
@@ -77,6 +79,7 @@ impl Leader {
             rebalancer: config
                 .rebalance
                 .then(|| Rebalancer::new(term.clone(), fleet.clone(), reconciler.clone())),
+            witnesses: WitnessRegistry::default(),
             listing_snapshots: ListingSnapshots::default(),
             change_sequencer: ChangeSequencer::new(term.environment.generate_u64()),
             name_locks: KeyedLocks::default(),

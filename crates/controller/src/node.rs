@@ -6,10 +6,12 @@ use axum::Router;
 use futures::FutureExt;
 use pagestore_bucket::{Bucket, ConfigError};
 use pagestore_commit_log::LogRecovery;
-use pagestore_node::{Acceptor, AuthenticatedConnection, Health, create_monitoring_router};
+use pagestore_node::{
+    Acceptor, AuthenticatedConnection, Health, ProcessMarker, create_monitoring_router,
+};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Authenticator, CompletedCalls, ConnectionLimits, Principal, Request,
+    Authenticator, CompletedCalls, ConnectionLimits, Request,
     control::{ControllerRequest, DatabaseInfo, DatabaseSelector},
     serve_requests,
 };
@@ -30,8 +32,6 @@ use crate::{
 
 /// Without a resignation, a standby takes over when the lease has expired.
 const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
-/// A server with a longer `store_read_stall_ms` may have confirmed a store that has since been replaced.
-const MAX_CONFIRMING_STALL_MS: u64 = 2000;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ControllerError {
@@ -47,6 +47,9 @@ pub enum ControllerError {
     Runtime(#[from] io::Error),
     #[error(transparent)]
     Catalog(#[from] CatalogError),
+    /// The caller must replace the controller with a new one, which waits for a confirmation.
+    #[error("a node has vetoed the object store")]
+    Vetoed,
 }
 
 pub struct ControllerServices {
@@ -54,6 +57,8 @@ pub struct ControllerServices {
     pub bucket: Bucket,
     /// A separate connection pool, so that a burst of other requests cannot delay the lease.
     pub catalog_bucket: Bucket,
+    /// That of `bucket`.
+    pub identity: Arc<StoreIdentity>,
     pub authenticator: Authenticator,
     /// The runtimes that serve connections. Must not be empty.
     pub reactors: Vec<Handle>,
@@ -100,9 +105,8 @@ pub(crate) struct Node {
 pub struct Controller {
     node: Arc<Node>,
     stop: CancellationToken,
-    terms: AbortOnDropHandle<Result<(), CatalogError>>,
+    terms: AbortOnDropHandle<Result<(), ControllerError>>,
     _acceptor: AbortOnDropHandle<()>,
-    _sentinels: AbortOnDropHandle<()>,
 }
 
 /// Starts a controller on the current runtime. It is a standby until it has taken over. It first
@@ -114,10 +118,16 @@ pub async fn start(
     services: ControllerServices,
     create_router: impl FnOnce(RouterContext) -> Router,
 ) -> Result<Controller, ControllerError> {
-    let ControllerServices { environment, bucket, catalog_bucket, authenticator, reactors } =
-        services;
+    let ControllerServices {
+        environment,
+        bucket,
+        catalog_bucket,
+        identity,
+        authenticator,
+        reactors,
+    } = services;
     let catalog_bucket = catalog_bucket.with_format_level_of(&bucket);
-    let startup = Arc::new(Startup::begin(bucket.clone(), environment.clone()).await?);
+    let startup = Arc::new(Startup::begin(identity, bucket.clone(), environment.clone()).await?);
     // A client connects for each lookup, so the accept loop must not wait behind the leader's tasks.
     let accept_runtime = reactors[0].clone();
     let (network, address) = (environment.network.clone(), config.listen.clone());
@@ -165,22 +175,17 @@ pub async fn start(
     let accept =
         acceptor.run(listener, move |connection| connection_node.serve_connection(connection));
     let stop = CancellationToken::new();
-    let terms = node.clone().run_terms(
+    let terms = node.clone().run_until_vetoed(
         catalog_bucket,
         qualify_listen_address(&local_address, &host_name),
         stop.clone(),
     );
-    let bucket = node.bucket.clone();
-    let sentinels = tokio::spawn(async move {
-        tokio::join!(biased; StoreIdentity::from_bucket(&bucket).maintain_sentinels(), StoreIdentity::from_bucket(&bucket).monitor_refusals(None));
-    });
     tracing::info!(address = local_address, "controller started");
     Ok(Controller {
         node,
         stop,
         terms: AbortOnDropHandle::new(tokio::spawn(terms)),
         _acceptor: AbortOnDropHandle::new(accept_runtime.spawn(accept)),
-        _sentinels: AbortOnDropHandle::new(sentinels),
     })
 }
 
@@ -208,7 +213,7 @@ impl Controller {
                 timeout(RESIGNATION_TIMEOUT, &mut self.terms).await.unwrap_or(Ok(Ok(())))
             }
         };
-        Ok(result.expect("the leadership task is not aborted and does not panic")?)
+        result.expect("the leadership task is not aborted and does not panic")
     }
 }
 
@@ -240,13 +245,6 @@ impl Node {
                 && let ControllerRequest::Heartbeat(heartbeat) = &**message
             {
                 heartbeat_sender = Some(heartbeat.log_id);
-                // A standby needs this too, because a refusal would prevent its takeover.
-                if matches!(principal, Principal::Admin)
-                    && !heartbeat.has_unconfirmed_store
-                    && heartbeat.health.store_read_stall_ms < MAX_CONFIRMING_STALL_MS
-                {
-                    StoreIdentity::from_bucket(&self.bucket).confirm_stores();
-                }
             }
             self.handle_request(principal, &lookup_permits, request)
         };
@@ -271,13 +269,30 @@ impl Node {
         Leader::new(term, &self.config, self.authenticator.clone())
     }
 
-    async fn run_terms(
+    async fn run_until_vetoed(
         self: Arc<Self>,
         bucket: Bucket,
         address: String,
         stop: CancellationToken,
+    ) -> Result<(), ControllerError> {
+        let startup = Box::pin(self.startup.finish(&self.authenticator));
+        let Some(marker) = stop.run_until_cancelled(startup).await.transpose()? else {
+            return Ok(());
+        };
+        tokio::select! {
+            biased;
+            () = self.startup.identity.monitor_store(None) => Err(ControllerError::Vetoed),
+            result = self.run_terms(marker, bucket, address, stop) => Ok(result?),
+        }
+    }
+
+    async fn run_terms(
+        &self,
+        marker: Arc<ProcessMarker>,
+        bucket: Bucket,
+        address: String,
+        stop: CancellationToken,
     ) -> Result<(), CatalogError> {
-        let marker = self.startup.finish().await?;
         // Without an id of the host, a restarted controller waits for the end of its own lease.
         let host_id = read_host_id().unwrap_or_else(|_| self.environment.generate_u64() as u32);
         let mut candidate = Candidate::new(bucket, self.environment.clone(), address)
@@ -290,7 +305,11 @@ impl Node {
             tracing::info!(term, database_count, "this controller is active");
             let leader = self.create_leader(Catalog::new(state, store.get_takeover_start_time()));
             self.leader.send_replace(Some(leader.clone()));
-            let result = leader.run_term(store, marker.clone(), &stop).await;
+            let result = tokio::select! {
+                biased;
+                result = leader.run_term(store, marker.clone(), &stop) => result,
+                () = leader.witnesses.store_changes(&self.startup.identity) => unreachable!("it never returns"),
+            };
             self.leader.send_replace(None);
             if let Err(error) = result {
                 tracing::warn!(term, %error, "this controller is now a standby");

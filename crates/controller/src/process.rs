@@ -1,9 +1,12 @@
 //! Runs a controller as an operating system process.
 
+use std::{env, sync::Arc};
+
 use axum::Router;
 use pagestore_bucket::Bucket;
 use pagestore_node::ProcessSignals;
 use pagestore_platform::{Reactors, RuntimeConfig, raise_descriptor_limit};
+use pagestore_store_identity::StoreIdentity;
 use tokio::{net::lookup_host, runtime::Builder};
 
 use crate::{ControllerError, ControllerOptions, ControllerServices, RouterContext, start};
@@ -18,6 +21,8 @@ pub fn run(
 ) -> Result<(), ControllerError> {
     let ControllerOptions { mut config, security, bucket } = options;
     config.store_location = Some(bucket.describe_location());
+    // An upgrade can replace the file later, after which the kernel reports it as deleted.
+    let executable = env::current_exe()?;
     let authenticator = security.load_authenticator()?;
     // A quarter of the descriptors is for object storage, page servers and refusals.
     let connection_limit = usize::try_from(raise_descriptor_limit()? / 4 * 3).unwrap_or(usize::MAX);
@@ -33,13 +38,23 @@ pub fn run(
         let (bucket, catalog_bucket) = (Bucket::connect(&bucket)?, Bucket::connect(&bucket)?);
 
         let mut signals = ProcessSignals::install()?;
-        let services =
-            ControllerServices { environment, bucket, catalog_bucket, authenticator, reactors };
+        let identity = Arc::new(StoreIdentity::new(&bucket, &environment));
+        let services = ControllerServices {
+            environment,
+            bucket,
+            catalog_bucket,
+            identity,
+            authenticator,
+            reactors,
+        };
         let controller = tokio::select! {
             biased;
             controller = start(config, services, create_router) => controller?,
             _ = signals.wait_for_termination() => return Ok(()),
         };
-        controller.run_until(signals.wait_for_termination()).await
+        match controller.run_until(signals.wait_for_termination()).await {
+            Err(ControllerError::Vetoed) => Ok(signals.restart_process(&executable, &[]).await?),
+            result => result,
+        }
     })
 }

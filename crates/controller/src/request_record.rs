@@ -45,6 +45,7 @@ impl<'a> RequestRecord<'a> {
             ListUsage { .. } => ("list_usage", false),
             FinalizeCluster => ("finalize_cluster", true),
             InitializeCluster => ("initialize_cluster", true),
+            AcceptStore { state_id } => ("accept_store", state_id.is_some()),
             Heartbeat(_) => ("heartbeat", false),
             PrepareShutdown { .. } => ("prepare_shutdown", true),
             LogServer(

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use pagestore_protocol::{
     CallHeader, CallKey, Fence, Principal, Request, Response,
-    control::{ControllerRequest, DatabaseSelector, DeletionMode},
+    control::{ControllerRequest, DatabaseSelector, DeletionMode, LogServerRequest},
 };
+use pagestore_store_identity::{ListedWitness, WitnessId};
 use pagestore_types::ApiError;
 use serde::Serialize;
 use tokio::time::timeout;
@@ -37,6 +38,10 @@ fn changes_catalog_setting(request: &ControllerRequest) -> bool {
     }
 }
 
+fn encode_result(result: Result<impl Serialize, ApiError>) -> Result<Response, ApiError> {
+    result.map(|value| Response::encode_json(&value))
+}
+
 impl Node {
     pub async fn handle_request(
         &self,
@@ -51,11 +56,18 @@ impl Node {
         let Request::Controller(request) = request else {
             return Err(ApiError::invalid_argument("this node is a controller, not a page server"));
         };
-        if let ControllerRequest::InitializeCluster = *request {
+        if let ControllerRequest::InitializeCluster | ControllerRequest::AcceptStore { .. } =
+            *request
+        {
             let mut record = RequestRecord::new(&self.metrics, principal, &request);
-            let result = Box::pin(self.startup.initialize_cluster()).await;
+            let result = match *request {
+                ControllerRequest::AcceptStore { state_id } => {
+                    encode_result(Box::pin(self.startup.accept_store(state_id)).await)
+                }
+                _ => encode_result(Box::pin(self.startup.initialize_cluster()).await),
+            };
             record.outcome = result.as_ref().map_or_else(|error| error.code.as_str(), |_| "ok");
-            return result.map(|value| Response::encode_json(&value));
+            return result;
         }
         let key = header.map(|header| CallKey::new(header.call_id, &request));
         if let Some(response) = key.and_then(|key| self.completed_calls.find_response(key)) {
@@ -122,9 +134,6 @@ impl Node {
         request: ControllerRequest,
         fence: &Fence,
     ) -> Result<Response, ApiError> {
-        fn encode_result(result: Result<impl Serialize, ApiError>) -> Result<Response, ApiError> {
-            result.map(|value| Response::encode_json(&value))
-        }
         use ControllerRequest::*;
         // The catalog is read after this check, so it has every change that was acknowledged before
         // the request arrived, even if the process is paused in between.
@@ -210,9 +219,27 @@ impl Node {
                 };
                 encode_result(finalization.finalize_cluster().await)
             }
-            InitializeCluster => unreachable!("it needs no leader"),
-            Heartbeat(heartbeat) => encode_result(leader.fleet.handle_heartbeat(heartbeat).await),
+            InitializeCluster | AcceptStore { .. } => unreachable!("it needs no leader"),
+            Heartbeat(heartbeat) => {
+                let witness = ListedWitness {
+                    id: WitnessId::Server(heartbeat.server.id.clone()),
+                    file_time: heartbeat.sentinel_file_time,
+                    process: Some((heartbeat.server.address.clone(), heartbeat.log_id)),
+                };
+                let reply = leader.fleet.handle_heartbeat(heartbeat).await?;
+                if !reply.is_fenced {
+                    leader.witnesses.record_heartbeat(witness);
+                }
+                encode_result(Ok(reply))
+            }
             LogServer(request) => {
+                if let LogServerRequest::Heartbeat(heartbeat) = &request {
+                    leader.witnesses.record_heartbeat(ListedWitness {
+                        id: WitnessId::LogServer(heartbeat.member.id.clone()),
+                        file_time: heartbeat.sentinel_file_time,
+                        process: None,
+                    });
+                }
                 leader.log_servers.handle_request(request, &leader.term.catalog, fence).await
             }
             PrepareShutdown { server, log_id } => {

@@ -1,22 +1,38 @@
 //! The time in which a controller listens but must not use its object store yet.
 //!
 //! Until it ends, the controller is no candidate, accepts no node, and executes only the operator's
-//! commands that end it.
+//! commands that end it. A process never returns to that state: after a veto it is replaced.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, LOG_PREFIX};
 use pagestore_node::{Health, ProcessMarker};
 use pagestore_platform::Environment;
-use pagestore_protocol::{StoreBinding, control::InitializationResult};
+use pagestore_protocol::{
+    Authenticator, StoreBinding,
+    control::{InitializationResult, StoreAcceptance},
+};
 use pagestore_store_identity::{
-    VerificationError, create_cluster, wait_for_cluster, wait_for_store,
+    StoreIdentity, VerificationError, WitnessRecord, create_cluster, wait_for_cluster,
+    wait_for_store,
 };
 use pagestore_types::{ApiError, ClusterId, ProcessId};
-use tokio::sync::SetOnce;
+use tokio::{
+    sync::SetOnce,
+    time::{sleep, timeout},
+};
+
+use crate::catalog::list_server_addresses;
+
+/// The catalog is large, so it is read only if the servers in the witness record have not answered by then.
+const CATALOG_READ_DELAY: Duration = Duration::from_millis(500);
+const MAX_CATALOG_PEER_COUNT: usize = 16;
+/// How long a command waits for the confirmation that it has started.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Startup {
+    pub identity: Arc<StoreIdentity>,
     bucket: Bucket,
     environment: Environment,
     process_id: ProcessId,
@@ -28,6 +44,7 @@ pub(crate) struct Startup {
 impl Startup {
     /// Verifies the object store, and waits for as long as that is unreachable.
     pub async fn begin(
+        identity: Arc<StoreIdentity>,
         bucket: Bucket,
         environment: Environment,
     ) -> Result<Self, VerificationError> {
@@ -37,18 +54,14 @@ impl Startup {
         };
         let process_id = ProcessId(environment.generate_u64());
         let (cluster_id, marker) = (SetOnce::new_with(cluster_id), SetOnce::new());
-        let startup = Self { bucket, environment, process_id, cluster_id, marker };
-        if startup.cluster_id.initialized() {
-            startup.finish().await?;
-        }
-        Ok(startup)
+        Ok(Self { identity, bucket, environment, process_id, cluster_id, marker })
     }
 
     /// Waits until the store may be used.
-    pub async fn finish(&self) -> Result<Arc<ProcessMarker>, VerificationError> {
-        if let Some(marker) = self.marker.get() {
-            return Ok(marker.clone());
-        }
+    pub async fn finish(
+        &self,
+        authenticator: &Authenticator,
+    ) -> Result<Arc<ProcessMarker>, VerificationError> {
         let Self { bucket, environment, process_id, .. } = self;
         let cluster_id = tokio::select! {
             biased;
@@ -56,6 +69,17 @@ impl Startup {
             result = wait_for_cluster(bucket, environment) => result?,
         };
         _ = self.cluster_id.set(cluster_id);
+        // A controller of release 0.3.0 lists its servers only in the catalog.
+        let peers = async {
+            loop {
+                sleep(CATALOG_READ_DELAY).await;
+                if let Ok(mut addresses) = list_server_addresses(bucket, cluster_id).await {
+                    addresses.truncate(MAX_CATALOG_PEER_COUNT);
+                    return addresses;
+                }
+            }
+        };
+        self.identity.confirm_store(cluster_id, authenticator, peers.boxed().shared()).await?;
         let marker =
             ProcessMarker::create(bucket.clone(), environment, cluster_id, *process_id).await;
         _ = self.marker.set(marker.clone());
@@ -64,14 +88,20 @@ impl Startup {
 
     /// Returns what the controller waits for, if an operator can supply it.
     pub fn describe_wait(&self) -> Option<Health> {
-        let reason = VerificationError::NoCluster.to_string();
-        (!self.cluster_id.initialized()).then_some(Health::Uninitialized { reason })
+        if !self.cluster_id.initialized() {
+            return Some(Health::Uninitialized {
+                reason: VerificationError::NoCluster.to_string(),
+            });
+        }
+        self.get_wait_reason().map(|reason| Health::Unconfirmed { reason })
     }
 
     /// Fails until the start-up has ended.
     pub fn get_marker(&self) -> Result<&ProcessMarker, ApiError> {
         self.marker.get().map(Arc::as_ref).ok_or_else(|| match self.describe_wait() {
-            Some(Health::Uninitialized { reason }) => ApiError::unavailable(reason),
+            Some(Health::Uninitialized { reason } | Health::Unconfirmed { reason }) => {
+                ApiError::unavailable(reason)
+            }
             _ => ApiError::unavailable("this controller is starting"),
         })
     }
@@ -81,7 +111,55 @@ impl Startup {
         if is_created {
             _ = self.cluster_id.set(create_cluster(&self.bucket, &self.environment).await?);
         }
+        // Until a page server has created a log, the store has no witness, and a repetition resumes the command.
+        if !self.marker.initialized() && self.bucket.list_directories(LOG_PREFIX).await?.is_empty()
+        {
+            self.identity.confirm_new_store().await?;
+            self.wait_for_confirmation().await?;
+        }
         Ok(InitializationResult { cluster_id: *self.cluster_id.wait().await, is_created })
+    }
+
+    /// Describes the store, and accepts it if `state_id` is that of an earlier description.
+    pub async fn accept_store(
+        &self,
+        state_id: Option<ProcessId>,
+    ) -> Result<StoreAcceptance, ApiError> {
+        let cluster_id = *self.cluster_id.get().ok_or(VerificationError::NoCluster)?;
+        let record = WitnessRecord::read(&self.bucket).await?;
+        let (was_confirmed, reason) = (self.marker.initialized(), self.get_wait_reason());
+        if let Some(veto) = record.get_binding_veto().filter(|_| was_confirmed) {
+            return Err(ApiError::unavailable(format!("this controller restarts, because {veto}")));
+        }
+        if let Some(state_id) = state_id.filter(|_| !was_confirmed) {
+            if state_id != self.process_id {
+                return Err(ApiError::unavailable(format!(
+                    "state_id {state_id} is that of another controller process"
+                )));
+            }
+            self.identity.accept_store().await?;
+            self.wait_for_confirmation().await?;
+        }
+        let (now, last_use_time) = (self.environment.get_wall_time(), record.use_time);
+        let age_s =
+            last_use_time.map(|time| Duration::from_micros(now.0.saturating_sub(time.0)).as_secs());
+        Ok(StoreAcceptance {
+            cluster_id,
+            was_confirmed,
+            reason,
+            last_use_time,
+            age_s,
+            state_id: self.process_id,
+        })
+    }
+
+    async fn wait_for_confirmation(&self) -> Result<(), ApiError> {
+        _ = timeout(CONFIRMATION_TIMEOUT, self.marker.wait()).await;
+        self.get_marker().map(drop)
+    }
+
+    fn get_wait_reason(&self) -> Option<String> {
+        self.identity.watch_wait_reason().borrow().clone()
     }
 }
 

@@ -20,7 +20,7 @@ use pagestore_log_protocol::{MemberConnection, MemberRequest, MemberResponse};
 use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SystemJournalDisk};
 use pagestore_platform::Environment;
 use pagestore_protocol::Authenticator;
-use pagestore_store_identity::create_cluster;
+use pagestore_store_identity::{StoreIdentity, create_cluster};
 use pagestore_types::{ENSEMBLE_SIZE, LogId, LogMember, QUORUM_SIZE, envelope::StoredFormat};
 use tokio::{
     runtime::{Builder, Handle},
@@ -58,10 +58,13 @@ fn start_thread() -> Handle {
 
 async fn start_log_server(directory: &Path, store: &MemoryStore, index: usize) -> LogServer {
     let id = format!("log-server-{index}");
+    let bucket = store.connect();
+    let environment = Environment::system();
     let services = LogServerServices {
-        environment: Environment::system(),
+        identity: StoreIdentity::create_trusted(&bucket, &environment),
+        environment,
         authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-        bucket: store.connect(),
+        bucket,
         disk: Arc::new(SystemJournalDisk::open(&directory.join(&id)).unwrap()),
         journal_runtime: start_thread(),
     };

@@ -14,6 +14,7 @@ use pagestore_protocol::{
     ControllerLink,
     control::{ControllerRequest, LogServerHeartbeat, LogServerHeartbeatReply, LogServerRequest},
 };
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ApiError, ServerId, envelope::FormatLevel};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -46,14 +47,20 @@ pub(crate) struct Heartbeats {
     node: Arc<Node>,
     link: ControllerLink,
     marker: Arc<ProcessMarker>,
+    identity: Arc<StoreIdentity>,
     is_registered: AtomicBool,
     is_stopping: AtomicBool,
 }
 
 impl Heartbeats {
-    pub fn new(node: Arc<Node>, link: ControllerLink, marker: Arc<ProcessMarker>) -> Self {
+    pub fn new(
+        node: Arc<Node>,
+        link: ControllerLink,
+        marker: Arc<ProcessMarker>,
+        identity: Arc<StoreIdentity>,
+    ) -> Self {
         let is_registered = node.settings.controller_addresses.is_empty().into();
-        Self { node, link, marker, is_registered, is_stopping: false.into() }
+        Self { node, link, marker, identity, is_registered, is_stopping: false.into() }
     }
 
     /// Succeeds from the first accepted heartbeat until the shutdown, while the disk works.
@@ -120,10 +127,12 @@ impl Heartbeats {
             load: node.measure_load(),
             state_version: node.state_version.load(Relaxed),
             supported_format_level: FormatLevel::LATEST,
+            sentinel_file_time: self.identity.get_file_time(),
         };
         let request = ControllerRequest::LogServer(LogServerRequest::Heartbeat(heartbeat.into()));
         let reply: LogServerHeartbeatReply = self.link.call(request, ATTEMPT_TIMEOUT).await?;
         node.is_draining.store(reply.is_draining, Relaxed);
+        self.identity.record_accepted_heartbeat(reply.catalog_version);
         self.is_registered.store(true, Relaxed);
         Ok(reply)
     }

@@ -1,13 +1,13 @@
 //! Runs a log server as an operating system process: a control thread and a journal thread.
 
-use std::{future::pending, io, path::PathBuf, sync::Arc, thread};
+use std::{env, future::pending, io, path::PathBuf, sync::Arc, thread};
 
 use bytesize::ByteSize;
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_node::{ProcessSignals, SecurityConfig};
 use pagestore_platform::raise_descriptor_limit;
 use pagestore_protocol::parse_node_url;
-use pagestore_store_identity::StoreIdentity;
+use pagestore_store_identity::{SentinelFiles, StoreIdentity, WitnessId};
 use pagestore_types::{ApiError, ServerId, Zone};
 use tokio::{
     net::lookup_host,
@@ -78,6 +78,9 @@ pub fn run(config: LogServerConfig) -> Result<(), LogServerError> {
 }
 
 async fn serve_until_stopped(config: LogServerConfig) -> Result<(), LogServerError> {
+    // An upgrade can replace the file later, after which the kernel reports it as deleted.
+    let executable =
+        env::current_exe().map_err(LogServerError::wrap_system("find the executable"))?;
     let mut signals = ProcessSignals::install()
         .map_err(LogServerError::wrap_system("install signal handlers"))?;
     let mut server = tokio::select! {
@@ -88,6 +91,10 @@ async fn serve_until_stopped(config: LogServerConfig) -> Result<(), LogServerErr
     tokio::select! {
         biased;
         () = signals.wait_for_termination() => server.shut_down().await,
+        () = server.wait_until_vetoed() => {
+            let result = signals.restart_process(&executable, &[]).await;
+            return result.map_err(LogServerError::wrap_system("restart after a veto"));
+        }
         () = server.wait_for_panic() => {
             return Err(LogServerError::wrap_system("serve")(io::Error::other("a task panicked")));
         }
@@ -102,10 +109,17 @@ async fn start_server(config: LogServerConfig) -> Result<LogServer, LogServerErr
         .map(|url| parse_node_url(url, &*environment.network))
         .collect::<Result<_, _>>()?;
     let open_directory = format!("open data_dir {}", config.data_dir.display());
+    let bucket = Bucket::connect(&config.bucket)?;
+    let identity = StoreIdentity::new(&bucket, &environment).with_files(
+        WitnessId::LogServer(config.id.clone()),
+        &config.bucket.describe_location(),
+        SentinelFiles::Directory(config.data_dir.clone()),
+    );
     let services = LogServerServices {
         environment,
         authenticator: config.security.load_authenticator()?,
-        bucket: Bucket::connect(&config.bucket)?,
+        bucket,
+        identity: Arc::new(identity),
         disk: Arc::new(
             SystemJournalDisk::open(&config.data_dir)
                 .map_err(LogServerError::wrap_system(open_directory))?,
@@ -113,7 +127,6 @@ async fn start_server(config: LogServerConfig) -> Result<LogServer, LogServerErr
         journal_runtime: start_journal_thread()
             .map_err(LogServerError::wrap_system("start the journal thread"))?,
     };
-    StoreIdentity::from_bucket(&services.bucket).set_data_directory(&config.data_dir);
     let settings = LogServerSettings {
         id: config.id,
         zone: config.zone,

@@ -1,10 +1,12 @@
 //! Starts and stops the parts of one log server.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::LogRecovery;
-use pagestore_node::{Acceptor, ProcessMarker, create_monitoring_router};
+use pagestore_node::{
+    Acceptor, ProcessMarker, create_monitoring_router, refuse_connections_during,
+};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, ConnectionLimits, ControllerLink};
 use pagestore_store_identity::{StoreIdentity, wait_for_cluster};
@@ -31,12 +33,15 @@ use crate::{
 /// A log needs two connections, and a sealer one.
 const MAX_CONNECTIONS: usize = 1024;
 const FIRST_PUBLISH_TIMEOUT: Duration = Duration::from_secs(1);
+const SENTINEL_FILE_TIMEOUT: Duration = Duration::from_secs(1);
 const FINAL_STATE_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct LogServerServices {
     pub environment: Environment,
     pub authenticator: Authenticator,
     pub bucket: Bucket,
+    /// That of `bucket`.
+    pub identity: Arc<StoreIdentity>,
     pub disk: Arc<dyn JournalDisk>,
     /// Runs the appends. With a real disk it must be a single thread that has no other work.
     pub journal_runtime: Handle,
@@ -48,21 +53,32 @@ pub struct LogServer {
     heartbeats: Arc<Heartbeats>,
     tasks: JoinSet<()>,
     stop: CancellationToken,
+    vetoed: CancellationToken,
     file_task: AbortOnDropHandle<()>,
 }
 
 impl LogServer {
     /// Verifies the object store, reads the disk and starts to serve as a new incarnation. It waits
-    /// for as long as the object store is unreachable.
+    /// for as long as the object store is unreachable or unconfirmed.
     pub async fn start(
         settings: LogServerSettings,
         services: LogServerServices,
     ) -> Result<Self, LogServerError> {
-        let listener = (services.environment.network.listen(&settings.listen).await)
+        let mut listener = (services.environment.network.listen(&settings.listen).await)
             .map_err(LogServerError::wrap_system(format!("listen on {}", settings.listen)))?;
         let address = (settings.advertise_address.clone()).unwrap_or(listener.get_local_address());
-        let LogServerServices { environment, authenticator, bucket, .. } = &services;
+        let LogServerServices { environment, authenticator, bucket, identity, .. } = &services;
         let cluster_id = wait_for_cluster(bucket, environment).await?;
+        let peers = ready(settings.controller_addresses.clone());
+        let confirmation = Box::pin(identity.confirm_store(cluster_id, authenticator, peers));
+        refuse_connections_during(
+            confirmation,
+            identity,
+            &mut listener,
+            environment,
+            authenticator,
+        )
+        .await?;
         let incarnation = Incarnation(environment.generate_u64());
         // Only the link verifies its peer, because an owner must reconnect during a store outage.
         let marker = ProcessMarker::create(
@@ -78,12 +94,14 @@ impl LogServer {
             settings.controller_addresses.clone(),
         );
         let (node, state) = recover_node(settings, address, incarnation, &link, &services).await?;
+        identity.write_files(None, SENTINEL_FILE_TIMEOUT).await;
         let file_manager = FileManager::start(node.clone(), state).await;
         // A sealer needs the address. After a failure, `publish_records` repeats the write.
         let _ = timeout(FIRST_PUBLISH_TIMEOUT, publish_record(&node)).await;
 
-        let LogServerServices { environment, authenticator, journal_runtime, .. } = services;
-        let heartbeats = Arc::new(Heartbeats::new(node.clone(), link, marker));
+        let LogServerServices { environment, authenticator, identity, journal_runtime, .. } =
+            services;
+        let heartbeats = Arc::new(Heartbeats::new(node.clone(), link, marker, identity.clone()));
         let (health, metrics_node) = (heartbeats.clone(), node.clone());
         let acceptor = Acceptor {
             environment,
@@ -101,8 +119,12 @@ impl LogServer {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(run_journal(node.clone()), &journal_runtime);
         tasks.spawn(poll_headers(node.clone()));
-        let bucket = node.bucket.clone();
-        tasks.spawn(async move { StoreIdentity::from_bucket(&bucket).maintain_sentinels().await });
+        let vetoed = CancellationToken::new();
+        let veto_signal = vetoed.clone();
+        tasks.spawn(async move {
+            identity.monitor_store(None).await;
+            veto_signal.cancel();
+        });
         tasks.spawn(watch_drain(node.clone()));
         tasks.spawn(publish_records(node.clone()));
         if !node.settings.controller_addresses.is_empty() {
@@ -115,7 +137,14 @@ impl LogServer {
         let stop = CancellationToken::new();
         let file_task = tokio::spawn(file_manager.run(stop.clone()));
         tracing::info!(member = ?node.member, "serving");
-        Ok(Self { node, heartbeats, tasks, stop, file_task: AbortOnDropHandle::new(file_task) })
+        Ok(Self {
+            node,
+            heartbeats,
+            tasks,
+            stop,
+            vetoed,
+            file_task: AbortOnDropHandle::new(file_task),
+        })
     }
 
     pub fn get_member(&self) -> &LogMember {
@@ -124,6 +153,11 @@ impl LogServer {
 
     pub fn encode_metrics(&self) -> String {
         encode_metrics(&self.node)
+    }
+
+    /// Waits until a node has vetoed the object store. The log server must then be dropped and replaced.
+    pub fn wait_until_vetoed(&self) -> impl Future<Output = ()> + use<> {
+        self.vetoed.clone().cancelled_owned()
     }
 
     /// Waits until a task has panicked. The log server must then be replaced.

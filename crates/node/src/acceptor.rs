@@ -10,6 +10,7 @@
 //! - A connection ends when the admin token that is, or has signed, its token is removed.
 
 use std::{
+    borrow::BorrowMut,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -79,8 +80,11 @@ struct AcceptorState {
 impl Acceptor {
     /// Calls `serve_connection` for each authenticated connection. It never returns; dropping the
     /// future closes the listener and all connections.
-    pub async fn run<S, F>(self, mut listener: Box<dyn Listener>, serve_connection: S)
-    where
+    pub async fn run<S, F>(
+        self,
+        mut listener: impl BorrowMut<Box<dyn Listener>>,
+        serve_connection: S,
+    ) where
         S: FnOnce(AuthenticatedConnection) -> F + Clone + Send + 'static,
         F: Future<Output = ()> + Send + 'static,
     {
@@ -103,7 +107,7 @@ impl Acceptor {
             let result = tokio::select! {
                 biased;
                 Some(_) = tasks.join_next() => continue,
-                result = listener.accept() => result,
+                result = listener.borrow_mut().accept() => result,
             };
             let connection = match result {
                 Ok(connection) => connection,

@@ -53,6 +53,10 @@ pub enum Health {
     Uninitialized {
         reason: String,
     },
+    /// A controller waits for witnesses, or for `pagestore cluster accept-store`.
+    Unconfirmed {
+        reason: String,
+    },
 }
 
 impl From<()> for Health {

@@ -11,6 +11,7 @@ mod process_list;
 mod process_marker;
 mod security;
 mod unauthenticated;
+mod unconfirmed;
 
 pub use acceptor::{Acceptor, AuthenticatedConnection, close_with_error};
 pub use data_directory::{claim_directory, list_directory_entries};
@@ -22,3 +23,4 @@ pub use process_marker::{
     PROCESS_MARKER_PREFIX, ProcessMarker, SERVER_LOCATION_PREFIX, get_default_limits_key,
 };
 pub use security::{SecurityConfig, secure_node_environment};
+pub use unconfirmed::refuse_connections_during;

@@ -1,11 +1,14 @@
 //! The signals that end a node.
 
-use std::{io, time::Duration};
+use std::{env, io, path::Path, time::Duration};
 
+use pagestore_platform::replace_process_image;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
     time::timeout,
 };
+
+use crate::LogQueue;
 
 /// Receives SIGTERM and SIGINT.
 pub struct ProcessSignals {
@@ -34,9 +37,23 @@ impl ProcessSignals {
         }
     }
 
+    /// Executes `executable` with the arguments and the process id of this process, and with `variables` added.
+    /// Returns only on failure, or if a signal has asked the process to end.
+    pub async fn restart_process(
+        self,
+        executable: &Path,
+        variables: &[(&str, &str)],
+    ) -> io::Result<()> {
+        LogQueue::flush_before_exit();
+        if self.remove_handlers().await {
+            return Ok(());
+        }
+        Err(replace_process_image(executable, env::args_os(), variables))
+    }
+
     /// Must precede `execve`, which discards a signal that a handler has received. From then on either
     /// signal kills the process, and SIGHUP is ignored. Returns whether either has arrived before.
-    pub async fn remove_handlers(mut self) -> bool {
+    async fn remove_handlers(mut self) -> bool {
         let actions = [
             (libc::SIGTERM, libc::SIG_DFL),
             (libc::SIGINT, libc::SIG_DFL),

@@ -14,14 +14,14 @@ use futures::{
 use pagestore_bucket::{Bucket, BucketError};
 use pagestore_platform::{Backoff, Environment};
 use pagestore_protocol::StoreBinding;
+pub use pagestore_store_identity::PROCESS_MARKER_PREFIX;
 use pagestore_types::{ApiError, ClusterId, ProcessId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::has_process;
 
-pub const PROCESS_MARKER_PREFIX: &str = "processes/";
-/// Followed by a server id, it has the store location with which a controller last accepted that server.
+/// The objects of single servers. Followed by a server id alone, it is a record of release 0.3.0.
 pub const SERVER_LOCATION_PREFIX: &str = "servers/";
 
 /// Returns the key of the default limits that a controller has last stated to a server.

@@ -7,28 +7,20 @@
 //! When a process first serves a node, its sequence skips to the current time. Two directories with
 //! a common origin therefore never use the same number, and each lacks the writes of the other.
 //!
-//! A starting node names the sequence and the directory location that its previous process has seen.
-//! That sequence counts only at another location: a directory that was replaced at its own location
-//! while the nodes were stopped is a deliberate restore.
+//! A starting node [asks](ContinuityCheck::answer_query) for the sequence in its sentinel file instead.
 
 use std::{
     collections::HashMap,
-    io,
-    os::unix::fs::MetadataExt,
-    path::Path,
     sync::{
         Once,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicU64, Ordering::SeqCst},
     },
     time::{Duration, Instant, SystemTime},
 };
 
-use crc_fast::CrcAlgorithm;
 use hyper::HeaderMap;
-use pagestore_bucket::{
-    CLUSTER_ID_HEADER, RECORDED_SEQUENCE_HEADER, STORE_CONFIRMED_HEADER, WRITE_SEQUENCE_HEADER,
-};
-use pagestore_store_identity::{CLUSTER_KEY, ClusterMarker, read_host_name};
+use pagestore_bucket::{CLUSTER_ID_HEADER, WRITE_SEQUENCE_HEADER};
+use pagestore_store_identity::{CLUSTER_KEY, ClusterMarker, SEQUENCE_QUERY_PREFIX};
 use pagestore_types::{ClusterId, envelope::StoredFormat};
 use parking_lot::RwLock;
 
@@ -44,12 +36,7 @@ const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
 /// executed. It is twice the longest retry delay, and twice the interval of a server's probes.
 const STARTUP_PERIOD: Duration = Duration::from_secs(1);
 
-/// When a node last reported a sequence number that the store lacks, that number, and that node.
-type MissingWrite = RwLock<Option<(Instant, u64, String)>>;
-
 pub(crate) struct ContinuityCheck {
-    /// The result of [`compute_location`].
-    pub location: u64,
     startup_end_time: Instant,
     /// No node has received a higher sequence number from this directory. Writes of other clients,
     /// such as the start-up check, do not raise it, so they cannot hide missing ones.
@@ -57,30 +44,22 @@ pub(crate) struct ContinuityCheck {
     sequence_skip: Once,
     /// The decoded marker of each bucket. The id is `None` if this release cannot decode it.
     markers: RwLock<HashMap<String, (Version, Option<ClusterId>)>>,
-    /// The report of a running node, which refuses all nodes.
-    missing_write: MissingWrite,
-    /// The report of a starting node, which refuses all nodes unless `is_confirmed`.
-    missing_recorded_write: MissingWrite,
-    /// A running node has sent [`STORE_CONFIRMED_HEADER`]. A sentinel file from before a restore then
-    /// refuses only its own node.
-    is_confirmed: AtomicBool,
+    /// When a node last reported a sequence number that the store lacks, and that number.
+    missing_write: RwLock<Option<(Instant, u64)>>,
 }
 
 impl ContinuityCheck {
-    pub fn new(store: &Store, data_directory: &Path) -> io::Result<Self> {
+    pub fn new(store: &Store) -> Self {
         // An empty directory has no marker, so it refuses the nodes of an earlier cluster anyway.
         let is_empty = store.get_usage().object_count == 0;
-        Ok(Self {
-            location: compute_location(data_directory)?,
+        Self {
             startup_end_time: Instant::now()
                 + if is_empty { Duration::ZERO } else { STARTUP_PERIOD },
             reported_sequence: store.get_write_sequence().into(),
             sequence_skip: Once::new(),
             markers: RwLock::default(),
             missing_write: RwLock::default(),
-            missing_recorded_write: RwLock::default(),
-            is_confirmed: false.into(),
-        })
+        }
     }
 
     /// Accepts every request that names no cluster, such as those of other S3 clients.
@@ -92,10 +71,11 @@ impl ContinuityCheck {
     ) -> Result<(), S3Error> {
         let Some(cluster_id) = parse_header(headers, CLUSTER_ID_HEADER) else { return Ok(()) };
         self.check_cluster_id(store, bucket, cluster_id)?;
-        self.check_sequence_headers(store, headers)?;
+        let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
+        self.check_sequence(store, seen_sequence)?;
         if Instant::now() < self.startup_end_time {
             tokio::time::sleep_until(self.startup_end_time.into()).await;
-            self.check_sequence_headers(store, headers)?;
+            self.check_sequence(store, seen_sequence)?;
         }
         self.sequence_skip.call_once(|| {
             let time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
@@ -112,6 +92,12 @@ impl ContinuityCheck {
             self.reported_sequence.fetch_max(sequence, SeqCst);
         }
         sequence
+    }
+
+    /// Returns whether the store has the write that `path` asks for, or `None` if that is an ordinary `bucket/key`.
+    pub fn answer_query(&self, store: &Store, path: &str) -> Option<bool> {
+        let sequence = path.split_once('/')?.1.strip_prefix(SEQUENCE_QUERY_PREFIX)?.parse().ok()?;
+        Some(self.has_write(store, sequence))
     }
 
     fn check_cluster_id(
@@ -144,64 +130,24 @@ impl ContinuityCheck {
         }
     }
 
-    fn check_sequence_headers(&self, store: &Store, headers: &HeaderMap) -> Result<(), S3Error> {
-        let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
-        if seen_sequence == 0 {
-            let record = parse_recorded_sequence(headers)
-                .filter(|(_, location, _)| *location != self.location);
-            let (recorded_sequence, _, node) = record.unwrap_or_default();
-            let own_report = MissingWrite::default();
-            let report = match self.is_confirmed.load(SeqCst) {
-                true => &own_report,
-                false => &self.missing_recorded_write,
-            };
-            self.check_sequence(store, recorded_sequence, node, report)?;
-        }
-        self.check_sequence(store, seen_sequence, "a running one", &self.missing_write)?;
-        if seen_sequence > 0 && !self.is_confirmed.load(SeqCst) {
-            match headers.contains_key(STORE_CONFIRMED_HEADER) {
-                true => self.is_confirmed.store(true, SeqCst),
-                false => self.check_sequence(store, 0, "", &self.missing_recorded_write)?,
-            }
-        }
-        Ok(())
+    fn has_write(&self, store: &Store, sequence: u64) -> bool {
+        sequence <= self.reported_sequence.load(SeqCst) && !store.is_sequence_skipped(sequence)
     }
 
-    fn check_sequence(
-        &self,
-        store: &Store,
-        seen_sequence: u64,
-        node: &str,
-        missing_write: &MissingWrite,
-    ) -> Result<(), S3Error> {
-        let stored_sequence = self.reported_sequence.load(SeqCst);
-        if seen_sequence > stored_sequence || store.is_sequence_skipped(seen_sequence) {
-            *missing_write.write() = Some((Instant::now(), seen_sequence, node.to_owned()));
+    fn check_sequence(&self, store: &Store, seen_sequence: u64) -> Result<(), S3Error> {
+        if !self.has_write(store, seen_sequence) {
+            *self.missing_write.write() = Some((Instant::now(), seen_sequence));
         }
-        match &*missing_write.read() {
-            Some((report_time, sequence, node)) if report_time.elapsed() < REFUSAL_PERIOD => {
+        match *self.missing_write.read() {
+            Some((report_time, sequence)) if report_time.elapsed() < REFUSAL_PERIOD => {
                 Err(S3Error::ClusterDataMissing(format!(
-                    "it ends at write {stored_sequence}, but a node has seen write {sequence}, which it lacks (that node is {node})"
+                    "it ends at write {}, but a node has seen write {sequence}, which it lacks",
+                    self.reported_sequence.load(SeqCst)
                 )))
             }
             _ => Ok(()),
         }
     }
-}
-
-/// Returns a hash of the host name, the file system and the canonical path of `data_directory`.
-fn compute_location(data_directory: &Path) -> io::Result<u64> {
-    let path = data_directory.canonicalize()?;
-    let host_name = read_host_name();
-    let file_system_id = rustix::fs::statvfs(&path).map_or(0, |statistics| statistics.f_fsid);
-    let text =
-        format!("{host_name} {file_system_id} {} {}", path.metadata()?.dev(), path.display());
-    Ok(crc_fast::checksum(CrcAlgorithm::Crc64Nvme, text.as_bytes()))
-}
-
-fn parse_recorded_sequence(headers: &HeaderMap) -> Option<(u64, u64, &str)> {
-    let mut fields = headers.get(RECORDED_SEQUENCE_HEADER)?.to_str().ok()?.splitn(3, ',');
-    Some((fields.next()?.parse().ok()?, fields.next()?.parse().ok()?, fields.next()?))
 }
 
 fn parse_header<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
@@ -213,30 +159,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn recorded_sequence_of_another_location_refuses_all_starting_nodes() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = Store::open(directory.path(), 1).unwrap();
-        let check = ContinuityCheck::new(&store, directory.path()).unwrap();
-        for (location, is_accepted) in [(check.location, true), (!check.location, false)] {
-            let mut headers = HeaderMap::new();
-            headers.insert(RECORDED_SEQUENCE_HEADER, format!("6,{location},node").parse().unwrap());
-            let mut controller_headers = HeaderMap::new();
-            controller_headers.insert(WRITE_SEQUENCE_HEADER, 5.into());
-            check.reported_sequence.store(5, SeqCst);
-            for headers in [headers, HeaderMap::new(), controller_headers] {
-                assert_eq!(check.check_sequence_headers(&store, &headers).is_ok(), is_accepted);
-            }
-        }
-    }
-
-    #[test]
     fn refusal_ends_when_no_node_reports_a_missing_write() {
         let directory = tempfile::tempdir().unwrap();
         let store = Store::open(directory.path(), 1).unwrap();
-        let check = ContinuityCheck::new(&store, directory.path()).unwrap();
+        let check = ContinuityCheck::new(&store);
         check.reported_sequence.store(5, SeqCst);
-        check.check_sequence(&store, 6, "node", &check.missing_write).unwrap_err();
+        check.check_sequence(&store, 6).unwrap_err();
         check.missing_write.write().as_mut().unwrap().0 -= REFUSAL_PERIOD;
-        check.check_sequence(&store, 5, "node", &check.missing_write).unwrap();
+        check.check_sequence(&store, 5).unwrap();
     }
 }

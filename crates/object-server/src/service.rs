@@ -73,7 +73,7 @@ impl Service {
             },
             bucket_names: config.buckets.clone(),
             executor: Executor {
-                continuity: ContinuityCheck::new(&store, &config.data_dir).map_err(wrap_error)?,
+                continuity: ContinuityCheck::new(&store),
                 store,
                 max_object_size: config.max_object_size.as_u64(),
             },

@@ -8,6 +8,7 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_controller::{CatalogRecovery, CatalogRepair, ManifestSummary};
 use pagestore_manifest::{Manifest, Ownership, RESTORED_GENERATION, list_database_ids};
 use pagestore_platform::Environment;
+use pagestore_store_identity::{accept_losses, confirm_waiting_log_servers};
 use pagestore_types::{ClusterId, DatabaseId, DatabaseName, Generation, LogId, Secret};
 
 use crate::{
@@ -123,6 +124,7 @@ impl ClusterRecovery {
         let mut catalog =
             CatalogRecovery::load(self.bucket.clone(), cluster_id, has_databases).await?;
         let counters = &LostCounters::load(&self.bucket, self.environment.get_wall_time()).await?;
+        confirm_waiting_log_servers(&self.bucket, &self.environment).await?;
         let mut logs = self.seal_logs(catalog.list_logs()).await?;
         ids.extend(catalog.list_databases().into_iter().chain(logs.iter_database_ids()));
 
@@ -154,6 +156,9 @@ impl ClusterRecovery {
             findings.iter().map(|finding| (finding.key.clone(), finding.database_id)).collect();
         let is_repeated = |it: &Finding| subjects.contains(&(it.key.clone(), it.database_id));
         findings.extend(earlier_findings.into_iter().filter(|finding| !is_repeated(finding)));
+        if !findings.is_empty() {
+            accept_losses(&self.bucket, &self.environment).await?;
+        }
         for finding in &mut findings {
             finding.database_name =
                 finding.database_id.and_then(|id| catalog.get_database_name(id));

@@ -1,27 +1,27 @@
 //! Starts and stops the parts of one server.
 
-use std::{sync::Arc, time::Duration};
+use std::{future::ready, sync::Arc, time::Duration};
 
-use futures::TryFutureExt;
 use pagestore_commit_log::{
     CommitLog, IoRuntime, LogError, LogRecovery, LogRuntimes, ReplicationServices,
 };
 use pagestore_node::{
     Acceptor, AuthenticatedConnection, ProcessMarker, close_with_error, create_monitoring_router,
+    refuse_connections_during,
 };
 use pagestore_platform::{Backoff, Environment, Executor};
 use pagestore_protocol::{
     Authenticator, ChangeSequencer, ConnectionLimits, ControllerLink, FrameWriter,
 };
 use pagestore_storage::{StorageEngine, StorageServices};
-use pagestore_store_identity::wait_for_cluster;
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{LogId, ServerAddress};
 use tokio::{
     sync::watch,
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     ServerError, ServerServices, ServerSettings, StorageResources,
@@ -29,9 +29,7 @@ use crate::{
     connection::serve_connection,
     descriptors::lend_unused_descriptors,
     failpoint_control::FailpointControl,
-    membership::{
-        DefaultLimits, LoadReport, LoadSampler, LocationCheck, Membership, OwnershipLease,
-    },
+    membership::{DefaultLimits, LoadReport, LoadSampler, Membership, OwnershipLease},
     metrics::{MetricSources, RequestMetrics, encode_metrics},
     reactor::{count_primary_reactors, start_reactors},
     reservations::Reservations,
@@ -42,6 +40,7 @@ use crate::{
 /// The engine bounds its own shutdown at 20 s. This applies if its threads are stuck.
 const ENGINE_SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(20_500);
 const LOG_CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+const SENTINEL_FILE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The longest time that [`Server::shut_down`] takes.
 pub(crate) const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(28_500);
 /// A longer drain shortens the engine's timeout, so it continues only while databases keep leaving.
@@ -57,12 +56,13 @@ pub struct Server {
     state: Arc<ServerState>,
     log: CommitLog,
     membership: Arc<Membership>,
+    identity: Arc<StoreIdentity>,
     _tasks: JoinSet<()>,
 }
 
 impl Server {
     /// Verifies the object store, creates a commit log and starts to serve. It waits for as long
-    /// as the object store is unreachable.
+    /// as the object store is unreachable or unconfirmed.
     ///
     /// The accept loop and the heartbeats run on the calling runtime, which should have no other
     /// load.
@@ -70,14 +70,22 @@ impl Server {
         settings: ServerSettings,
         services: ServerServices,
     ) -> Result<Self, ServerError> {
-        let ServerServices { environment, authenticator, listener, reactors, storage } = services;
+        let ServerServices {
+            environment,
+            authenticator,
+            mut listener,
+            reactors,
+            storage,
+            identity,
+        } = services;
         let storage = StorageResources {
             log_bucket: storage.log_bucket.with_format_level_of(&storage.bucket),
             background_bucket: storage.background_bucket.with_format_level_of(&storage.bucket),
             ..storage
         };
         let executors = [storage.foreground.clone(), storage.background.clone()];
-        let location = Arc::new(LocationCheck::new(&settings, storage.bucket.clone()));
+        // No connection is served before the default limits are loaded or a controller has stated them.
+        let limits_known = CancellationToken::new();
         let foreground_bucket = storage.bucket.clone();
         let disk_time = storage.disk.get_resource();
         let primary_reactor_count =
@@ -102,10 +110,18 @@ impl Server {
             environment.clone(),
             authenticator.clone(),
             storage,
+            identity.clone(),
         );
-        let (log, marker, engine) = AbortOnDropHandle::new(foreground.get_runtime().spawn(start))
-            .await
-            .map_err(|error| ServerError::wrap_system("start storage")(error.into()))??;
+        let start = AbortOnDropHandle::new(foreground.get_runtime().spawn(start));
+        let (log, marker, engine) = refuse_connections_during(
+            start,
+            &identity,
+            &mut listener,
+            &environment,
+            &authenticator,
+        )
+        .await
+        .map_err(|error| ServerError::wrap_system("start storage")(error.into()))??;
 
         let authenticator = authenticator
             .with_store_binding(marker.clone())
@@ -126,6 +142,7 @@ impl Server {
             zone,
             log.clone(),
             log_bucket,
+            identity.clone(),
             link,
             lease.clone(),
         ));
@@ -177,13 +194,13 @@ impl Server {
         tasks.spawn_on(lend_unused_descriptors(state.clone()), state.foreground.get_runtime());
         tasks.spawn(lease.watch_clock());
         if membership.has_controllers() {
-            let (location, task_location) = (location.clone(), location.clone());
+            let (limits_known, limits_loaded) = (limits_known.clone(), limits_known.clone());
             let limits = DefaultLimits::new(state.engine.clone(), foreground_bucket, &address.id);
             let task_limits = limits.clone();
             let update_records = async move {
-                // The location admits connections without a controller, so the limits come first.
                 let record = task_limits.load_record().await;
-                tokio::join!(biased; task_location.update_record(), task_limits.update_record(record));
+                limits_loaded.cancel();
+                task_limits.update_record(record).await;
             };
             tasks.spawn_on(update_records, state.foreground.get_runtime());
             let monitor_store = membership.clone().monitor_store(
@@ -196,7 +213,7 @@ impl Server {
             engine.set_exclusive_id(false);
             let handle_acceptance = move || {
                 engine.set_exclusive_id(true);
-                location.record_acceptance();
+                limits_known.cancel();
             };
             tasks.spawn(membership.clone().send_heartbeats(
                 state.environment.clone(),
@@ -231,9 +248,14 @@ impl Server {
         let (server, admission) = (state.clone(), membership.clone());
         let admit_connection = |connection: AuthenticatedConnection| async move {
             // The boxes keep the state of these steps out of the task of an established connection.
-            match Box::pin(admission.admit_connection().and_then(|()| location.admit_connection()))
-                .await
-            {
+            let admit = async {
+                admission.admit_connection().await?;
+                if admission.has_controllers() {
+                    limits_known.cancelled().await;
+                }
+                Ok(())
+            };
+            match Box::pin(admit).await {
                 Ok(()) => serve_connection(server, connection).await,
                 Err(error) => {
                     Box::pin(close_with_error(connection.stream, FrameWriter::new(), &error)).await
@@ -242,7 +264,7 @@ impl Server {
         };
         tasks.spawn(acceptor.run(listener, admit_connection));
         tracing::info!(id = %address.id, address = address.address, log_id = %log.get_id(), "serving");
-        Ok(Self { address, state, log, membership, _tasks: tasks })
+        Ok(Self { address, state, log, membership, identity, _tasks: tasks })
     }
 
     pub fn get_address(&self) -> &ServerAddress {
@@ -289,6 +311,8 @@ impl Server {
             }
         };
         self.run_shutdown_step("seal the commit log", LOG_CLOSE_TIMEOUT, close_log).await;
+        let remaining_time = deadline + LOG_CLOSE_TIMEOUT - Instant::now();
+        self.identity.write_files(Some(&self.log), SENTINEL_FILE_TIMEOUT.min(remaining_time)).await;
     }
 
     /// The controller can be unavailable, or see no destination, for a moment. An exit would then drop
@@ -345,6 +369,7 @@ async fn start_storage(
     environment: Environment,
     authenticator: Authenticator,
     resources: StorageResources,
+    identity: Arc<StoreIdentity>,
 ) -> Result<(CommitLog, Arc<ProcessMarker>, Arc<StorageEngine>), ServerError> {
     let StorageResources {
         log_bucket,
@@ -355,7 +380,10 @@ async fn start_storage(
         foreground,
         background,
     } = resources;
-    let cluster_id = wait_for_cluster(&bucket, &environment).await?;
+    let cluster_id = identity.wait_for_cluster().await?;
+    let peers = ready(settings.controller_addresses.clone());
+    Box::pin(identity.confirm_store(cluster_id, &authenticator, peers)).await?;
+    identity.write_files(None, SENTINEL_FILE_TIMEOUT).await;
     let mut backoff =
         Backoff::new(&environment, Duration::from_millis(100), Duration::from_secs(1));
     let log = loop {

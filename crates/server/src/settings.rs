@@ -11,6 +11,7 @@ use pagestore_platform::{Disk, Environment, Executor, Listener};
 use pagestore_protocol::Authenticator;
 use pagestore_scheduler::READ_QUEUE_TIMEOUT;
 use pagestore_storage::StorageConfig;
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ServerId, Zone};
 use tokio::runtime::Handle;
 
@@ -116,6 +117,8 @@ pub struct ServerServices {
     /// The runtimes that serve connections. Must not be empty.
     pub reactors: Vec<Handle>,
     pub storage: StorageResources,
+    /// That of `storage.bucket`.
+    pub identity: Arc<StoreIdentity>,
 }
 
 /// What the commit log and the storage engine run on.

@@ -72,7 +72,7 @@ pub enum VerificationError {
     UnrecordedPairing { pairing_id: String },
 }
 
-pub(crate) type Result<T> = std::result::Result<T, VerificationError>;
+pub(crate) type Result<T, E = VerificationError> = std::result::Result<T, E>;
 
 impl From<VerificationError> for ApiError {
     fn from(error: VerificationError) -> Self {

@@ -1,90 +1,150 @@
-//! What a process knows about the history of its stores.
+//! What one process knows about the history of its stores.
 
-use std::{any::Any, sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
-use async_trait::async_trait;
-use pagestore_bucket::{Bucket, RequestError, StorePosition, StoreState, StoreVerifier};
-use pagestore_types::ClusterId;
+use pagestore_bucket::Bucket;
+use pagestore_platform::Environment;
+use pagestore_protocol::compute_location_checksum;
+use pagestore_types::{ClusterId, Timestamp};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{
+    sync::{Notify, OnceCell, watch},
+    time::Instant,
+};
 
-use crate::{confirmation::Confirmation, evidence::Evidence, sentinel::Sentinels};
+use crate::{
+    cluster::wait_for_cluster,
+    error::Result,
+    record::{Lineage, WitnessId},
+    sentinel_file::SentinelFiles,
+    store_check::CheckedStore,
+};
 
-/// Makes all later requests of `bucket` and its clones fail on a store without the data of `cluster_id`.
-pub fn bind_to_cluster(bucket: &Bucket, cluster_id: ClusterId) {
-    StoreIdentity::from_bucket(bucket);
-    bucket.bind_to_cluster(cluster_id);
+/// A node whose disk takes longer for a sentinel file is no witness.
+const MAX_FILE_WRITE_DURATION: Duration = Duration::from_secs(5);
+
+/// The part of a node with a data directory.
+pub(crate) struct Witness {
+    pub id: WitnessId,
+    pub location_checksum: u32,
+    pub files: SentinelFiles,
+    /// By the index of the store.
+    pub writers: Vec<FileWriter>,
 }
 
-pub(crate) struct StoreHistory {
-    pub state: Arc<StoreState>,
-    pub sentinels: Sentinels,
-    pub confirmation: Mutex<Confirmation>,
-    evidence: Evidence,
+#[derive(Default)]
+pub(crate) struct FileWriter {
+    /// The last `write_time` that was used. It is locked during a write.
+    pub last_write_time: Arc<tokio::sync::Mutex<u64>>,
+    pub has_failed: AtomicBool,
+    /// The `write_time` on the disk, unless the last write has failed.
+    pub stored_time: Mutex<Option<Timestamp>>,
+    pub write_start_time: Mutex<Option<Instant>>,
 }
 
-/// A handle of a single store, with its history.
-#[derive(Clone)]
-pub(crate) struct CheckedStore {
-    pub bucket: Bucket,
-    pub history: Arc<StoreHistory>,
-}
-
-/// The stores of one bucket.
-#[derive(Clone)]
+/// A node calls [`Self::confirm_store`] before it uses its bucket, and then runs [`Self::monitor_store`].
 pub struct StoreIdentity {
+    pub(crate) bucket: Bucket,
+    pub(crate) environment: Environment,
     pub(crate) stores: Vec<CheckedStore>,
+    pub(crate) witness: Option<Witness>,
+    pub(crate) is_trusted: bool,
+    verified_cluster_id: OnceCell<ClusterId>,
+    /// That of the witness record, as last read in a confirmed store.
+    pub(crate) lineage: Mutex<Lineage>,
+    /// The run that this process tries to start, or has started.
+    pub(crate) own_run_id: Mutex<Option<u64>>,
+    pub(crate) poll_signal: Notify,
+    pub(crate) wait_reason: watch::Sender<Option<String>>,
+    pub(crate) catalog_version: AtomicU64,
+    pub(crate) accepted_heartbeat_count: AtomicU64,
 }
-
-struct Verifier(Vec<Arc<StoreHistory>>);
 
 impl StoreIdentity {
-    /// All clones of `bucket` share the result.
-    pub fn from_bucket(bucket: &Bucket) -> Self {
-        let create_history = |(_, store): (_, Bucket)| {
-            Arc::new(StoreHistory {
-                state: store.get_store_state().clone(),
-                sentinels: Sentinels::default(),
-                confirmation: Mutex::default(),
-                evidence: Evidence::default(),
-            })
-        };
-        let verifier: &dyn Any = &**bucket.get_or_create_verifier(|| {
-            Arc::new(Verifier(bucket.split_into_stores().map(create_history).collect()))
-        });
-        let Verifier(histories) = verifier.downcast_ref().expect("no other verifier exists");
-        let stores = bucket.split_into_stores().map(|(position, bucket)| CheckedStore {
-            bucket,
-            history: histories[position.index].clone(),
-        });
-        Self { stores: stores.collect() }
-    }
-}
-
-#[async_trait]
-impl StoreVerifier for Verifier {
-    async fn verify_store(
-        &self,
-        bucket: &Bucket,
-        position: StorePosition,
-        cluster_id: ClusterId,
-        max_age: Duration,
-    ) -> Result<(), RequestError> {
-        let history = &self.0[position.index];
-        let (now, failure_time) = (Instant::now(), history.state.get_failure_time());
-        let min_start_time = now - max_age.min(now - failure_time);
-        let check = || async {
-            let store = bucket.split_into_stores().find(|store| store.0 == position);
-            let (_, bucket) = store.expect("the handle has the store that it verifies");
-            CheckedStore { bucket, history: history.clone() }.check_store(cluster_id).await
-        };
-        history
-            .evidence
-            .wait_for_check(min_start_time, bucket.retry_policy.request_timeout, check)
-            .await
+    /// Creates the identity of a controller. Call it before the first request of `bucket`.
+    pub fn new(bucket: &Bucket, environment: &Environment) -> Self {
+        Self {
+            bucket: bucket.clone(),
+            environment: environment.clone(),
+            stores: CheckedStore::install_checks(bucket),
+            witness: None,
+            is_trusted: false,
+            verified_cluster_id: OnceCell::new(),
+            lineage: Mutex::default(),
+            own_run_id: Mutex::default(),
+            poll_signal: Notify::new(),
+            wait_reason: watch::Sender::default(),
+            catalog_version: 0.into(),
+            accepted_heartbeat_count: 0.into(),
+        }
     }
 
-    fn fails_only_reads(&self, position: StorePosition) -> bool {
-        self.0[position.index].sentinels.fails_only_reads()
+    /// Creates an identity that needs no confirmation, for tests and benchmarks of other parts.
+    pub fn create_trusted(bucket: &Bucket, environment: &Environment) -> Arc<Self> {
+        Arc::new(Self { is_trusted: true, ..Self::new(bucket, environment) })
+    }
+
+    /// Makes this the identity of a page server or log server. `location` is the result of
+    /// `BucketConfig::describe_location`.
+    #[must_use]
+    pub fn with_files(self, id: WitnessId, location: &str, files: SentinelFiles) -> Self {
+        let writers = self.stores.iter().map(|_| FileWriter::default()).collect();
+        let location_checksum = compute_location_checksum(location);
+        Self { witness: Some(Witness { id, location_checksum, files, writers }), ..self }
+    }
+
+    /// Calls [`wait_for_cluster`] once.
+    pub async fn wait_for_cluster(&self) -> Result<ClusterId> {
+        let wait = || wait_for_cluster(&self.bucket, &self.environment);
+        self.verified_cluster_id.get_or_try_init(wait).await.copied()
+    }
+
+    /// Follows why the store is unconfirmed, once that has lasted longer than an ordinary start.
+    pub fn watch_wait_reason(&self) -> watch::Receiver<Option<String>> {
+        self.wait_reason.subscribe()
+    }
+
+    /// Returns the value for [`ListedWitness::file_time`](crate::ListedWitness::file_time).
+    pub fn get_file_time(&self) -> Option<Timestamp> {
+        let get_time = |writer: &FileWriter| {
+            let is_stuck = writer
+                .write_start_time
+                .lock()
+                .is_some_and(|it| it.elapsed() > MAX_FILE_WRITE_DURATION);
+            writer.stored_time.lock().filter(|_| !is_stuck)
+        };
+        self.witness.as_ref()?.writers.iter().map(get_time).min()?
+    }
+
+    /// Records the reply of the active controller, which watches for vetoes on behalf of this node.
+    pub fn record_accepted_heartbeat(&self, catalog_version: u64) {
+        self.catalog_version.store(catalog_version, SeqCst);
+        self.accepted_heartbeat_count.fetch_add(1, SeqCst);
+    }
+
+    /// Returns the write sequence and the sentinel of each store, for the process image that replaces
+    /// this one and inherits its confirmation.
+    pub fn export_evidence(&self) -> String {
+        let numbers = self.stores.iter().flat_map(CheckedStore::export_evidence);
+        numbers.map(|number| number.to_string()).collect::<Vec<_>>().join(",")
+    }
+
+    /// Continues from a result of [`Self::export_evidence`].
+    pub fn import_evidence(&self, cluster_id: ClusterId, evidence: &str) {
+        self.bucket.bind_to_cluster(cluster_id);
+        let numbers: Vec<u64> = evidence.split(',').map_while(|text| text.parse().ok()).collect();
+        for (store, &numbers) in self.stores.iter().zip(numbers.as_chunks().0) {
+            store.import_evidence(numbers);
+        }
+    }
+
+    pub(crate) fn get_witness_id(&self) -> Option<WitnessId> {
+        self.witness.as_ref().map(|witness| witness.id.clone())
     }
 }

@@ -17,10 +17,10 @@ use tokio::time::sleep;
 
 use crate::{
     error::{Result, VerificationError},
+    keys::CATALOG_HEAD_KEY,
     marker::{raise_marker_levels, read_cluster_marker},
 };
 
-const CATALOG_HEAD_KEY: &str = "catalog/head";
 /// The active controller of every release rewrites the head twice per second.
 const OBSERVATION_DURATION: Duration = Duration::from_secs(2);
 

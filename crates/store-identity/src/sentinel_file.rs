@@ -1,172 +1,144 @@
-//! Keeps a node's last sentinel of each third-party store, or its last write sequence of each object
-//! server, in its data directory, so that its next process refuses an older copy even if no other node runs.
-//!
-//! A process deletes a sentinel only after two later ones have become current, and a sweep leaves a
-//! tombstone. The original store therefore satisfies every file, also one from an old disk.
+//! The files in which a page server or log server records, every second, what each store must contain.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    thread::{self, JoinHandle},
+    sync::Arc,
+    thread,
 };
 
-use pagestore_bucket::{BucketError, RequestKind, Result};
-use pagestore_types::{ClusterId, envelope::StoredFormat};
+use bytes::Bytes;
+use pagestore_types::{
+    ClusterId, LogId,
+    envelope::{FormatError, StoredFormat, decode_body},
+};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
-use crate::{
-    identity::{CheckedStore, StoreIdentity},
-    keys::CLUSTER_KEY,
-    sentinel::{format_process_prefix, format_tombstone_key},
-};
-
-/// The index of the store follows it.
-const FILE_PREFIX: &str = "store-sentinel-";
+use crate::{record::Lineage, store_check::SentinelPosition};
 
 /// It has a fixed size below one sector, so it is overwritten in place, also on a full disk.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SentinelRecord {
+pub(crate) struct SentinelFile {
     pub cluster_id: ClusterId,
-    #[serde(with = "postcard::fixint::le")]
-    pub process_id: u64,
-    /// 0 if the process had no sentinel, as with the object server.
-    #[serde(with = "postcard::fixint::le")]
-    pub current_number: u64,
-    /// The renewals after `current_number` up to this one have failed, and may be in another store.
-    /// So may the next one, if the process has ended during it.
-    #[serde(with = "postcard::fixint::le")]
-    pub last_written_number: u64,
+    pub position: SentinelPosition,
+    /// The last write sequence of the object server, or 0.
     #[serde(with = "postcard::fixint::le")]
     pub write_sequence: u64,
-    /// 0 unless the store is an object server that reports it.
+    /// A `Timestamp` that increases with every write.
     #[serde(with = "postcard::fixint::le")]
-    pub directory_location: u64,
+    pub write_time: u64,
+    /// The checksum of the node's endpoints and bucket names.
+    #[serde(with = "postcard::fixint::le")]
+    pub location_checksum: u32,
+    pub lineage: Lineage,
+    /// The version of the catalog head in the last reply to a heartbeat, or 0.
+    #[serde(with = "postcard::fixint::le")]
+    pub catalog_version: u64,
+    pub log_id: LogId,
+    /// The store has the entries of `log_id` below this position. 0 for a log server.
+    #[serde(with = "postcard::fixint::le")]
+    pub log_position: u64,
 }
 
-impl StoredFormat for SentinelRecord {
+impl StoredFormat for SentinelFile {
     const MAGIC: [u8; 4] = *b"PSSN";
-    const FORMAT_VERSION: u32 = 1;
+    const FORMAT_VERSION: u32 = 2;
+
+    /// A file of release 0.3.0 has no `write_time`, so it can veto a store but not confirm it.
+    fn decode_earlier_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
+        let convert = |(cluster_id, position, write_sequence)| Self {
+            cluster_id,
+            position,
+            write_sequence: u64::from_le_bytes(write_sequence),
+            write_time: 0,
+            location_checksum: 0,
+            lineage: Lineage::default(),
+            catalog_version: 0,
+            log_id: LogId(0),
+            log_position: 0,
+        };
+        (version == 1).then(|| decode_body(body).map(convert))
+    }
 }
 
-impl StoreIdentity {
-    /// Makes the start-up check refuse a store that is older than the sentinel files in
-    /// `data_directory`, and [`Self::maintain_sentinels`] update them.
-    pub fn set_data_directory(&self, data_directory: &Path) {
-        for (index, store) in self.stores.iter().enumerate() {
-            let path = data_directory.join(format!("{FILE_PREFIX}{index}"));
-            store.history.sentinels.file_path.get_or_init(|| path);
-        }
+/// Where a node keeps its sentinel files, one for each store.
+#[derive(Clone, Debug)]
+pub enum SentinelFiles {
+    Directory(PathBuf),
+    /// For simulations. Clones share the files.
+    Memory(Arc<Mutex<BTreeMap<usize, Bytes>>>),
+}
+
+impl Default for SentinelFiles {
+    fn default() -> Self {
+        Self::Memory(Arc::default())
     }
 }
 
-impl CheckedStore {
-    /// A node refuses the data directory of another cluster itself, so such a record is ignored.
-    fn read_sentinel_file(&self, cluster_id: ClusterId) -> Option<(&Path, SentinelRecord)> {
-        let path = self.history.sentinels.file_path.get()?;
-        Some((path, read_record(path).filter(|record| record.cluster_id == cluster_id)?))
-    }
-
-    /// Fails if the object server refuses the write sequence in this node's file. `self` must be a
-    /// handle of a single store.
-    pub(crate) async fn check_recorded_sequence(&self, cluster_id: ClusterId) -> Result<()> {
-        let state = &self.history.state;
-        if state.get_write_sequence() == 0
-            && let Some((_, record)) = self.read_sentinel_file(cluster_id)
-            && record.directory_location != 0
-        {
-            let node = self.history.sentinels.describe_node();
-            state.recorded_sequence.get_or_init(|| {
-                format!("{},{},{node}", record.write_sequence, record.directory_location)
-            });
-            self.bucket.create_bound_handle(cluster_id).get(CLUSTER_KEY).await?;
+impl SentinelFiles {
+    /// Returns an independent copy of files in memory.
+    #[must_use]
+    pub fn create_snapshot(&self) -> Self {
+        match self {
+            Self::Memory(files) => Self::Memory(Arc::new(files.lock().clone().into())),
+            Self::Directory(_) => self.clone(),
         }
-        Ok(())
     }
 
-    /// Fails, and stores a refusal for other starting nodes, if the store has neither the sentinel
-    /// in this node's file nor a successor. `self` must be a handle of a single store.
-    pub(crate) async fn check_sentinel_file(&self, cluster_id: ClusterId) -> Result<()> {
-        let file = self.read_sentinel_file(cluster_id);
-        let Some((path, record)) = file.filter(|(_, record)| record.current_number > 0) else {
-            return Ok(());
+    /// A node may start with an empty disk, so an unreadable file counts as none.
+    pub(crate) fn read_file(&self, store_index: usize) -> Option<SentinelFile> {
+        let content = match self {
+            Self::Directory(directory) => fs::read(get_path(directory, store_index)),
+            Self::Memory(files) => Ok(files.lock().get(&store_index)?.to_vec()),
         };
-        let is_proof = |key: &str| {
-            let number = key.rsplit('/').next().and_then(|it| u64::from_str_radix(it, 16).ok());
-            number.is_some_and(|it| {
-                it == record.current_number || it > record.last_written_number + 1
-            })
-        };
-        let key = format_process_prefix(record.process_id);
-        // A sweep stores the tombstone first, so this order finds one of the two.
-        for prefix in [&key, &format_tombstone_key(&key)] {
-            if self.bucket.list(prefix).await?.iter().any(|object| is_proof(&object.key)) {
+        let result = content.and_then(|it| SentinelFile::decode(&it).map_err(io::Error::other));
+        if let Some(error) = result.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound) {
+            tracing::warn!(files = ?self, store_index, %error, "ignoring an unreadable sentinel file");
+        }
+        result.ok()
+    }
+
+    /// Writes on a thread of its own, so that a stuck disk blocks no runtime. That thread holds `guard`,
+    /// because it outlives a cancelled call.
+    pub(crate) async fn write_file(
+        &self,
+        store_index: usize,
+        content: Bytes,
+        guard: impl Send + 'static,
+    ) -> io::Result<()> {
+        let path = match self {
+            Self::Directory(directory) => get_path(directory, store_index),
+            Self::Memory(files) => {
+                files.lock().insert(store_index, content);
                 return Ok(());
             }
-        }
-        self.store_refusal(cluster_id, &key).await;
-        let reason = format!(
-            "the store lacks the data of cluster {cluster_id}: it is older than {path:?} records; \
-             start the store on the right disk or, {RESTORE_ADVICE}"
-        );
-        Err(BucketError::Unavailable { kind: RequestKind::List, key, reason })
-    }
-}
-
-/// The end of each error about an older store.
-pub const RESTORE_ADVICE: &str = "after restoring a backup or losing a bucket, stop all \
-    nodes, including the log servers, delete the files store-sentinel-* in their data directories, \
-    and then start them; if the store is right and a node has used another copy, stop only that \
-    node, delete its files store-sentinel-* if it has any, and start it";
-
-/// Returns the kernel's host name with its line feed, or an empty string.
-pub fn read_host_name() -> String {
-    fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default()
-}
-
-/// Writes on a thread of its own, so that a stuck disk delays no renewal.
-#[derive(Default)]
-pub(crate) struct SentinelFileWriter {
-    write: Option<io::Result<JoinHandle<io::Result<()>>>>,
-    has_failed: bool,
-}
-
-impl SentinelFileWriter {
-    /// Does nothing while the previous write is running.
-    pub fn start_write(&mut self, path: PathBuf, record: SentinelRecord) {
-        if matches!(&self.write, Some(Ok(thread)) if !thread.is_finished()) {
-            return;
-        }
-        if let Some(write) = self.write.take() {
-            let result = write.and_then(|thread| thread.join().expect("the write does not panic"));
-            if let (Err(error), false) = (&result, self.has_failed) {
-                tracing::warn!(?path, %error, "cannot write the sentinel file");
-            }
-            self.has_failed = result.is_err();
-        }
+        };
+        let (sender, receiver) = oneshot::channel();
         let builder = thread::Builder::new().name("sentinel-file".into());
-        self.write = Some(builder.spawn(move || write_record(&path, &record)));
+        builder.spawn(move || {
+            _ = sender.send(overwrite_file(&path, &content));
+            drop(guard);
+        })?;
+        receiver.await.map_err(io::Error::other)?
     }
 }
 
-fn write_record(path: &Path, record: &SentinelRecord) -> io::Result<()> {
+fn get_path(directory: &Path, store_index: usize) -> PathBuf {
+    directory.join(format!("store-sentinel-{store_index}"))
+}
+
+fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
     let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    let (content, previous_length) = (record.encode(), file.metadata()?.len());
-    file.write_all_at(&content, 0)?;
+    let previous_length = file.metadata()?.len();
+    file.write_all_at(content, 0)?;
     if previous_length != content.len() as u64 {
         file.set_len(content.len() as u64)?;
         File::open(path.with_file_name("."))?.sync_all()?;
     }
     file.sync_data()
-}
-
-/// A node may start with an empty disk, so an unreadable file counts as none.
-fn read_record(path: &Path) -> Option<SentinelRecord> {
-    let decode = |content: Vec<u8>| SentinelRecord::decode(&content).map_err(io::Error::other);
-    let result = fs::read(path).and_then(decode);
-    if let Some(error) = result.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound) {
-        tracing::warn!(?path, %error, "ignoring an unreadable sentinel file");
-    }
-    result.ok()
 }

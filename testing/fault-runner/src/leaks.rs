@@ -135,7 +135,7 @@ async fn list_object_leaks(bucket: &Bucket) -> Result<Vec<String>> {
     let mut keys_by_log = BTreeMap::<String, Vec<String>>::new();
     for object in bucket.list("").await? {
         let is_expected = match object.key.split('/').collect::<Vec<_>>()[..] {
-            ["cluster" | "process-list"]
+            ["cluster" | "process-list" | "witness-record"]
             | ["sentinels", _, _]
             | ["catalog" | "catalog-backup", ..]
             | ["log-servers" | "servers", _]

@@ -13,6 +13,7 @@ pub mod replication;
 mod state;
 mod store;
 mod takeover;
+pub mod witnesses;
 
 use std::hash::Hash;
 

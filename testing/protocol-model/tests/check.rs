@@ -101,3 +101,27 @@ fn delete_races_attach() {
         Bounds { process_count: 3, inline_commit_count: 1, delete_count: 1, ..get_base_bounds() };
     check_scenario(bounds, &[AttachDeletedDatabase, DeleteWithoutRestart]);
 }
+
+#[test]
+fn witnesses_confirm_the_original_store_but_no_older_copy() {
+    use pagestore_protocol_model::witnesses::{Mutation::*, WitnessModel};
+    let check_model =
+        |mutation| WitnessModel { max_write_count: 2, max_lost_disk_count: 1, mutation }.check(2);
+    let report = check_model(None);
+    println!("{} states", report.unique_state_count);
+    assert_eq!((report.counterexample, report.unreached_situations), (None, Vec::new()));
+    for mutation in [
+        AcceptOneServer,
+        IgnoreEnsembleMembers,
+        AcceptPlainMajority,
+        CountEmptyDisk,
+        CountOldDisk,
+        IgnoreVeto,
+        DropLastServer,
+    ] {
+        let (property, actions) = check_model(Some(mutation))
+            .counterexample
+            .unwrap_or_else(|| panic!("{mutation:?} was not detected"));
+        println!("{mutation:?} violates \"{property}\" in {} steps", actions.len());
+    }
+}

@@ -15,7 +15,7 @@ use pagestore_platform::{Environment, MemoryDisk};
 use pagestore_protocol::Authenticator;
 use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
 use pagestore_storage::StorageEngine;
-use pagestore_store_identity::bind_to_cluster;
+use pagestore_store_identity::{SentinelFiles, StoreIdentity, WitnessId};
 use pagestore_types::ServerId;
 use tokio::{
     runtime::Handle,
@@ -31,6 +31,9 @@ const FENCED_EVENT: &str = "server fenced";
 const PORT: u16 = 6400;
 /// The delay before a process that has ended by itself starts again.
 const RESTART_DELAY: Duration = Duration::from_millis(50);
+const OPERATOR_DELAY: Duration = Duration::from_secs(5);
+const LOST_WITNESS_REASONS: [&str; 3] =
+    ["has no sentinel file", "has an outdated data directory", "lists no witnesses"];
 
 pub(crate) fn get_server_id(index: usize) -> ServerId {
     format!("server-{index}").parse().expect("the id is valid")
@@ -166,7 +169,7 @@ impl Cluster {
             (0..count).map(start_host).collect()
         };
         let scenario = &context.scenario;
-        spawn_local(initialize_cluster(context.clone()));
+        spawn_local(operate_store(context.clone()));
         Rc::new(Self {
             servers: start_hosts(Role::Server, "server", scenario.server_count),
             controllers: start_hosts(Role::Controller, "controller", scenario.controller_count),
@@ -179,35 +182,61 @@ impl Cluster {
     }
 }
 
-/// Repeats `pagestore cluster init` until it succeeds.
-async fn initialize_cluster(context: Rc<Context>) {
-    let config = ClientConfig {
-        environment: Environment::simulated(&context.network, "installer"),
-        ..ClientConfig::new(&list_controller_addresses(&context).join(","), ADMIN_TOKEN)
+/// Creates the cluster, and then accepts the store whenever lost disks or objects keep it unconfirmed.
+async fn operate_store(context: Rc<Context>) {
+    let create_client = || {
+        let config = ClientConfig {
+            environment: Environment::simulated(&context.network, "installer"),
+            ..ClientConfig::new(&list_controller_addresses(&context).join(","), ADMIN_TOKEN)
+        };
+        Client::new(config).expect("the configuration is valid")
     };
-    let client = Client::new(config).expect("the configuration is valid");
-    while client.initialize_cluster().await.is_err() {
+    while create_client().initialize_cluster().await.is_err() {
         sleep(RESTART_DELAY).await;
+    }
+    loop {
+        sleep(OPERATOR_DELAY).await;
+        let client = create_client();
+        let Ok(description) = client.describe_store().await else { continue };
+        let reason = description.reason.as_deref().unwrap_or_default();
+        let is_justified = match reason.contains("vetoes") {
+            true => !context.store.list_damaged_keys().is_empty(),
+            false => {
+                !context.has_intact_witnesses.get()
+                    && LOST_WITNESS_REASONS.iter().any(|text| reason.contains(text))
+            }
+        };
+        if is_justified && client.accept_store(&description).await.is_ok() {
+            context.recorder.record_event("store accepted", format_args!("{reason}"));
+        }
     }
 }
 
 async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
     let mut old_disks = vec![MemoryDisk::new()];
     let mut old_journals = vec![Rc::new(SimulatedJournalDisk::default())];
+    let (mut files, mut old_files) = (SentinelFiles::default(), Vec::new());
     let mut inherited_cluster_id = None;
     for restart_count in 1.. {
         let process = host.get_process();
         let (bucket, address) =
             (context.store.connect_as(&process.name), format!("{}:{PORT}", host.name));
+        let identity = Arc::new(create_identity(&host, &process, &bucket, files.clone()));
         if let Some(cluster_id) = inherited_cluster_id {
-            bind_to_cluster(&bucket, cluster_id);
+            identity.import_evidence(cluster_id, "");
         }
         let mut execution = Box::pin(async {
             let (id, bucket) = (host.name.parse().expect("the id is valid"), bucket.clone());
             match host.role {
-                Role::Server => run_server(&context, &process, &id, &address, bucket).await,
-                Role::Controller => run_controller(&context, &process, &address, bucket).await,
-                Role::LogServer => run_log_server(&context, &process, &id, &address, bucket).await,
+                Role::Server => {
+                    run_server(&context, &process, &id, &address, bucket, identity).await
+                }
+                Role::Controller => {
+                    run_controller(&context, &process, &address, bucket, identity).await
+                }
+                Role::LogServer => {
+                    run_log_server(&context, &process, &id, &address, bucket, identity).await
+                }
             }
         });
         let result = tokio::select! {
@@ -220,6 +249,7 @@ async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
         context.store.set_disconnected(&process.name, true);
         old_disks.push(process.disk.create_snapshot());
         old_journals.push(Rc::new(process.journal.create_snapshot()));
+        old_files.push(files.create_snapshot());
         drop(execution);
         inherited_cluster_id =
             bucket.get_cluster_id().filter(|_| matches!(result, Ok(FENCED_EVENT)));
@@ -242,7 +272,29 @@ async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
             (DiskOutcome::Old, true) => context.random.choose_one(&old_journals).create_snapshot(),
             _ => old_journals[old_journals.len() - 1].create_snapshot(),
         };
+        files = match (outcome, host.role == Role::Server || host.has_unreliable_journal) {
+            (DiskOutcome::Empty, true) => SentinelFiles::default(),
+            (DiskOutcome::Old, true) => old_files[old_files.len() / 2].create_snapshot(),
+            _ => old_files[old_files.len() - 1].create_snapshot(),
+        };
         host.process.replace(Process::new(&context, &host.name, restart_count, disk, journal));
+    }
+}
+
+fn create_identity(
+    host: &Host,
+    process: &Process,
+    bucket: &Bucket,
+    files: SentinelFiles,
+) -> StoreIdentity {
+    let (identity, id) = (
+        StoreIdentity::new(bucket, &process.environment),
+        host.name.parse().expect("the id is valid"),
+    );
+    match host.role {
+        Role::Server => identity.with_files(WitnessId::Server(id), "", files),
+        Role::LogServer => identity.with_files(WitnessId::LogServer(id), "", files),
+        Role::Controller => identity,
     }
 }
 
@@ -271,6 +323,7 @@ async fn run_server(
     id: &ServerId,
     address: &str,
     bucket: Bucket,
+    identity: Arc<StoreIdentity>,
 ) -> ExitResult {
     let settings = ServerSettings {
         id: id.clone(),
@@ -278,6 +331,7 @@ async fn run_server(
         ..context.scenario.server_settings.clone()
     };
     let services = ServerServices {
+        identity,
         environment: process.environment.clone(),
         authenticator: Authenticator::parse(ADMIN_TOKEN)?,
         listener: process.environment.network.listen(address).await?,
@@ -319,6 +373,7 @@ async fn run_controller(
     process: &Process,
     address: &str,
     bucket: Bucket,
+    identity: Arc<StoreIdentity>,
 ) -> ExitResult {
     let config = ControllerConfig {
         rebalance: context.scenario.has_rebalancing,
@@ -326,6 +381,7 @@ async fn run_controller(
         ..ControllerConfig::new(address)
     };
     let services = ControllerServices {
+        identity,
         reactors: vec![tokio::runtime::Handle::current()],
         environment: process.environment.clone(),
         catalog_bucket: bucket.clone(),
@@ -343,6 +399,7 @@ async fn run_log_server(
     id: &ServerId,
     address: &str,
     bucket: Bucket,
+    identity: Arc<StoreIdentity>,
 ) -> ExitResult {
     let settings = LogServerSettings {
         controller_addresses: list_controller_addresses(context),
@@ -353,6 +410,7 @@ async fn run_log_server(
         )
     };
     let services = LogServerServices {
+        identity,
         environment: process.environment.clone(),
         authenticator: Authenticator::parse(ADMIN_TOKEN)?,
         bucket,

@@ -1,6 +1,6 @@
 //! What all tasks of one simulation share.
 
-use std::{collections::BTreeSet, rc::Rc};
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use pagestore_bucket::MemoryStore;
 use pagestore_platform::SimulatedNetwork;
@@ -19,6 +19,8 @@ pub(crate) struct Context {
     pub recorder: Recorder,
     pub network: SimulatedNetwork,
     pub store: MemoryStore,
+    /// Every node has the disk with which it last ran, so a start must need no operator.
+    pub has_intact_witnesses: Cell<bool>,
     /// The databases to which damage has been reported, and `None` if it has stopped a process.
     pub damage_reports: watch::Sender<BTreeSet<Option<DatabaseId>>>,
 }
@@ -39,6 +41,7 @@ impl Context {
             recorder: Recorder::new(),
             network,
             store,
+            has_intact_witnesses: Cell::new(false),
             damage_reports: watch::Sender::default(),
         })
     }

@@ -47,11 +47,18 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     databases.retain(|database| database.get_knowledge().existence == Existence::Live);
     run_check(context, "commits resume", check_each(&databases, commit_once)).await?;
 
+    let kill_all_nodes = |disk| {
+        let request = StopRequest { mode: StopMode::Kill, disk, downtime: Duration::ZERO };
+        cluster.iter_hosts().for_each(|host| host.request_stop(request));
+    };
+    context.has_intact_witnesses.set(true);
+    kill_all_nodes(DiskOutcome::Intact);
+    run_check(context, "a power loss needs no operator", check_each(&databases, commit_once))
+        .await?;
+    context.has_intact_witnesses.set(false);
+
     if context.random.generate_bool(0.5) {
-        let (mode, disk, downtime) = (StopMode::Kill, DiskOutcome::Empty, Duration::ZERO);
-        cluster
-            .iter_hosts()
-            .for_each(|host| host.request_stop(StopRequest { mode, disk, downtime }));
+        kill_all_nodes(DiskOutcome::Empty);
     }
     run_check(context, "catalog is exact", check_catalog(context, &workload)).await?;
     let verify =

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use serde_json::Value;
 
 use crate::{
@@ -19,7 +19,6 @@ use crate::{
 };
 
 const HTTP_TIMEOUT: Duration = Duration::from_secs(5);
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
 const CERTIFICATE_VALIDITY_DAYS: u16 = 365;
 
 /// A cluster of child processes. Dropping it kills those that still run.
@@ -35,46 +34,9 @@ impl LocalCluster {
     /// Starts all nodes, waits until the controller lists every server, and writes `cluster.json`.
     pub async fn start(config: ClusterConfig) -> Result<Self, ClusterError> {
         let cluster = Self::prepare(&config)?;
-        try_join_all(cluster.list_nodes(Role::ObjectServer).map(Node::start)).await?;
-        // The first controller starts alone, so that it becomes the active one.
-        let first_controller = cluster.get_node(Role::Controller, 0);
-        first_controller.start().await?;
-        cluster.initialize_empty_store(first_controller).await?;
-        first_controller.wait_until_healthy().await?;
-        try_join_all(cluster.list_nodes(Role::Controller).skip(1).map(Node::start)).await?;
-        try_join_all(cluster.list_nodes(Role::LogServer).map(Node::start)).await?;
-        try_join_all(cluster.list_nodes(Role::Server).map(Node::start)).await?;
-        for server in cluster.list_nodes(Role::Server) {
-            cluster.wait_until_registered(server).await?;
-        }
+        cluster.start_stopped_nodes(config.accepts_store).await?;
         write_json_file(&cluster.get_description_path(), &cluster.describe())?;
         Ok(cluster)
-    }
-
-    /// Sends `cluster init` if `controller` waits for it, unless a node of this cluster has run before.
-    async fn initialize_empty_store(&self, controller: &Node) -> Result<(), ClusterError> {
-        if controller.get_health().await.is_none_or(|(_, body)| body["status"] != "uninitialized") {
-            return Ok(());
-        }
-        let mut nodes = self.list_nodes(Role::Server).chain(self.list_nodes(Role::LogServer));
-        let has_files = |node: &&Node| {
-            fs::read_dir(&node.data_directory).is_ok_and(|mut it| it.next().is_some())
-        };
-        if let Some(node) = nodes.find(has_files) {
-            return Err(ClusterError::MissingObjects(node.data_directory.clone()));
-        }
-        controller.wait_until_ready(|| self.post_command(controller, "init")).await
-    }
-
-    /// Returns whether `controller` has executed `pagestore cluster {command}`.
-    async fn post_command(&self, controller: &Node, command: &str) -> bool {
-        let url = format!("{}/v1/cluster/{command}", controller.get_url());
-        let request = controller.http_client.post(url).bearer_auth(self.get_admin_token());
-        request
-            .timeout(COMMAND_TIMEOUT)
-            .send()
-            .await
-            .is_ok_and(|response| response.status().is_success())
     }
 
     /// Stops all nodes with SIGTERM and removes `cluster.json`.

@@ -23,6 +23,8 @@ pub struct ClusterConfig {
     pub minio_executable: Option<PathBuf>,
     /// Whether the controller moves databases by load.
     pub rebalance: bool,
+    /// Whether the cluster starts on a store that may be an older copy.
+    pub accepts_store: bool,
     /// Whether every listener uses TLS, with a certificate authority in `data_directory/tls`.
     pub tls: bool,
     /// Whether the first object server has a second bucket, which the controllers use for backups.
@@ -68,6 +70,7 @@ impl ClusterConfig {
             object_store_latency: Duration::ZERO,
             minio_executable: None,
             rebalance: false,
+            accepts_store: false,
             tls: false,
             has_backup_bucket: false,
             admin_token_file: None,

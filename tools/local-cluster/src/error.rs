@@ -17,6 +17,8 @@ pub enum ClusterError {
         .0.display()
     )]
     MissingObjects(PathBuf),
+    #[error("{0}. For `pagestore dev`, that command is the option --accept-store")]
+    UnconfirmedStore(String),
     #[error("port {port} is unavailable: {cause}")]
     PortUnavailable { port: u16, cause: io::Error },
     #[error("cannot create a certificate: {0}")]

@@ -24,6 +24,7 @@ mod node_options;
 mod ports;
 mod process;
 mod secrets;
+mod startup;
 
 pub use certificates::{CertificateAuthority, CertificateFiles};
 pub use cluster::{LocalCluster, create_http_client};

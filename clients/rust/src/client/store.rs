@@ -1,6 +1,6 @@
 //! An operator's decisions about the object store.
 
-use pagestore_protocol::control::{ControllerRequest, InitializationResult};
+use pagestore_protocol::control::{ControllerRequest, InitializationResult, StoreAcceptance};
 use pagestore_types::ApiError;
 
 use super::Client;
@@ -9,5 +9,19 @@ impl Client {
     /// Creates a cluster in the controller's bucket, unless that has one.
     pub async fn initialize_cluster(&self) -> Result<InitializationResult, ApiError> {
         self.call_controller(ControllerRequest::InitializeCluster).await
+    }
+
+    /// Describes the controller's object store, and changes nothing.
+    pub async fn describe_store(&self) -> Result<StoreAcceptance, ApiError> {
+        self.call_controller(ControllerRequest::AcceptStore { state_id: None }).await
+    }
+
+    /// Confirms the store that [`Self::describe_store`] has described. Commits that it lacks are lost.
+    pub async fn accept_store(&self, description: &StoreAcceptance) -> Result<(), ApiError> {
+        if description.was_confirmed {
+            return Ok(());
+        }
+        let request = ControllerRequest::AcceptStore { state_id: Some(description.state_id) };
+        self.call_controller::<StoreAcceptance>(request).await.map(drop)
     }
 }

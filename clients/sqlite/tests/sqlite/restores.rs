@@ -19,10 +19,7 @@ fn run_offline(cluster: &TestCluster, script: &str) {
         let status =
             Command::new("sh").args(["-ec", script]).arg(nodes[2].get_data_directory()).status();
         assert!(status.unwrap().success());
-        for node in nodes.iter().rev() {
-            node.start().await.unwrap();
-        }
-        cluster.processes.wait_until_registered(nodes[0]).await.unwrap();
+        cluster.processes.start_stopped_nodes(true).await.unwrap();
     });
 }
 

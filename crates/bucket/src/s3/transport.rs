@@ -1,10 +1,7 @@
 //! The HTTP transport under the S3 library. It sees what the library hides: redirects, cached
 //! responses, the progress of an upload, and whether a listing is complete.
 
-use std::{
-    sync::{Arc, atomic::Ordering::SeqCst},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use http::{
@@ -33,10 +30,7 @@ use super::{
     range::normalize_range_response,
 };
 use crate::{
-    request_context::{
-        CLUSTER_ID_HEADER, DIRECTORY_LOCATION_HEADER, RECORDED_SEQUENCE_HEADER, REQUEST_TARGET,
-        STORE_CONFIRMED_HEADER, WRITE_SEQUENCE_HEADER,
-    },
+    request_context::{CLUSTER_ID_HEADER, REQUEST_TARGET, WRITE_SEQUENCE_HEADER},
     upload_timeout::UploadProgress,
 };
 
@@ -159,12 +153,6 @@ impl Transport {
             headers.insert(CLUSTER_ID_HEADER, cluster_id);
             let write_sequence = state.get_write_sequence();
             headers.insert(WRITE_SEQUENCE_HEADER, write_sequence.into());
-            if let (0, Some(value)) = (write_sequence, state.recorded_sequence.get()) {
-                headers.insert(RECORDED_SEQUENCE_HEADER, value.try_into().expect("it is ASCII"));
-            }
-            if write_sequence > 0 && state.is_confirmed.load(SeqCst) {
-                headers.insert(STORE_CONFIRMED_HEADER, HeaderValue::from_static("1"));
-            }
         }
         if let Some(digest) = request.extensions().get::<ContentDigest>().copied() {
             request.headers_mut().insert(CONTENT_MD5_HEADER, digest.format_header());
@@ -196,10 +184,6 @@ impl Transport {
             let write_sequence = get_header(response.headers(), WRITE_SEQUENCE_HEADER);
             state.set_needs_check(write_sequence.is_none());
             if let Some(text) = write_sequence.filter(|_| cluster_id.is_some()) {
-                let location = get_header(response.headers(), DIRECTORY_LOCATION_HEADER);
-                let location = location.and_then(|text| text.parse().ok());
-                state.directory_location.store(location.unwrap_or(0), SeqCst);
-                state.has_accepted_request.store(true, SeqCst);
                 state.raise_write_sequence(text.parse().unwrap_or(0));
             }
         }

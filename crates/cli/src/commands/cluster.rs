@@ -13,7 +13,7 @@ use super::{
     NodeOptions,
     controller::ControllerArguments,
     limits::{DefaultsOptions, update_defaults},
-    store::{InitOptions, initialize_cluster},
+    store::{AcceptStoreOptions, InitOptions, accept_store, initialize_cluster},
 };
 use crate::{
     connection::ConnectionOptions,
@@ -24,6 +24,8 @@ use crate::{
 pub enum ClusterCommand {
     /// Create a cluster in the empty bucket of a running controller. Repeating it changes nothing
     Init(InitOptions),
+    /// Confirm an object store that the nodes cannot confirm, such as a restored one, and print its age
+    AcceptStore(AcceptStoreOptions),
     /// Show or change the retention of new databases, and the limits of all that have none of their own
     Defaults(DefaultsOptions),
     /// End a rolling upgrade: new formats are written, and a rollback is no longer possible
@@ -73,6 +75,7 @@ impl ClusterCommand {
     pub fn is_json_requested(&self) -> bool {
         match self {
             Self::Init(options) => options.output.json,
+            Self::AcceptStore(options) => options.output.json,
             Self::Defaults(options) => options.output.json,
             Self::Finalize(options) => options.output.json,
             Self::Recover(options) => options.output.json,
@@ -82,6 +85,7 @@ impl ClusterCommand {
     pub async fn run(self) -> Result<ExitCode> {
         match self {
             Self::Init(options) => initialize_cluster(options).await.map(|()| ExitCode::SUCCESS),
+            Self::AcceptStore(options) => accept_store(options).await.map(|()| ExitCode::SUCCESS),
             Self::Defaults(options) => update_defaults(options).await.map(|()| ExitCode::SUCCESS),
             Self::Finalize(options) => finalize_cluster(options).await.map(|()| ExitCode::SUCCESS),
             Self::Recover(options) => recover_cluster(*options).await,

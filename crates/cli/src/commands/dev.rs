@@ -51,6 +51,9 @@ pub struct DevOptions {
     /// Move databases between servers by load
     #[arg(long)]
     rebalance: bool,
+    /// Continue although the objects in DIR may be an older copy, as after restoring only them
+    #[arg(long)]
+    accept_store: bool,
     /// Use TLS on every listener, with a certificate authority in DIR/tls
     #[arg(long)]
     tls: bool,
@@ -93,6 +96,7 @@ impl DevOptions {
             tls: self.tls,
             has_backup_bucket: true,
             rebalance: self.rebalance,
+            accepts_store: self.accept_store,
             servers: vec![server_config; self.servers.into()],
             log_servers: vec![NodeConfig::default(); self.count_log_servers()],
             controllers: vec![NodeConfig::default(); 1 + usize::from(self.standby)],

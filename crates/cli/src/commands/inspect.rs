@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use pagestore_manifest::{LayerList, Manifest, ManifestCopy};
 use pagestore_object_server::{StoredObjectFile, list_stored_objects};
-use pagestore_store_identity::ClusterMarker;
+use pagestore_store_identity::{ClusterMarker, WitnessRecord};
 use pagestore_types::envelope::{FormatError, StoredFormat};
 use serde::Serialize;
 
@@ -69,6 +69,7 @@ fn describe_object(content: &Bytes) -> Result<String> {
         }
         Some(&LayerList::MAGIC) => convert_to_json(LayerList::decode(content)),
         Some(&ClusterMarker::MAGIC) => convert_to_json(ClusterMarker::decode(content)),
+        Some(&WitnessRecord::MAGIC) => convert_to_json(WitnessRecord::decode(content)),
         // A layer has its magic at the end.
         _ => convert_to_json(pagestore_layers::describe_layer_file(content))
             .context("it has the magic of no other format, and is not a valid layer"),

@@ -89,6 +89,7 @@ fn list_http_calls(epoch: u64) -> Vec<(&'static str, Value)> {
         ("DELETE /v1/log-servers/server-0?", Value::Null),
         ("POST /v1/cluster/finalize?", Value::Null),
         ("POST /v1/cluster/init?", Value::Null),
+        ("POST /v1/cluster/accept-store?", Value::Null),
         ("GET /v1/backups?", Value::Null),
         ("POST /v1/backups?", Value::Null),
         ("DELETE /v1/backups?keep=1", Value::Null),

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream};
-use pagestore_local_cluster::{Role, Signal};
+use pagestore_local_cluster::Signal;
 use serde_json::{Value, json};
 
 use crate::support::{TestCluster, wait_until};
@@ -66,14 +66,8 @@ async fn sigkill_of_every_node_loses_no_commit_and_revives_no_database() {
     cluster.call("POST /v1/databases/moved/move", json!({"server": "server-1"})).await;
     cluster.increment_counter("moved", 2).await;
     cluster.call("DELETE /v1/databases/deleted", Value::Null).await;
-    for node in cluster.processes.get_nodes() {
-        node.kill().await.unwrap();
-    }
-    for role in [Role::ObjectServer, Role::Controller, Role::Server] {
-        for node in cluster.processes.list_nodes(role) {
-            node.start().await.unwrap();
-        }
-    }
+    cluster.kill_all_nodes().await;
+    cluster.start_all_nodes().await;
     cluster.increment_counter("moved", 3).await;
     cluster.assert_counter("moved", 3).await;
     assert_eq!(cluster.get("/v1/databases").await["databases"].as_array().unwrap().len(), 1);

@@ -236,12 +236,6 @@ async fn load_fixture(directory: &Path) -> (TestCluster, Bucket) {
     (cluster, bucket)
 }
 
-async fn start_stopped_nodes(cluster: &TestCluster) {
-    for node in cluster.processes.get_nodes().iter().filter(|node| !node.is_running()) {
-        node.start().await.unwrap();
-    }
-}
-
 async fn verify_fixture(directory: &Path) {
     let keys: Vec<_> = list_relative_files(&directory.join("objects")).into_keys().collect();
     for kind in [
@@ -260,7 +254,7 @@ async fn verify_fixture(directory: &Path) {
     }
     let expected = read_answers(directory);
     let (cluster, _) = load_fixture(directory).await;
-    start_stopped_nodes(&cluster).await;
+    cluster.processes.start_stopped_nodes(true).await.unwrap();
     // A later release may add fields to a response.
     let assert_answers = async || {
         let actual = record_answers(&cluster).await;
@@ -308,7 +302,7 @@ async fn every_committed_fixture_is_recovered_from_the_loss_of_a_manifest() {
         let id = expected["crashed"]["id"].as_str().unwrap();
         bucket.delete(&[format!("databases/{id}/manifest")]).await.unwrap();
         expect_success(&mut create_recovery_command(&cluster, "")).await;
-        start_stopped_nodes(&cluster).await;
+        cluster.processes.start_stopped_nodes(true).await.unwrap();
         for (question, answer) in record_answers(&cluster).await {
             assert_eq!(answer["checksum"], expected[&question]["checksum"], "{question}");
         }
@@ -360,7 +354,10 @@ async fn newer_cluster_or_catalog_format_stops_a_node() {
         let (cluster, bucket) = load_fixture(&Path::new(FIXTURES_DIRECTORY).join("0.1.0")).await;
         raise_format_version(&bucket, pattern).await;
         let node = cluster.processes.get_node(role, 0);
-        node.spawn_process().unwrap();
+        if node.start().await.is_ok() {
+            // A controller reads the catalog only in a confirmed store. It may exit before its reply.
+            cluster.create_command("cluster accept-store --timeout 5s").output().await.unwrap();
+        }
         assert_eq!(node.wait_for_exit().await.code(), Some(1));
         assert!(node.read_log_tail().contains(VERSION_ERROR), "{}", node.read_log_tail());
     }
@@ -373,7 +370,7 @@ async fn newer_database_or_log_format_is_refused_and_left_unchanged() {
         raise_format_version(&bucket, pattern).await;
         let mut objects = bucket.list("").await.unwrap();
         objects.retain(|object| object.key.contains(pattern));
-        start_stopped_nodes(&cluster).await;
+        cluster.processes.start_stopped_nodes(true).await.unwrap();
         let reply = cluster.send_with_retries("GET /v1/databases/crashed", &Value::Null).await;
         let error = reply.expect_error(ErrorCode::DataCorrupt);
         assert!(error["message"].as_str().unwrap().contains(VERSION_ERROR), "{error}");

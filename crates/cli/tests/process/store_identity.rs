@@ -1,6 +1,8 @@
 //! A cluster serves only from its own, current object store.
 
-use pagestore_local_cluster::Role;
+use std::{fs, path::Path, process::Command};
+
+use pagestore_local_cluster::{ClusterError, Node, Role};
 
 use crate::support::{TestCluster, expect_failure, wait_until};
 
@@ -18,7 +20,7 @@ async fn only_cluster_init_creates_a_cluster() {
         node.erase_disk().unwrap();
     }
     if std::env::var_os("MINIO").is_some() {
-        std::fs::create_dir_all(object_server.get_data_directory().join("pagestore")).unwrap();
+        fs::create_dir_all(object_server.get_data_directory().join("pagestore")).unwrap();
     }
     object_server.start().await.unwrap();
     server.spawn_process().unwrap();
@@ -41,4 +43,88 @@ async fn only_cluster_init_creates_a_cluster() {
     cluster.create_database("a", "server-0").await;
     assert_eq!(cluster.run_json_command("cluster init").await["cluster_id"], result["cluster_id"]);
     cluster.increment_counter("a", 1).await;
+}
+
+async fn start_with_log_servers() -> TestCluster {
+    let cluster =
+        TestCluster::start_with(2, |config| config.log_servers = vec![Default::default(); 3]).await;
+    cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+    cluster.run_command("db flush a").await;
+    cluster
+}
+
+fn replace_directory(source: &Path, destination: &Path) {
+    drop(fs::remove_dir_all(destination));
+    assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
+}
+
+/// Waits until the sentinel file of `node` covers everything that has been acknowledged.
+async fn wait_for_sentinel_file(node: &Node) {
+    let read_file = || fs::read(node.get_data_directory().join("store-sentinel-0")).unwrap();
+    for _ in 0..3 {
+        let content = read_file();
+        wait_until("a write of the sentinel file", async || (read_file() != content).then_some(()))
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn a_power_loss_needs_no_operator_and_an_older_copy_does() {
+    let (cluster, copy) = (start_with_log_servers().await, tempfile::tempdir().unwrap());
+    cluster.kill_all_nodes().await;
+    replace_directory(cluster.get_object_directory(), copy.path());
+    cluster.start_all_nodes().await;
+    assert_eq!(cluster.run_json_command("cluster accept-store").await["was_confirmed"], true);
+    cluster.increment_counter("a", 2).await;
+    wait_for_sentinel_file(cluster.processes.get_server(0)).await;
+
+    cluster.kill_all_nodes().await;
+    replace_directory(copy.path(), cluster.get_object_directory());
+    let result = cluster.processes.start_stopped_nodes(false).await;
+    assert!(matches!(result, Err(ClusterError::UnconfirmedStore(_))), "{result:?}");
+    assert_eq!(cluster.get("/health").await["status"], "unconfirmed");
+    expect_failure(&mut cluster.create_command("db show a --timeout 1s"), "accept-store").await;
+    let output = cluster.run_command("cluster accept-store").await;
+    assert!(
+        output.contains("Accepted") && output.contains("a controller last used it"),
+        "{output}"
+    );
+    cluster.assert_counter("a", 1).await;
+    cluster.increment_counter("a", 2).await;
+}
+
+#[tokio::test]
+async fn a_late_veto_makes_every_running_node_wait() {
+    let (cluster, copy) = (start_with_log_servers().await, tempfile::tempdir().unwrap());
+    let late_server = cluster.processes.get_server(1);
+    let nodes = cluster.processes.get_nodes();
+    cluster.kill_all_nodes().await;
+    for node in nodes {
+        replace_directory(node.get_data_directory(), &copy.path().join(node.get_id()));
+    }
+    cluster.start_all_nodes().await;
+    wait_for_sentinel_file(late_server).await;
+    cluster.kill_all_nodes().await;
+
+    // Everything goes back, and the late server first starts with its old file.
+    let path = late_server.get_data_directory().join("store-sentinel-0");
+    let newer_file = fs::read(&path).unwrap();
+    for node in nodes {
+        replace_directory(&copy.path().join(node.get_id()), node.get_data_directory());
+    }
+    cluster.start_all_nodes().await;
+    late_server.kill().await.unwrap();
+    fs::write(path, newer_file).unwrap();
+    late_server.spawn_process().unwrap();
+    for node in nodes.iter().filter(|node| node.get_role() != Role::ObjectServer) {
+        let url = format!("{}/health", node.get_url());
+        wait_until("the node reports the veto", async || {
+            let text = cluster.http_client.get(&url).send().await.ok()?.text().await.ok()?;
+            text.contains("server server-1 vetoes").then_some(())
+        })
+        .await;
+    }
+    cluster.run_command("cluster accept-store").await;
+    cluster.increment_counter("a", 2).await;
 }

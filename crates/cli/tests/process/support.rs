@@ -8,8 +8,9 @@ use std::{
 };
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use futures::future::try_join_all;
 use pagestore_fault_runner::observation::list_paths;
-use pagestore_local_cluster::{ClusterConfig, LocalCluster, Role};
+use pagestore_local_cluster::{ClusterConfig, LocalCluster, Node, Role};
 use pagestore_object_server::list_stored_objects;
 use pagestore_types::ErrorCode;
 use serde_json::{Value, json};
@@ -44,6 +45,16 @@ impl TestCluster {
         let mut api = Api::new(&processes.get_controller_url(), processes.get_admin_token());
         api.http_client = create_http_client(processes.get_ca_file());
         Self { processes, api, _directory: directory }
+    }
+
+    /// Kills all nodes at once, as in a power loss.
+    pub async fn kill_all_nodes(&self) {
+        try_join_all(self.processes.get_nodes().iter().map(Node::kill)).await.unwrap();
+    }
+
+    /// Starts all nodes at once, without any command of an operator.
+    pub async fn start_all_nodes(&self) {
+        try_join_all(self.processes.get_nodes().iter().map(Node::start)).await.unwrap();
     }
 
     pub fn get_object_directory(&self) -> &Path {

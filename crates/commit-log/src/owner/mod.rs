@@ -224,6 +224,16 @@ impl CommitLog {
         destinations.iter().any(|destination| destination.get_members().is_some())
     }
 
+    /// Returns a position below which object storage has every segment, or a checkpoint in its place.
+    pub fn get_stored_position(&self) -> u64 {
+        // A log leaves its log servers with a checkpoint, so the destination is read last.
+        let statistics = self.0.shared.ledger.lock().statistics;
+        match self.uses_log_servers() {
+            true => statistics.segment_count - statistics.untrimmed_segment_count,
+            false => statistics.segment_count,
+        }
+    }
+
     /// Returns why the log is fenced, if it is.
     pub fn get_fence_reason(&self) -> Option<&str> {
         self.0.shared.fence_reason.get().map(String::as_str)

@@ -6,7 +6,7 @@ use std::{
 };
 
 use pagestore_bucket::Bucket;
-use pagestore_types::{LogId, Lsn, WriterEpoch};
+use pagestore_types::{LogId, Lsn, WriterEpoch, envelope::StoredFormat};
 
 use super::{
     final_checkpoint::{FIRST_RANDOM_NUMBER, FIRST_SALVAGE_NUMBER, is_added_by_salvage},
@@ -16,6 +16,24 @@ use crate::{
     LogError, LogHeader,
     format::{ObjectName, Run, RunBounds, StreamId, get_log_prefix},
 };
+
+/// Returns whether the store shows that a log has reached `position`, a result of
+/// [`CommitLog::get_stored_position`](crate::CommitLog::get_stored_position). A damaged header counts, since
+/// it shows no age, and a sealer reports it.
+pub async fn has_log_position(
+    bucket: &Bucket,
+    log_id: LogId,
+    position: u64,
+) -> Result<bool, LogError> {
+    // A watermark is deleted only after the header covers it, so the header is read last.
+    if position == 0 || LogListing::read(bucket, log_id).await?.watermark >= position {
+        return Ok(true);
+    }
+    let object = bucket.get(&ObjectName::Header.get_key(log_id)).await?;
+    Ok(object.is_some_and(|it| {
+        !LogHeader::decode(&it.content).is_ok_and(|header| header.trim_position < position)
+    }))
+}
 
 #[derive(Default)]
 pub(super) struct LogListing {

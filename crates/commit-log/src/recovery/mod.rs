@@ -21,6 +21,7 @@ use tokio::sync::Semaphore;
 
 pub use self::{
     entry_reader::EntryReader,
+    listing::has_log_position,
     salvage::{DamagedLog, DamagedObject, SalvageReport, SalvagedDatabase},
 };
 pub(crate) use self::{

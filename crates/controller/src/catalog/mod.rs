@@ -42,6 +42,7 @@ use lease::{LEASE_DURATION, LeaseStart};
 pub(crate) use naming_requests::NamingRequest;
 use pagestore_types::{ApiError, DatabaseId, LogId};
 use parking_lot::Mutex;
+pub(crate) use reader::list_server_addresses;
 pub use recovery::{CatalogRecovery, CatalogRepair, CounterFloors, ManifestSummary};
 pub(crate) use state::CatalogState;
 pub(crate) use store::CatalogStore;

@@ -95,3 +95,14 @@ impl CatalogReader {
         }
     }
 }
+
+/// Returns the addresses of the servers that the stored catalog lists as running.
+pub(crate) async fn list_server_addresses(
+    bucket: &Bucket,
+    cluster_id: ClusterId,
+) -> Result<Vec<String>, CatalogError> {
+    let reader = CatalogReader { bucket: bucket.clone(), cluster_id };
+    let state =
+        reader.load_state(&mut reader.read_head(super::format::HEAD_KEY).await?.head).await?;
+    Ok(state.servers.values().filter(|it| !it.is_down()).map(|it| it.address.clone()).collect())
+}

@@ -5,7 +5,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use pagestore_commit_log::LogState;
 use pagestore_protocol::control::{Heartbeat, HeartbeatReply};
-use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ApiError, ErrorCode, ServerAddress, ServerId, Zone};
 
 use super::Fleet;
@@ -57,8 +56,6 @@ impl Fleet {
             needs_write_probe: self.health.lock().needs_write_probes(),
             write_sizes,
             format_level: self.term.bucket.get_format_level(),
-            has_unconfirmed_store: StoreIdentity::from_bucket(&self.term.bucket)
-                .has_unconfirmed_store(),
         })
     }
 

@@ -47,7 +47,9 @@ impl LogServers {
         Ok(match request {
             LogServerRequest::Heartbeat(mut heartbeat) => {
                 discount_abandoned_logs(&mut heartbeat, &catalog.get_state());
-                Response::encode_json(&self.registry.lock().record_heartbeat(*heartbeat)?)
+                let mut reply = self.registry.lock().record_heartbeat(*heartbeat)?;
+                reply.catalog_version = catalog.get_head_version();
+                Response::encode_json(&reply)
             }
             LogServerRequest::GetLastHeartbeat { server } => {
                 Response::encode_json(&self.registry.lock().get_last_heartbeat(&server))

@@ -109,7 +109,12 @@ impl Registry {
             .filter(|log| has_server(&log.request.current, &id) && !has_server(&log.advised, &id))
             .count();
         let interval_ms = HEARTBEAT_INTERVAL.as_millis() as u64;
-        Ok(LogServerHeartbeatReply { interval_ms, is_draining, leaving_log_count })
+        Ok(LogServerHeartbeatReply {
+            interval_ms,
+            is_draining,
+            leaving_log_count,
+            catalog_version: 0,
+        })
     }
 
     pub fn get_last_heartbeat(&self, id: &ServerId) -> Option<&LogServerHeartbeat> {

@@ -12,6 +12,7 @@ use super::registry::Registry;
 fn create_heartbeat(id: &str) -> LogServerHeartbeat {
     let number = u64::from_str_radix(id, 16).unwrap();
     LogServerHeartbeat {
+        sentinel_file_time: None,
         member: LogMember {
             id: id.parse().unwrap(),
             address: format!("{id}:1"),

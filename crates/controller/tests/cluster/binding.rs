@@ -13,6 +13,7 @@ use pagestore_protocol::{
         LogServerRequest, ServerRequest, ServerState,
     },
 };
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ApiError, ErrorCode, LogId, Lsn, ServerAddress};
 use tokio::time::sleep;
 
@@ -280,10 +281,13 @@ async fn a_controller_on_a_copy_cannot_drain_a_log_server_that_reaches_it() {
     };
     let drain =
         ControllerRequest::LogServer(LogServerRequest::Drain { server: settings.id.clone() });
+    let bucket = cluster.store.connect();
+    let environment = Environment::simulated(&cluster.network, "log-server");
     let services = LogServerServices {
-        environment: Environment::simulated(&cluster.network, "log-server"),
+        identity: StoreIdentity::create_trusted(&bucket, &environment),
+        environment,
         authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-        bucket: cluster.store.connect(),
+        bucket,
         disk: Arc::new(SimulatedJournalDisk::default()),
         journal_runtime: tokio::runtime::Handle::current(),
     };
@@ -342,41 +346,6 @@ async fn a_controller_on_an_empty_store_denies_no_database_and_names_the_cause()
     counter.verify().await;
     create_client().delete_database(parse_name("orders")).await.unwrap();
     assert!(cluster.client.get_database(counter.id).await.is_err());
-}
-
-#[tokio::test(start_paused = true)]
-async fn without_a_controller_a_server_serves_its_own_store_but_no_copy() {
-    let mut cluster = Cluster::start(0).await;
-    let store = cluster.store.clone();
-    let start_server = async |cluster: &mut Cluster, store: &MemoryStore, location: &str| {
-        cluster.start_server_with(0, |options| {
-            (options.store, options.settings.store_location) =
-                (store.clone(), Some(location.into()));
-        });
-        sleep(Duration::from_secs(5)).await;
-    };
-    start_server(&mut cluster, &store, "original").await;
-    let mut counter = cluster.create_counter("orders", 0).await;
-    let copy = copy_store(&store);
-    counter.verify().await;
-    cluster.crash_controller(CONTROLLER);
-
-    cluster.kill_server(0).await;
-    start_server(&mut cluster, &copy, "copy").await;
-    let error = cluster.call_server(0, counter.id, ServerRequest::Flush).await.unwrap_err();
-    assert!(error.is_retryable() && error.message.contains("may be a copy"), "{error}");
-    cluster.kill_server(0).await;
-    start_server(&mut cluster, &store, "original").await;
-    counter.verify().await;
-
-    // A new URL of the same store needs a controller once.
-    cluster.start_controller(CONTROLLER).await;
-    for _ in 0..2 {
-        cluster.kill_server(0).await;
-        start_server(&mut cluster, &store, "renamed").await;
-        counter.verify().await;
-        cluster.crash_controller(CONTROLLER);
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -15,6 +15,7 @@ use pagestore_protocol::{
         ServerState,
     },
 };
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{Ensemble, ErrorCode, Incarnation, LogId, LogMember, envelope::StoredFormat};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -178,10 +179,13 @@ pub async fn start_log_server(cluster: &Cluster, host: &str) -> LogServer {
         controller_addresses: vec![format!("{CONTROLLER}:1")],
         ..LogServerSettings::new(host.parse().unwrap(), host.parse().unwrap(), format!("{host}:1"))
     };
+    let bucket = cluster.store.connect();
+    let environment = Environment::simulated(&cluster.network, host);
     let services = LogServerServices {
-        environment: Environment::simulated(&cluster.network, host),
+        identity: StoreIdentity::create_trusted(&bucket, &environment),
+        environment,
         authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-        bucket: cluster.store.connect(),
+        bucket,
         disk: Arc::new(SimulatedJournalDisk::default()),
         journal_runtime: tokio::runtime::Handle::current(),
     };

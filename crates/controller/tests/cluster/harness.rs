@@ -22,7 +22,9 @@ use pagestore_protocol::{
     control::{ControllerRequest, CreateOptions, ServerInfo, ServerRequest, ServerState},
 };
 use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
-use pagestore_store_identity::{CLUSTER_KEY, create_cluster};
+use pagestore_store_identity::{
+    CLUSTER_KEY, SentinelFiles, StoreIdentity, WitnessId, create_cluster,
+};
 use pagestore_types::{
     ApiError, Commit, DatabaseId, DatabaseName, ErrorCode, LogId, Lsn, Operation, PageSize,
     RecordBatchBuilder, ServerId, WriterEpoch, WriterToken,
@@ -81,6 +83,12 @@ pub async fn initialize_empty_store(store: &MemoryStore, environment: &Environme
     }
 }
 
+/// Returns an identity that keeps sentinels, as on a third-party store.
+pub fn create_identity(bucket: &Bucket, environment: &Environment) -> StoreIdentity {
+    bucket.get_store_state().set_needs_check(true);
+    StoreIdentity::new(bucket, environment)
+}
+
 struct ServerProcess {
     terminate: CancellationToken,
     /// Each restart connects to the store under a new name.
@@ -97,6 +105,8 @@ pub struct ServerOptions {
     pub disk: Option<MemoryDisk>,
     /// `None` gives each start a new one with `ADMIN_TOKEN`.
     pub authenticator: Option<Authenticator>,
+    /// With `None`, the server needs no confirmation of the store.
+    pub sentinel_files: Option<SentinelFiles>,
 }
 
 pub struct Cluster {
@@ -108,6 +118,8 @@ pub struct Cluster {
     pub store_location: &'static str,
     /// Whether the start of a controller creates a cluster in an empty store.
     pub initializes_store: bool,
+    /// Whether controllers wait for a confirmation of the store.
+    pub requires_witnesses: bool,
     controllers: BTreeMap<&'static str, (Controller, Environment)>,
     routers: BTreeMap<&'static str, Router>,
     servers: BTreeMap<usize, ServerProcess>,
@@ -128,6 +140,7 @@ impl Cluster {
             is_rebalance_enabled: false,
             store_location: "store",
             initializes_store: true,
+            requires_witnesses: false,
             controllers: BTreeMap::new(),
             routers: BTreeMap::new(),
             servers: BTreeMap::new(),
@@ -180,10 +193,15 @@ impl Cluster {
             store_location: Some(self.store_location.into()),
             ..ControllerConfig::new(format!("{host}:1"))
         };
+        let bucket = self.store.connect_as(host);
         let services = ControllerServices {
+            identity: match self.requires_witnesses {
+                true => Arc::new(create_identity(&bucket, &environment)),
+                false => StoreIdentity::create_trusted(&bucket, &environment),
+            },
             reactors: vec![tokio::runtime::Handle::current()],
             environment: environment.clone(),
-            bucket: self.store.connect_as(host),
+            bucket,
             catalog_bucket: self.store.connect_as(host),
             authenticator,
         };
@@ -259,6 +277,7 @@ impl Cluster {
             settings,
             disk: None,
             authenticator: None,
+            sentinel_files: None,
         };
         edit(&mut options);
         let terminate = CancellationToken::new();
@@ -461,7 +480,8 @@ async fn run_server(
     terminate: CancellationToken,
     store_client_sender: watch::Sender<String>,
 ) {
-    let ServerOptions { host, store, settings, disk, authenticator } = options;
+    let ServerOptions { host, store, settings, disk, authenticator, sentinel_files } = options;
+    let mut inherited_evidence: Option<(_, String)> = None;
     let host = host.as_str();
     while !terminate.is_cancelled() {
         let environment = Environment::simulated(&network, host);
@@ -469,7 +489,19 @@ async fn run_server(
         store_client_sender.send_replace(store_client.clone());
         let bucket = store.connect_as(&store_client);
         let _guard = ProcessGuard { network: &network, store: &store, host, store_client };
+        let identity = match sentinel_files.clone() {
+            Some(files) => Arc::new(create_identity(&bucket, &environment).with_files(
+                WitnessId::Server(settings.id.clone()),
+                settings.store_location.as_deref().unwrap_or_default(),
+                files,
+            )),
+            None => StoreIdentity::create_trusted(&bucket, &environment),
+        };
+        if let Some((cluster_id, evidence)) = inherited_evidence.take() {
+            identity.import_evidence(cluster_id, &evidence);
+        }
         let services = ServerServices {
+            identity: identity.clone(),
             listener: environment.network.listen(&format!("{host}:1")).await.unwrap(),
             environment,
             authenticator: authenticator
@@ -491,6 +523,8 @@ async fn run_server(
         if terminate.run_until_cancelled(server.wait_until_fenced()).await.is_none() {
             server.shut_down().await;
         }
+        inherited_evidence =
+            Some((identity.wait_for_cluster().await.unwrap(), identity.export_evidence()));
     }
 }
 

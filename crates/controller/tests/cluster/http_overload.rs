@@ -12,6 +12,7 @@ use pagestore_client::{ClientConfig, ReadOptions};
 use pagestore_controller::{ControllerConfig, ControllerServices, RouterContext};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Access, Authenticator};
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ErrorCode, Lsn};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -116,10 +117,12 @@ async fn an_admin_call_can_connect_to_its_own_controller_beyond_max_connections(
     let address = format!("{CONTROLLER}:1");
     let config = ControllerConfig { max_connections: 2, ..ControllerConfig::new(address.clone()) };
     crate::harness::initialize_empty_store(&cluster.store, &environment).await;
+    let bucket = cluster.store.connect();
     let services = ControllerServices {
+        identity: StoreIdentity::create_trusted(&bucket, &environment),
         reactors: vec![tokio::runtime::Handle::current()],
         environment: environment.clone(),
-        bucket: cluster.store.connect(),
+        bucket,
         catalog_bucket: cluster.store.connect(),
         authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
     };

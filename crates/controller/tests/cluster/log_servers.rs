@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, control::LogServerState};
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::ErrorCode;
 use tokio::{
     runtime::Handle,
@@ -20,10 +21,13 @@ async fn start_log_server(cluster: &Cluster, disk: Arc<SimulatedJournalDisk>) ->
         controller_addresses: vec![format!("{CONTROLLER}:1")],
         ..LogServerSettings::new(HOST.parse().unwrap(), HOST.parse().unwrap(), format!("{HOST}:1"))
     };
+    let bucket = cluster.store.connect_as(HOST);
+    let environment = Environment::simulated(&cluster.network, HOST);
     let services = LogServerServices {
-        environment: Environment::simulated(&cluster.network, HOST),
+        identity: StoreIdentity::create_trusted(&bucket, &environment),
+        environment,
         authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-        bucket: cluster.store.connect_as(HOST),
+        bucket,
         disk,
         journal_runtime: Handle::current(),
     };

@@ -72,6 +72,7 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(servers::get_cluster, servers::update_cluster))
         .routes(routes!(servers::finalize_cluster))
         .routes(routes!(store::initialize_cluster))
+        .routes(routes!(store::accept_store))
         .routes(routes!(usage::get_defaults, usage::update_defaults))
         .routes(routes!(usage::list_usage))
         .routes(routes!(backups::list_backups, backups::create_backup, backups::delete_old_backups))

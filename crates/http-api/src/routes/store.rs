@@ -1,7 +1,7 @@
 //! An operator's decisions about the object store.
 
 use axum::Json;
-use pagestore_protocol::control::InitializationResult;
+use pagestore_protocol::control::{InitializationResult, StoreAcceptance};
 
 use super::Empty;
 use crate::{body::JsonBody, caller::Caller, error::HttpResult, parameters::NoParameters};
@@ -17,4 +17,19 @@ pub(super) async fn initialize_cluster(
     _body: JsonBody<Empty>,
 ) -> HttpResult<Json<InitializationResult>> {
     Ok(Json(client.initialize_cluster().await?))
+}
+
+/// Confirms an object store that the nodes cannot confirm. Commits that it lacks are lost.
+#[utoipa::path(
+    post, path = "/v1/cluster/accept-store",
+    responses((status = OK, description = "The age of the store, and why it was not confirmed", body = Object))
+)]
+pub(super) async fn accept_store(
+    Caller { client, .. }: Caller,
+    _: NoParameters,
+    _body: JsonBody<Empty>,
+) -> HttpResult<Json<StoreAcceptance>> {
+    let description = client.describe_store().await?;
+    client.accept_store(&description).await?;
+    Ok(Json(description))
 }

@@ -11,7 +11,7 @@ use pagestore_log_server::{
 };
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::Authenticator;
-use pagestore_store_identity::create_cluster;
+use pagestore_store_identity::{StoreIdentity, create_cluster};
 use pagestore_types::{LogId, LogMember, envelope::StoredFormat};
 use tokio::{runtime::Handle, time::sleep};
 
@@ -59,10 +59,13 @@ async fn start_server(
     store: &MemoryStore,
     disk: &Arc<SimulatedJournalDisk>,
 ) -> Result<LogServer, LogServerError> {
+    let bucket = store.connect_as(HOST);
+    let environment = Environment::simulated(network, HOST);
     let services = LogServerServices {
-        environment: Environment::simulated(network, HOST),
+        identity: StoreIdentity::create_trusted(&bucket, &environment),
+        environment,
         authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-        bucket: store.connect_as(HOST),
+        bucket,
         disk: disk.clone(),
         journal_runtime: Handle::current(),
     };

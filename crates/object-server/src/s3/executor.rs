@@ -5,7 +5,7 @@ use hyper::{
     HeaderMap, StatusCode,
     header::{ACCEPT_RANGES, CONTENT_LENGTH, CONTENT_RANGE, ETAG, HeaderName, LAST_MODIFIED},
 };
-use pagestore_bucket::{DIRECTORY_LOCATION_HEADER, WRITE_SEQUENCE_HEADER};
+use pagestore_bucket::WRITE_SEQUENCE_HEADER;
 
 use super::{
     Operation, S3Error,
@@ -16,7 +16,7 @@ use super::{
     },
 };
 use crate::{
-    body::{RequestBody, Response, create_empty_response},
+    body::{RequestBody, Response, create_empty_response, create_text_response},
     continuity::ContinuityCheck,
     store::{ListQuery, Precondition, Store},
 };
@@ -61,7 +61,6 @@ impl Executor {
         };
         let sequence = self.continuity.report_sequence(&self.store, headers);
         response.headers_mut().insert(WRITE_SEQUENCE_HEADER, sequence.into());
-        response.headers_mut().insert(DIRECTORY_LOCATION_HEADER, self.continuity.location.into());
         Ok(response)
     }
 
@@ -71,6 +70,11 @@ impl Executor {
         range: Option<ByteRange>,
         precondition: Precondition,
     ) -> Result<Response, S3Error> {
+        if let Some(answer) = self.continuity.answer_query(&self.store, key) {
+            let mut response = create_text_response("text/plain", answer.to_string());
+            set_header(&mut response, ETAG, format!("\"{answer}\""));
+            return Ok(response);
+        }
         let object = self.store.find_object(key).ok_or(S3Error::NoSuchKey)?;
         let metadata = object.metadata;
         precondition.check_version(Some(metadata.version))?;

@@ -9,10 +9,13 @@ use std::{
 use pagestore_bucket::{Bucket, BucketError, RetryPolicy};
 use pagestore_object_server::ObjectServer;
 use pagestore_platform::Environment;
-use pagestore_store_identity::{CLUSTER_KEY, StoreIdentity, VerificationError, create_cluster};
-use tempfile::TempDir;
+use pagestore_store_identity::{CLUSTER_KEY, SentinelFiles, StoreIdentity, WitnessId};
 
-use crate::support::{TestServer, wait_until};
+use crate::support::{
+    TestServer,
+    node::{TestNode, confirm_store},
+    wait_until,
+};
 
 /// Restarts `server` at the same address on the directory `name`. `prepare` runs in between.
 async fn switch_directory(
@@ -34,10 +37,8 @@ fn copy_directory(path: &Path) {
     assert!(status.unwrap().success());
 }
 
-async fn connect_node(server: &TestServer) -> Bucket {
-    let bucket = server.connect();
-    create_cluster(&bucket, &Environment::system()).await.unwrap();
-    bucket
+async fn connect_node(server: &TestServer) -> TestNode {
+    TestNode::start(server.connect()).await
 }
 
 async fn assert_unavailable(bucket: &Bucket, expected_text: &str) {
@@ -79,125 +80,59 @@ async fn older_copy_of_the_directory_is_an_outage() {
     assert_eq!(bucket.get("key").await.unwrap().unwrap().content, "content");
 }
 
-async fn start_node(server: &TestServer, directory: &TempDir) -> Result<Bucket, VerificationError> {
-    let bucket = server.connect();
-    StoreIdentity::from_bucket(&bucket).set_data_directory(directory.path());
-    create_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
-}
-
-/// Returns the data directory of a stopped node that has written to `server`.
-async fn create_node_directory(server: &TestServer) -> TempDir {
-    let directory = TempDir::new().unwrap();
-    let bucket = start_node(server, &directory).await.unwrap();
-    bucket.put("key", "content").await.unwrap();
-    let path = directory.path().join("store-sentinel-0");
+/// Returns why a server with `files` does not start, given that the store lists no witnesses.
+async fn find_wait_reason(server: &TestServer, files: &SentinelFiles) -> String {
+    let identity = create_witness(&server.connect(), files);
+    let mut reasons = identity.watch_wait_reason();
     tokio::select! {
-        () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
-        () = wait_until(async || path.metadata().is_ok_and(|it| it.len() > 0)) => directory,
+        () = confirm_store(&identity) => panic!("the store is confirmed"),
+        reason = reasons.wait_for(Option::is_some) => reason.unwrap().clone().unwrap(),
+    }
+}
+
+fn create_witness(bucket: &Bucket, files: &SentinelFiles) -> StoreIdentity {
+    let id = WitnessId::Server("server".parse().unwrap());
+    StoreIdentity::new(bucket, &Environment::system()).with_files(id, "location", files.clone())
+}
+
+/// Returns the sentinel files of a stopped node that has written to `server`.
+async fn create_sentinel_files(server: &TestServer) -> SentinelFiles {
+    let (bucket, files) = (server.connect(), SentinelFiles::default());
+    let identity = create_witness(&bucket, &files);
+    identity.accept_store().await.unwrap();
+    confirm_store(&identity).await;
+    bucket.put("key", "content").await.unwrap();
+    identity.write_files(None, Duration::MAX).await;
+    files
+}
+
+#[tokio::test]
+async fn stopped_cluster_refuses_an_older_copy_of_the_directory_at_any_path() {
+    for name in ["copy", "data"] {
+        let (server, _) = start_with_copy().await;
+        let files = create_sentinel_files(&server).await;
+        let replace_directory = |path: &Path| {
+            std::fs::rename(path.join("data"), path.join("original")).unwrap();
+            std::fs::rename(path.join("copy"), path.join(name)).unwrap();
+        };
+        let server = switch_directory(server, name, replace_directory).await;
+        let reason = find_wait_reason(&server, &files).await;
+        assert!(reason.contains("vetoes"), "{reason}");
     }
 }
 
 #[tokio::test]
-async fn stopped_cluster_refuses_an_older_copy_of_the_directory() {
+async fn stopped_cluster_vetoes_no_current_copy_of_the_directory() {
     let (server, _) = start_with_copy().await;
-    let directory = create_node_directory(&server).await;
-    let server = switch_directory(server, "copy", |_| {}).await;
-    let error = start_node(&server, &directory).await.expect_err("the node accepts the older copy");
-    assert!(error.to_string().contains("delete the files store-sentinel-*"), "{error}");
-    let server = switch_directory(server, "data", |_| {}).await;
-    start_node(&server, &directory).await.unwrap().get("key").await.unwrap().unwrap();
-
-    // A deliberate restore.
-    let server = switch_directory(server, "copy", |_| {}).await;
-    std::fs::remove_file(directory.path().join("store-sentinel-0")).unwrap();
-    start_node(&server, &directory).await.unwrap().put("other", "content").await.unwrap();
-}
-
-/// Returns whether a server and a controller that run on a copy can write after another node has refused it.
-/// If `is_confirmed`, the server's confirmation period has ended before.
-async fn write_after_later_refusal(is_confirmed: bool) -> [bool; 2] {
-    let (server, _) = start_with_copy().await;
-    let directory = create_node_directory(&server).await;
-    let server = switch_directory(server, "copy", |_| {}).await;
-    let empty_directory = TempDir::new().unwrap();
-    let running_node = start_node(&server, &empty_directory).await.unwrap();
-    let controller = connect_node(&server).await;
-    controller.get("other").await.unwrap();
-    running_node.get("other").await.unwrap();
-    running_node.put("other", "content").await.unwrap();
-    if is_confirmed {
-        StoreIdentity::from_bucket(&running_node)
-            .monitor_refusals(Some(Duration::from_secs(1)))
-            .await;
-        running_node.get("other").await.unwrap();
-    }
-    let error = start_node(&server, &directory).await.expect_err("the node accepts the older copy");
-    assert!(error.to_string().contains(directory.path().to_str().unwrap()), "{error}");
-    assert!(error.to_string().contains("stop only that node"), "{error}");
-    let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
-    let can_write =
-        async |node: Bucket| node.with_retry_policy(policy).put("other", "content").await.is_ok();
-    assert_eq!(can_write(connect_node(&server).await).await, is_confirmed, "a starting process");
-    [can_write(running_node).await, can_write(controller).await]
-}
-
-#[tokio::test]
-async fn sentinel_file_refuses_a_copy_in_use_without_stopping_its_running_nodes() {
-    assert_eq!(write_after_later_refusal(true).await, [true; 2]);
-}
-
-#[tokio::test]
-async fn node_without_a_file_stops_at_a_later_refusal() {
-    assert_eq!(
-        write_after_later_refusal(false).await,
-        [false; 2],
-        "the nodes keep writing to the older copy"
-    );
-}
-
-/// A known issue: a sentinel file from before a deliberate restore causes the same refusal.
-#[tokio::test]
-#[should_panic(expected = "the nodes keep writing to the older copy")]
-async fn node_without_a_file_stops_at_a_refusal_after_its_confirmation_period() {
-    assert_eq!(
-        write_after_later_refusal(true).await,
-        [false; 2],
-        "the nodes keep writing to the older copy"
-    );
-}
-
-/// A known issue: these are also the steps of a deliberate restore.
-#[tokio::test]
-#[should_panic(expected = "the node accepts the older copy")]
-async fn node_without_a_file_refuses_an_older_copy_before_any_other_node() {
-    let (server, _) = start_with_copy().await;
-    create_node_directory(&server).await;
-    let server = switch_directory(server, "copy", |_| {}).await;
-    let directory = TempDir::new().unwrap();
-    start_node(&server, &directory).await.expect_err("the node accepts the older copy");
-}
-
-#[tokio::test]
-async fn stopped_cluster_accepts_a_current_copy_of_the_directory() {
-    let server = TestServer::start().await;
-    let directory = create_node_directory(&server).await;
+    let files = create_sentinel_files(&server).await;
     server.connect().delete(&["key".to_owned()]).await.unwrap();
-    let server = switch_directory(server, "copy", copy_directory).await;
-    start_node(&server, &directory).await.unwrap().put("other", "content").await.unwrap();
-}
-
-/// A known issue: these are also the steps of a deliberate restore.
-#[tokio::test]
-#[should_panic(expected = "the node accepts the older copy")]
-async fn stopped_cluster_refuses_an_older_copy_at_the_location_of_the_original() {
-    let (server, _) = start_with_copy().await;
-    let directory = create_node_directory(&server).await;
-    let replace_directory = |path: &Path| {
-        std::fs::rename(path.join("data"), path.join("original")).unwrap();
-        std::fs::rename(path.join("copy"), path.join("data")).unwrap();
+    let copy_again = |path: &Path| {
+        std::fs::remove_dir_all(path.join("copy")).unwrap();
+        copy_directory(path);
     };
-    let server = switch_directory(server, "data", replace_directory).await;
-    start_node(&server, &directory).await.expect_err("the node accepts the older copy");
+    let server = switch_directory(server, "copy", copy_again).await;
+    let reason = find_wait_reason(&server, &files).await;
+    assert!(reason.contains("lists no witnesses"), "{reason}");
 }
 
 #[tokio::test]
@@ -211,7 +146,7 @@ async fn marker_of_another_cluster_is_an_outage_without_a_restart() {
 }
 
 /// Returns a server with a cluster, whose directory has the copy "copy", and a node.
-async fn start_with_copy() -> (TestServer, Bucket) {
+async fn start_with_copy() -> (TestServer, TestNode) {
     let server = TestServer::start().await;
     let bucket = connect_node(&server).await;
     (switch_directory(server, "data", copy_directory).await, bucket)
@@ -242,7 +177,8 @@ async fn writes_to_another_directory_do_not_hide_missing_ones() {
         let (server, bucket) = start_with_copy().await;
         bucket.put("key", "content").await.unwrap();
         let server = switch_directory(server, "copy", |_| {}).await;
-        let writer = if is_writer_a_node { connect_node(&server).await } else { server.connect() };
+        let writer =
+            if is_writer_a_node { connect_node(&server).await.bucket } else { server.connect() };
         for _ in 0..10 {
             writer.put("key", "other content").await.unwrap();
         }

@@ -14,15 +14,14 @@ use pagestore_bucket::{
     Bucket, BucketConfig, BucketError, CLUSTER_ID_HEADER, RetryPolicy, WRITE_SEQUENCE_HEADER,
 };
 use pagestore_platform::Environment;
-use pagestore_store_identity::{
-    CLUSTER_KEY, StoreIdentity, bind_to_cluster, create_cluster, wait_for_cluster,
-};
+use pagestore_store_identity::{CLUSTER_KEY, StoreIdentity, bind_to_cluster};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::support::{
     TestServer, expect_written,
     gateway::{create_response, start_gateway},
+    node::{TestNode, confirm_store},
     wait_until,
 };
 
@@ -94,11 +93,10 @@ impl ThirdPartyStore {
     }
 }
 
-async fn connect_node(config: &BucketConfig) -> Bucket {
-    let bucket = Bucket::connect(config).unwrap();
-    create_cluster(&bucket, &Environment::system()).await.unwrap();
+async fn connect_node(config: &BucketConfig) -> TestNode {
     let request_timeout = Duration::from_secs(60);
-    bucket.with_retry_policy(RetryPolicy { request_timeout, retry_period: Duration::ZERO })
+    let policy = RetryPolicy { request_timeout, retry_period: Duration::ZERO };
+    TestNode::start(Bucket::connect(config).unwrap().with_retry_policy(policy)).await
 }
 
 async fn copy_disk(disk: &TestServer) -> TestServer {
@@ -118,14 +116,14 @@ async fn list_sentinels(disk: &TestServer) -> Vec<String> {
 
 /// Runs the maintenance of `bucket` until it has deleted a sentinel that `disk` has now. An earlier
 /// call must not have been made for `bucket`, because that may have left an obsolete one.
-async fn renew_sentinel(bucket: &Bucket, disk: &TestServer) {
+async fn renew_sentinel(bucket: &TestNode, disk: &TestServer) {
     let keys = list_sentinels(disk).await;
     let is_renewed = async || {
         let current_keys = list_sentinels(disk).await;
         keys.iter().any(|key| !current_keys.contains(key))
     };
     tokio::select! {
-        () = StoreIdentity::from_bucket(bucket).maintain_write_sequences() => unreachable!(),
+        () = bucket.identity.monitor_store(None) => unreachable!(),
         () = wait_until(is_renewed) => {}
     }
 }
@@ -331,7 +329,7 @@ async fn failing_requests_do_not_multiply_the_checks() {
     assert!(store.check_count.load(SeqCst) <= max_count);
 }
 
-/// The new node also shows that a cluster continues on a copy once its nodes have been restarted.
+/// The new node has taken the copy for the current store, until the running one vetoes it.
 #[tokio::test]
 async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
     let disk = TestServer::start().await;
@@ -342,51 +340,18 @@ async fn older_copy_is_an_outage_although_a_new_node_has_written_to_it() {
     restart_store(&store, &bucket, &copy).await;
     let new_node = connect_node(&config).await;
     new_node.put("other", "content").await.unwrap();
+    renew_sentinel(&new_node, &copy).await;
     tokio::select! {
-        () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
-        () = renew_sentinel(&new_node, &copy) => {}
+        () = bucket.identity.monitor_store(None) => unreachable!(),
+        () = new_node.identity.monitor_store(None) => {}
     }
     assert_data_missing(bucket.put("key", "content").await);
     store.set_disk(Some(&disk));
     bucket.put("key", "content").await.unwrap();
 }
 
-/// The running node begins to use the copy only after the new one has.
 #[tokio::test]
-async fn node_that_starts_on_an_older_copy_loses_no_write() {
-    for has_sentinels in [true, false] {
-        let disk = TestServer::start().await;
-        let (store, config) = ThirdPartyStore::start(&disk).await;
-        let bucket = connect_node(&config).await;
-        let copy = copy_disk(&disk).await;
-        if !has_sentinels {
-            copy.connect().delete(&list_sentinels(&copy).await).await.unwrap();
-        }
-        renew_sentinel(&bucket, &disk).await;
-        restart_store(&store, &bucket, &copy).await;
-        let (new_node, environment) = (Bucket::connect(&config).unwrap(), Environment::system());
-        let start_node = async {
-            let error = create_cluster(&new_node, &environment).await.unwrap_err();
-            assert!(error.to_string().contains("a running node refuses it"), "{error}");
-            store.set_disk(Some(&disk));
-            wait_for_cluster(&new_node, &environment).await.unwrap();
-        };
-        tokio::select! {
-            () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
-            () = start_node => {}
-        }
-        new_node.put("key", "content").await.unwrap();
-        assert!(bucket.get("key").await.unwrap().is_some());
-
-        // After a deliberate restore, the refusal of a node that has stopped has no effect.
-        store.set_disk(Some(&copy));
-        connect_node(&config).await.put("key", "content").await.unwrap();
-        assert_eq!(copy.connect().get("sentinel-refusal").await, Ok(None));
-    }
-}
-
-#[tokio::test]
-async fn node_stores_no_refusal_in_an_empty_or_foreign_store() {
+async fn node_stores_no_veto_in_an_empty_or_foreign_store() {
     let (empty_disk, foreign_disk) = (TestServer::start().await, TestServer::start().await);
     connect_node(&foreign_disk.get_bucket_config()).await;
     for wrong_disk in [&empty_disk, &foreign_disk] {
@@ -398,7 +363,7 @@ async fn node_stores_no_refusal_in_an_empty_or_foreign_store() {
         store.check_count.store(0, SeqCst);
         // Each failed renewal reads the sentinel twice, and the marker.
         tokio::select! {
-            () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
+            () = bucket.identity.monitor_store(None) => unreachable!(),
             () = wait_until(async || store.check_count.load(SeqCst) > 3) => {}
         }
         assert_eq!(wrong_disk.connect().list("").await, objects);
@@ -414,73 +379,29 @@ async fn node_that_restarts_itself_refuses_an_older_copy() {
     renew_sentinel(&bucket, &disk).await;
     let policy = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
     let successor = Bucket::connect(&config).unwrap().with_retry_policy(policy);
-    bind_to_cluster(&successor, bucket.get_cluster_id().unwrap());
-    StoreIdentity::from_bucket(&successor)
-        .import_store_evidence(&StoreIdentity::from_bucket(&bucket).export_store_evidence());
+    let successor = TestNode {
+        identity: Arc::new(StoreIdentity::new(&successor, &Environment::system())),
+        bucket: successor,
+    };
+    successor
+        .identity
+        .import_evidence(bucket.get_cluster_id().unwrap(), &bucket.identity.export_evidence());
     // A renewal after the export must not delete the exported sentinel.
     let last_key = list_sentinels(&disk).await.pop();
     let count_new_sentinels = async || {
         list_sentinels(&disk).await.into_iter().filter(|key| Some(key) > last_key.as_ref()).count()
     };
     tokio::select! {
-        () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
+        () = bucket.identity.monitor_store(None) => unreachable!(),
         () = wait_until(async || count_new_sentinels().await >= 2) => {}
     }
     store.set_disk(Some(&copy));
     assert_data_missing(successor.get("key").await);
     store.set_disk(Some(&disk));
     successor.get("key").await.unwrap();
-    wait_for_cluster(&successor, &Environment::system()).await.unwrap();
+    confirm_store(&successor.identity).await;
     renew_sentinel(&successor, &disk).await;
     successor.put("key", "content").await.unwrap();
-}
-
-/// A known issue: these are also the steps of a deliberate restore.
-#[tokio::test]
-#[should_panic(expected = "the node accepts the older copy")]
-async fn first_node_without_a_file_refuses_an_older_copy() {
-    let disk = TestServer::start().await;
-    let (store, config) = ThirdPartyStore::start(&disk).await;
-    let bucket = connect_node(&config).await;
-    let copy = copy_disk(&disk).await;
-    bucket.put("later", "content").await.unwrap();
-    store.set_disk(Some(&copy));
-    let result = create_cluster(&Bucket::connect(&config).unwrap(), &Environment::system()).await;
-    result.expect_err("the node accepts the older copy");
-}
-
-#[tokio::test]
-async fn cluster_that_starts_on_an_older_copy_loses_no_write() {
-    let (disk, directory) = (TestServer::start().await, tempfile::tempdir().unwrap());
-    let (store, config) = ThirdPartyStore::start(&disk).await;
-    let start_node = async || {
-        let bucket = Bucket::connect(&config).unwrap();
-        StoreIdentity::from_bucket(&bucket).set_data_directory(directory.path());
-        create_cluster(&bucket, &Environment::system()).await.map(|_| bucket)
-    };
-    let bucket = start_node().await.unwrap();
-    let copy = copy_disk(&disk).await;
-    renew_sentinel(&bucket, &disk).await;
-    let path = directory.path().join("store-sentinel-0");
-    let read_file = || std::fs::read(&path).unwrap_or_default();
-    wait_until(async || !read_file().is_empty()).await;
-    let earlier_content = read_file();
-    tokio::select! {
-        () = StoreIdentity::from_bucket(&bucket).maintain_sentinels() => unreachable!(),
-        () = wait_until(async || read_file() != earlier_content) => {}
-    }
-
-    store.set_disk(Some(&copy));
-    let error = start_node().await.expect_err("the node accepts the older copy");
-    assert!(error.to_string().contains("delete the files store-sentinel-*"), "{error}");
-    assert!(copy.connect().get("sentinel-refusal").await.unwrap().is_some());
-    store.set_disk(Some(&disk));
-    start_node().await.unwrap();
-
-    // A deliberate restore.
-    store.set_disk(Some(&copy));
-    std::fs::remove_file(&path).unwrap();
-    start_node().await.unwrap().put("key", "content").await.unwrap();
 }
 
 #[tokio::test]
@@ -512,7 +433,7 @@ async fn sentinel_that_has_reached_a_wrong_store_does_not_become_current() {
     let bucket = connect_node(&config).await;
     *store.sentinel_upload_address.lock() = Some(wrong_disk.server.get_address().to_owned());
     tokio::select! {
-        () = StoreIdentity::from_bucket(&bucket).maintain_write_sequences() => unreachable!(),
+        () = bucket.identity.monitor_store(None) => unreachable!(),
         () = wait_until(async || list_sentinels(&wrong_disk).await.len() >= 2) => {}
     }
     restart_store(&store, &bucket, &wrong_disk).await;

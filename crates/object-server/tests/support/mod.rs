@@ -3,6 +3,7 @@
 #![allow(dead_code, reason = "each test binary uses a subset")]
 
 pub mod gateway;
+pub mod node;
 
 use std::time::Duration;
 

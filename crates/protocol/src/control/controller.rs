@@ -105,6 +105,14 @@ pub enum ControllerRequest {
     /// -> [`InitializationResult`](super::InitializationResult). Creates the cluster if the bucket is
     /// empty. Any controller answers it.
     InitializeCluster,
+    /// -> [`StoreAcceptance`](super::StoreAcceptance). Confirms the controller's object store, whatever it
+    /// lacks. Any controller answers it.
+    AcceptStore {
+        /// The `state_id` of an earlier reply. The request has an effect only if that is still current, so
+        /// a delayed one cannot accept another store.
+        #[serde(default)]
+        state_id: Option<ProcessId>,
+    },
     /// -> [`HeartbeatReply`]. The first one registers the server.
     Heartbeat(Heartbeat),
     /// -> `()`, once the databases have moved away, or at once if no other server can take them.
@@ -436,9 +444,9 @@ pub struct Heartbeat {
     /// The level whose formats the server writes.
     #[serde(default)]
     pub format_level: FormatLevel,
-    /// The sender still treats a refusal of a store by another node as an outage.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_unconfirmed_store: bool,
+    /// The write time of the sender's sentinel files. `None` if it has none.
+    #[serde(default)]
+    pub sentinel_file_time: Option<Timestamp>,
     pub load: ServerLoad,
     /// What the server was short of during the last second.
     #[serde(default)]
@@ -499,7 +507,7 @@ impl Heartbeat {
             format_level: FormatLevel::V1,
             load: ServerLoad::default(),
             shortages: Vec::new(),
-            has_unconfirmed_store: false,
+            sentinel_file_time: None,
             busiest_databases: None,
         }
     }
@@ -568,7 +576,4 @@ pub struct HeartbeatReply {
     /// The level that the cluster marker has at least.
     #[serde(default)]
     pub format_level: FormatLevel,
-    /// The sender still treats a refusal of a store by another node as an outage.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_unconfirmed_store: bool,
 }

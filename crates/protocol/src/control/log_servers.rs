@@ -1,7 +1,8 @@
 //! The control messages about log servers and ensembles.
 
 use pagestore_types::{
-    EnsembleMembers, Incarnation, LogId, LogMember, ServerId, Zone, envelope::FormatLevel,
+    EnsembleMembers, Incarnation, LogId, LogMember, ServerId, Timestamp, Zone,
+    envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +59,9 @@ pub struct LogServerHeartbeat {
     /// The highest level at which the log server can start. Release 0.2.0 omits it.
     #[serde(default)]
     pub supported_format_level: FormatLevel,
+    /// The write time of the sender's sentinel files. `None` if it has none.
+    #[serde(default)]
+    pub sentinel_file_time: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +80,9 @@ pub struct LogServerHeartbeatReply {
     pub is_draining: bool,
     /// The ensembles that still have this log server although they have been told to drop it.
     pub leaving_log_count: usize,
+    /// The version of the catalog head.
+    #[serde(default)]
+    pub catalog_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

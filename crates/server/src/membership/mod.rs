@@ -11,7 +11,6 @@
 mod default_limits;
 mod health;
 mod lease;
-mod store_location;
 
 use std::{
     sync::{
@@ -42,7 +41,6 @@ pub(crate) use self::{
     default_limits::DefaultLimits,
     health::{LoadReport, LoadSampler},
     lease::{OutputGate, OwnershipLease},
-    store_location::LocationCheck,
 };
 
 /// Applies until a controller states its own interval.
@@ -51,9 +49,6 @@ const MIN_HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Heartbeats are also written to the store while a reply is this much overdue.
 const MAX_REPLY_DELAY: Duration = Duration::from_millis(150);
 const MIN_MARKER_WRITE_INTERVAL: Duration = Duration::from_secs(5);
-/// After a full stop, a node that refuses a store as an older copy stops the cluster if it starts within
-/// this time. It covers the reboot of a slow machine.
-const STORE_CONFIRMATION_PERIOD: Duration = Duration::from_secs(600);
 
 enum Registration {
     /// The first heartbeat is in flight.
@@ -70,6 +65,7 @@ pub(crate) struct Membership {
     zone: Option<Zone>,
     log: CommitLog,
     bucket: Bucket,
+    identity: Arc<StoreIdentity>,
     link: ControllerLink,
     lease: Arc<OwnershipLease>,
     health: HealthMonitor,
@@ -77,7 +73,7 @@ pub(crate) struct Membership {
     refusal_signal: Notify,
     pub takeover_memory_bytes: watch::Sender<u64>,
     is_stopping: AtomicBool,
-    /// Cancelled when a controller's answer requires a new process.
+    /// Cancelled when a controller's answer or a veto of the store requires a new process.
     fenced: CancellationToken,
 }
 
@@ -87,6 +83,7 @@ impl Membership {
         zone: Option<Zone>,
         log: CommitLog,
         bucket: Bucket,
+        identity: Arc<StoreIdentity>,
         link: ControllerLink,
         lease: Arc<OwnershipLease>,
     ) -> Self {
@@ -101,6 +98,7 @@ impl Membership {
             health: HealthMonitor::new(log.clone(), bucket.clone(), write_start_time),
             log,
             bucket,
+            identity,
             link,
             lease,
             registration: watch::Sender::new(registration),
@@ -165,12 +163,14 @@ impl Membership {
                 sleep(MIN_MARKER_WRITE_INTERVAL).await;
             }
         };
-        let identity = StoreIdentity::from_bucket(&self.bucket);
+        let monitor_identity = async {
+            self.identity.monitor_store(Some(&self.log)).await;
+            self.fenced.cancel();
+        };
         tokio::join!(
             biased;
             self.health.run_probes(&environment, &marker, &self.lease, reports),
-            identity.clone().maintain_write_sequences(),
-            identity.monitor_refusals(Some(STORE_CONFIRMATION_PERIOD)),
+            monitor_identity,
             restore_marker
         );
     }
@@ -204,9 +204,7 @@ impl Membership {
                     interval = Duration::from_millis(reply.interval_ms);
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);
-                    if !reply.has_unconfirmed_store {
-                        StoreIdentity::from_bucket(&self.bucket).confirm_stores();
-                    }
+                    self.identity.record_accepted_heartbeat(reply.catalog_version);
                     set_default_limits(reply.default_limits);
                     if let Some(time) = reply.time {
                         let (arrival_time, uncertainty) = (Instant::now(), start_time.elapsed());
@@ -272,7 +270,7 @@ impl Membership {
             active_database_count: report.active_database_count,
             supported_format_level: FormatLevel::LATEST,
             format_level: self.bucket.get_format_level(),
-            has_unconfirmed_store: StoreIdentity::from_bucket(&self.bucket).has_unconfirmed_store(),
+            sentinel_file_time: self.identity.get_file_time(),
             load: ServerLoad {
                 store_bytes_per_s: self.health.latency.measure_transfer_rate(),
                 ..report.load

@@ -12,15 +12,22 @@ mod memory;
 mod resources;
 mod tuning;
 
-use std::{env, fmt::Display, io, path::Path, sync::Arc, thread, time::Duration};
+use std::{
+    env,
+    fmt::Display,
+    io,
+    path::Path,
+    sync::{Arc, OnceLock},
+    thread,
+    time::Duration,
+};
 
 use pagestore_bucket::Bucket;
 use pagestore_node::{LogQueue, ProcessSignals};
 use pagestore_platform::{
     Listener, NameResolver, Network, Runtimes, SystemDisk, raise_descriptor_limit,
-    replace_process_image,
 };
-use pagestore_store_identity::{StoreIdentity, bind_to_cluster, wait_for_cluster};
+use pagestore_store_identity::{SentinelFiles, StoreIdentity, WitnessId};
 use pagestore_types::ApiError;
 use rustix::io::Errno;
 use tokio::{runtime::Builder, time::timeout};
@@ -53,24 +60,20 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
     let descriptor_limit =
         raise_descriptor_limit().map_err(ServerError::wrap_system("raise RLIMIT_NOFILE"))?;
     let bucket = Bucket::connect(&config.bucket)?;
-    StoreIdentity::from_bucket(&bucket).set_data_directory(&config.data_dir);
-    if let Some(cluster_id) = env::var(CLUSTER_ID_VARIABLE).ok().and_then(|id| id.parse().ok()) {
-        bind_to_cluster(&bucket, cluster_id);
-        StoreIdentity::from_bucket(&bucket)
-            .import_store_evidence(&env::var(STORE_EVIDENCE_VARIABLE).unwrap_or_default());
-    }
+    let identity = OnceLock::new();
     let main_runtime = Builder::new_current_thread().enable_all().build();
     let main_runtime = main_runtime.map_err(ServerError::wrap_system("start the main runtime"))?;
     let mut runtimes = None;
     let started_runtimes = Runtimes::start(config.create_runtime_config())
         .map(|started| &*runtimes.insert(started))
         .map_err(ServerError::wrap_system("start the worker threads"));
-    let start =
-        async { start_server(&config, started_runtimes?, bucket.clone(), descriptor_limit).await };
+    let start = async {
+        start_server(&config, started_runtimes?, bucket.clone(), &identity, descriptor_limit).await
+    };
     let result = match main_runtime.block_on(serve_until_stopped(start)) {
         Ok(StopReason::Signal) => Ok(()),
         Ok(StopReason::Restart(signals)) => {
-            main_runtime.block_on(replace_process(&executable, &bucket, signals))
+            main_runtime.block_on(replace_process(&executable, &bucket, identity.get(), signals))
         }
         Err(error) => Err(error),
     };
@@ -146,10 +149,24 @@ async fn start_server(
     config: &ServerConfig,
     runtimes: &Runtimes,
     bucket: Bucket,
+    identity: &OnceLock<Arc<StoreIdentity>>,
     descriptor_limit: u64,
 ) -> Result<Server, ServerError> {
     let authenticator = config.security.load_authenticator().map_err(wrap_config_error)?;
     let environment = config.security.create_environment().map_err(wrap_config_error)?;
+    let identity = identity
+        .get_or_init(|| {
+            Arc::new(StoreIdentity::new(&bucket, &environment).with_files(
+                WitnessId::Server(config.id.clone()),
+                &config.bucket.describe_location(),
+                SentinelFiles::Directory(config.data_dir.clone()),
+            ))
+        })
+        .clone();
+    if let Some(cluster_id) = env::var(CLUSTER_ID_VARIABLE).ok().and_then(|id| id.parse().ok()) {
+        identity
+            .import_evidence(cluster_id, &env::var(STORE_EVIDENCE_VARIABLE).unwrap_or_default());
+    }
     let (disk_options, cpus) = (config.create_disk_options(), runtimes.get_service_cpus().to_vec());
     let wrap_directory_error =
         |cause| ServerError::DataDirectory { path: config.data_dir.clone(), cause };
@@ -166,8 +183,8 @@ async fn start_server(
     let listener = open_listener(config, &*environment.network).await?;
     // The connections of `bucket` belong on the foreground runtime.
     let verification = runtimes.get_foreground().get_runtime().spawn({
-        let (bucket, environment) = (bucket.clone(), environment.clone());
-        async move { wait_for_cluster(&bucket, &environment).await }
+        let identity = identity.clone();
+        async move { identity.wait_for_cluster().await }
     });
     let cluster_id = (verification.await.map_err(io::Error::from))
         .map_err(ServerError::wrap_system("verify the object store"))??;
@@ -176,6 +193,7 @@ async fn start_server(
         environment,
         authenticator,
         listener,
+        identity,
         reactors: runtimes.get_reactors().to_vec(),
         storage: StorageResources {
             log_runtime: runtimes.get_log_runtime().clone(),
@@ -221,15 +239,15 @@ fn wrap_config_error(error: ApiError) -> ServerError {
 async fn replace_process(
     executable: &Path,
     bucket: &Bucket,
+    identity: Option<&Arc<StoreIdentity>>,
     signals: ProcessSignals,
 ) -> Result<(), ServerError> {
-    LogQueue::flush_before_exit();
-    if signals.remove_handlers().await {
-        return Ok(());
-    }
-    let cluster_id = bucket.get_cluster_id().map(|id| id.to_string()).unwrap_or_default();
-    let evidence = StoreIdentity::from_bucket(bucket).export_store_evidence();
-    let variables = [(CLUSTER_ID_VARIABLE, &*cluster_id), (STORE_EVIDENCE_VARIABLE, &*evidence)];
-    let cause = replace_process_image(executable, env::args_os(), &variables);
-    Err(ServerError::System { operation: "restart the fenced server", cause })
+    let cluster_id = bucket.get_cluster_id().map(|id| id.to_string());
+    // A start that has failed before it has imported the variables passes them on unchanged.
+    let values = cluster_id.zip(identity.map(|identity| identity.export_evidence()));
+    let variables = values.iter().flat_map(|(id, evidence)| {
+        [(CLUSTER_ID_VARIABLE, &**id), (STORE_EVIDENCE_VARIABLE, &**evidence)]
+    });
+    let result = signals.restart_process(executable, &Vec::from_iter(variables)).await;
+    result.map_err(ServerError::wrap_system("restart the fenced server"))
 }

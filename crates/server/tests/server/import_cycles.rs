@@ -14,6 +14,7 @@ const CHECKED_CRATES: &[&str] = &[
     "layer-store",
     "server",
     "storage",
+    "store-identity",
 ];
 
 type ItemPath = Vec<String>;

@@ -12,7 +12,7 @@ use pagestore_protocol::{
         ServerInfo, ServerRequest, ServerState,
     },
 };
-use pagestore_store_identity::create_cluster;
+use pagestore_store_identity::{StoreIdentity, create_cluster};
 use pagestore_types::{DatabaseId, ErrorCode, Lsn};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
@@ -37,10 +37,13 @@ impl Cluster {
     }
 
     async fn start_controller(&self) -> Controller {
+        let bucket = self.store.connect();
+        let environment = Environment::simulated(&self.network, "controller");
         let services = ControllerServices {
+            identity: StoreIdentity::create_trusted(&bucket, &environment),
             reactors: vec![tokio::runtime::Handle::current()],
-            environment: Environment::simulated(&self.network, "controller"),
-            bucket: self.store.connect(),
+            environment,
+            bucket,
             catalog_bucket: self.store.connect(),
             authenticator: create_authenticator(),
         };

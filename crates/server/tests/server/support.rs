@@ -13,7 +13,7 @@ use pagestore_protocol::{
     Request, RequestId, Response, control::ServerRequest,
 };
 use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
-use pagestore_store_identity::create_cluster;
+use pagestore_store_identity::{StoreIdentity, create_cluster};
 use pagestore_types::{
     ApiError, Commit, DatabaseId, ErrorCode, Lsn, Operation, PageSize, RecordBatchBuilder,
     WriterEpoch, WriterEpochStart, WriterToken,
@@ -72,7 +72,9 @@ impl TestServer {
         let mut settings = ServerSettings::new(id, 1 << 30, 1 << 30);
         configure(&mut settings);
         create_cluster(&store.connect(), &environment).await.unwrap();
+        let bucket = store.connect_as(settings.id.as_str());
         let services = ServerServices {
+            identity: StoreIdentity::create_trusted(&bucket, &environment),
             listener: environment.network.listen(address).await.unwrap(),
             environment: environment.clone(),
             authenticator: create_authenticator(),
@@ -80,7 +82,7 @@ impl TestServer {
             storage: StorageResources {
                 log_runtime: Handle::current(),
                 log_bucket: store.connect_as(settings.id.as_str()),
-                bucket: store.connect_as(settings.id.as_str()),
+                bucket,
                 background_bucket: store.connect_as(settings.id.as_str()),
                 disk: Arc::new(MemoryDisk::new()),
                 foreground: Handle::current().into(),

@@ -10,14 +10,13 @@ mod tests;
 
 use std::time::Duration;
 
-use futures::{TryFutureExt, future::try_join_all};
+use futures::future::try_join_all;
 use pagestore_bucket::{Bucket, BucketError, ObjectVersion, ProbeError, WriteOutcome, probe_store};
 use pagestore_platform::{Backoff, Environment};
 use pagestore_types::{ClusterId, envelope::FormatLevel};
 
 use crate::{
     error::{Result, VerificationError},
-    identity::StoreIdentity,
     keys::CLUSTER_KEY,
     marker::{ClusterMarker, Store},
     migration::migrate_cluster,
@@ -75,13 +74,7 @@ async fn open_cluster(
     };
     verify_pairing(bucket, marker.required_level).await?;
     bucket.raise_format_level(marker.format_level);
-    let identity = StoreIdentity::from_bucket(bucket);
-    identity.create_sentinels(marker.cluster_id, !marker.is_complete).await?;
     migrate_cluster(bucket, environment, marker.format_level).await?;
-    if !marker.is_complete {
-        identity.confirm_stores();
-    }
-    bucket.bind_to_cluster(marker.cluster_id);
     Ok(marker.cluster_id)
 }
 
@@ -166,14 +159,10 @@ pub async fn wait_for_cluster(bucket: &Bucket, environment: &Environment) -> Res
 /// configuration is known to be right. It waits through every error.
 pub async fn wait_for_store(bucket: &Bucket, environment: &Environment) -> Result<ClusterId> {
     let mut backoff = Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));
-    let (known_id, identity) = (bucket.get_cluster_id(), StoreIdentity::from_bucket(bucket));
+    let known_id = bucket.get_cluster_id();
     loop {
         let result = match known_id {
-            Some(cluster_id) => {
-                let create_sentinels =
-                    async |id| Ok(identity.create_sentinels(id, false).await.map(|()| id)?);
-                rejoin_cluster(bucket, environment, cluster_id).and_then(create_sentinels).await
-            }
+            Some(cluster_id) => rejoin_cluster(bucket, environment, cluster_id).await,
             None => verify_cluster(bucket, environment).await,
         };
         let error = match result {

@@ -120,9 +120,11 @@ impl LaunchedCluster {
         Ok(())
     }
 
+    /// Accepts the store, because the servers will start with empty disks.
     pub async fn start_controller(&self) -> Result<(), BenchError> {
         let controller = self.nodes.get_node(Role::Controller, 0);
         self.control_node(controller, NodeOperation::Start).await?;
+        self.nodes.accept_store().await?;
         Ok(controller.wait_until_healthy().await?)
     }
 

@@ -11,6 +11,7 @@ use pagestore_log_protocol::{EnsembleRequest, EnsembleSource};
 use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::Environment;
 use pagestore_protocol::Authenticator;
+use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ApiError, DatabaseId, EnsembleMembers, Lsn, envelope::StoredFormat};
 use parking_lot::Mutex;
 use tokio::{
@@ -90,10 +91,13 @@ impl Cluster {
     async fn start_server(&self, index: usize) -> LogServer {
         let host = get_host(index);
         self.disks[index].set_sync_latency(Duration::from_millis(1));
+        let bucket = self.store.connect_as(&host);
+        let environment = Environment::simulated(&self.network, &host);
         let services = LogServerServices {
-            environment: Environment::simulated(&self.network, &host),
+            identity: StoreIdentity::create_trusted(&bucket, &environment),
+            environment,
             authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-            bucket: self.store.connect_as(&host),
+            bucket,
             disk: self.disks[index].clone(),
             journal_runtime: Handle::current(),
         };

@@ -1,0 +1,134 @@
+//! The work of a confirmed process: it renews its sentinels and files, confirms others and obeys vetoes.
+
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+
+use futures::future::join_all;
+use pagestore_commit_log::CommitLog;
+use pagestore_types::{ClusterId, LogId, Timestamp, envelope::StoredFormat};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    identity::StoreIdentity,
+    record::{Veto, WitnessRecord},
+    sentinel::SentinelSweeper,
+    sentinel_file::SentinelFile,
+    statement::Responder,
+    store_check::CheckedStore,
+};
+
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A node whose heartbeats are accepted reads the record only to learn its lineage.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(60);
+
+impl StoreIdentity {
+    /// Returns when a node vetoes the store. The process must then stop serving, and start again. `log` is
+    /// the commit log of a page server.
+    pub async fn monitor_store(&self, log: Option<&CommitLog>) {
+        let maintain_store = |(index, store)| async move {
+            let renewal_signal = Notify::new();
+            let write_files = async {
+                loop {
+                    renewal_signal.notified().await;
+                    self.write_file(index, log).await;
+                }
+            };
+            tokio::join!(biased; self.run_renewals(store, &renewal_signal), write_files);
+        };
+        // A page server's own probes reach only one store.
+        let probed_stores = self.stores.iter().filter(|_| log.is_some() && self.stores.len() > 1);
+        let probes = join_all(Vec::from_iter(probed_stores.map(CheckedStore::run_sequence_probes)));
+        let maintenance = join_all(self.stores.iter().enumerate().map(maintain_store));
+        tokio::select! {
+            biased;
+            veto = self.wait_for_veto() => tracing::error!(%veto, "the object store is no longer confirmed"),
+            _ = futures::future::join(probes, maintenance) => {}
+        }
+    }
+
+    /// Writes the sentinel files now, as at the start and the end of a process. It waits at most `max_wait`.
+    pub async fn write_files(&self, log: Option<&CommitLog>, max_wait: Duration) {
+        let writes = (0..self.stores.len()).map(|index| self.write_file(index, log));
+        _ = timeout(max_wait, join_all(writes)).await;
+    }
+
+    async fn write_file(&self, index: usize, log: Option<&CommitLog>) {
+        let Some(witness) = &self.witness else { return };
+        let (store, writer) = (&self.stores[index], &witness.writers[index]);
+        let mut write_time = writer.last_write_time.clone().lock_owned().await;
+        *write_time = self.environment.get_wall_time().0.max(*write_time + 1);
+        let file = SentinelFile {
+            cluster_id: self.get_cluster_id(),
+            position: *store.sentinels.settled_position.lock(),
+            write_sequence: store.bucket.get_store_state().get_write_sequence(),
+            write_time: *write_time,
+            location_checksum: witness.location_checksum,
+            lineage: *self.lineage.lock(),
+            catalog_version: self.catalog_version.load(SeqCst),
+            log_id: log.map_or(LogId(0), CommitLog::get_id),
+            log_position: log.map_or(0, CommitLog::get_stored_position),
+        };
+        *writer.write_start_time.lock() = Some(Instant::now());
+        let result = witness.files.write_file(index, file.encode(), write_time).await;
+        *writer.write_start_time.lock() = None;
+        *writer.stored_time.lock() = result.is_ok().then_some(Timestamp(file.write_time));
+        if let (false, Err(error)) = (writer.has_failed.swap(result.is_err(), SeqCst), result) {
+            tracing::warn!(files = ?witness.files, %error, "cannot write the sentinel file");
+        }
+    }
+
+    /// Replaces the sentinel in a third-party store once a second, and vetoes a copy that lacks it.
+    async fn run_renewals(&self, store: &CheckedStore, renewal_signal: &Notify) {
+        let (cluster_id, mut sweeper) = (self.get_cluster_id(), SentinelSweeper::default());
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            if !store.bucket.get_store_state().needs_check() {
+                renewal_signal.notify_one();
+                continue;
+            }
+            let result = store.renew_sentinel(cluster_id).await;
+            renewal_signal.notify_one();
+            if result.is_ok() {
+                sweeper.count_renewal(store).await;
+            } else if let Some(key) = store.find_missing_sentinel(cluster_id).await {
+                let (node, reason) = (self.get_witness_id(), format!("it lacks {key:?}"));
+                let veto = Veto { node, reason, lineage: *self.lineage.lock(), file_time: None };
+                let bucket = self.bucket.create_handle(None);
+                _ = WitnessRecord::update(&bucket, &self.environment, |it| it.add_veto(&veto))
+                    .await;
+            }
+            store.retry_sentinel_read().await;
+        }
+    }
+
+    fn get_cluster_id(&self) -> ClusterId {
+        self.bucket.get_cluster_id().expect("the store is confirmed")
+    }
+
+    /// A vetoed controller accepts no heartbeat, so only nodes without one need to poll.
+    async fn wait_for_veto(&self) -> Veto {
+        let (mut responder, mut poll_time) = (Responder::default(), Instant::now());
+        loop {
+            let heartbeat_count = self.accepted_heartbeat_count.load(SeqCst);
+            sleep(POLL_INTERVAL).await;
+            let has_controller = self.accepted_heartbeat_count.load(SeqCst) != heartbeat_count;
+            if has_controller && poll_time.elapsed() < IDLE_POLL_INTERVAL {
+                continue;
+            }
+            poll_time = Instant::now();
+            let Ok(record) = WitnessRecord::read(&self.bucket).await else { continue };
+            if let Some(veto) = record.get_binding_veto() {
+                return veto.clone();
+            }
+            if record.lineage.get_run_id().is_some() {
+                *self.lineage.lock() = record.lineage;
+            }
+            if !has_controller {
+                _ = responder.answer_waiters(&self.bucket).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! The active controller's list of the nodes that send heartbeats.
+//!
+//! Invariant: a node leaves the list only if a page server has outlived it. The list therefore always
+//! has the page servers that ran last, in whatever order a cluster is stopped.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
+
+use crate::{
+    identity::StoreIdentity,
+    record::{ListedWitness, WitnessId, WitnessRecord},
+};
+
+/// A node leaves the list once a page server has sent a heartbeat this much later than it.
+const MAX_SILENCE: Duration = Duration::from_secs(3);
+/// Bounds the error of a store's age, and the age of a disk copy that still counts as a witness.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(250);
+
+/// The list during one term of a controller.
+#[derive(Default)]
+pub struct WitnessRegistry {
+    /// With the time of the last heartbeat.
+    witnesses: Mutex<BTreeMap<WitnessId, (ListedWitness, Instant)>>,
+    change_signal: Notify,
+}
+
+impl WitnessRegistry {
+    pub fn record_heartbeat(&self, witness: ListedWitness) {
+        let (mut witnesses, now) = (self.witnesses.lock(), Instant::now());
+        let is_unchanged = witnesses.get(&witness.id).is_some_and(|(known, _)| {
+            known.process == witness.process
+                && known.file_time.is_some() == witness.file_time.is_some()
+                && known.file_time <= witness.file_time
+        });
+        let previous_count = witnesses.len();
+        if witness.process.is_some() {
+            witnesses.retain(|_, (_, time)| now - *time < MAX_SILENCE);
+        }
+        witnesses.insert(witness.id.clone(), (witness, now));
+        if !is_unchanged || witnesses.len() != previous_count {
+            self.change_signal.notify_one();
+        }
+    }
+
+    /// Keeps the witness record current. It never returns.
+    pub async fn store_changes(&self, identity: &StoreIdentity) {
+        let StoreIdentity { bucket, environment, .. } = identity;
+        let mut is_first_read = true;
+        loop {
+            let edit = |record: &mut WitnessRecord| {
+                let mut witnesses = self.witnesses.lock();
+                if std::mem::take(&mut is_first_read) {
+                    for witness in &record.witnesses {
+                        witnesses
+                            .entry(witness.id.clone())
+                            .or_insert((witness.clone(), Instant::now()));
+                    }
+                }
+                if record.get_binding_veto().is_some() {
+                    return;
+                }
+                // The record has been lost, or nodes of release 0.3.0 have started this run.
+                if record.lineage.get_run_id().is_none() {
+                    record.lineage = *identity.lineage.lock();
+                }
+                if record.lineage.get_run_id().is_none() {
+                    record.lineage.start_run(environment.generate_u64());
+                }
+                record.witnesses = witnesses.values().map(|(witness, _)| witness.clone()).collect();
+                (record.use_time, record.veto) = (Some(environment.get_wall_time()), None);
+            };
+            match WitnessRecord::update(bucket, environment, edit).await {
+                Ok(_) => _ = timeout(REFRESH_INTERVAL, self.change_signal.notified()).await,
+                Err(error) => {
+                    tracing::debug!(%error, "cannot store the witness record");
+                    sleep(RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+}
