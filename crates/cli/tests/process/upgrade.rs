@@ -57,11 +57,16 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
     let links = tempfile::tempdir().unwrap();
     let cluster = TestCluster::start_with(3, |config| {
         config.controllers.push(NodeConfig::default());
+        config.log_servers = vec![NodeConfig::default(); 3];
         for (role, nodes) in [
             ("server", &mut config.servers),
             ("controller", &mut config.controllers),
+            ("log-server", &mut config.log_servers),
             ("object-server", &mut config.object_servers),
         ] {
+            if role == "object-server" && config.minio_executable.is_some() {
+                continue;
+            }
             for (index, node) in nodes.iter_mut().enumerate() {
                 let id = format!("{role}-{index}");
                 select_executable(links.path(), &id, previous);
@@ -82,7 +87,7 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
         node.start().await.unwrap();
         commit_and_verify(&cluster, &mut last_lsn).await;
     };
-    let nodes = [Role::Server, Role::Controller, Role::ObjectServer];
+    let nodes = [Role::Server, Role::Controller, Role::LogServer, Role::ObjectServer];
     let nodes: Vec<_> =
         nodes.into_iter().flat_map(|role| cluster.processes.list_nodes(role)).collect();
     for (executable, is_crash) in [(EXECUTABLE, false), (previous, true)] {
