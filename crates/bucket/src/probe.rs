@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all, join, try_join};
 use pagestore_platform::Environment;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Bucket, BucketError, RequestKind, RetryPolicy, WriteOutcome, backend::Digests,
@@ -25,6 +25,7 @@ const MAX_DELETION_COUNT: usize = 3;
 /// Older objects belong to a probe that was interrupted. It is far above any usable clock error.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(24 * 60 * 60);
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
+const CRC_PROBE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A store is defective if this many consecutive probes fail while it serves other requests.
 const MAX_FAILED_PROBE_COUNT: usize = 3;
 /// How many writes and reads must succeed without a retry to show that.
@@ -129,6 +130,23 @@ impl Bucket {
             result.is_ok()
         });
         !join_all(probes).await.contains(&false)
+    }
+
+    /// Finds out which stores verify the CRC-64, for a process that has skipped [`probe_store`]. Until
+    /// then, its uploads to them carry all digests. It waits through an outage.
+    pub async fn probe_crc_support(&self, environment: &Environment) {
+        let probes = self.split_into_stores().map(|(_, store)| async move {
+            let state = store.get_store_state();
+            if state.is_crc_trusted() || state.verifies_crc.get().is_some() {
+                return;
+            }
+            let key = format!("{}altered{KEY_SUFFIX}", generate_prefix(PROBE_PREFIX, environment));
+            while probe_crc(&store, &key).await.is_err() {
+                sleep(CRC_PROBE_RETRY_DELAY).await;
+            }
+            _ = store.delete(&[key]).await;
+        });
+        join_all(probes).await;
     }
 }
 
@@ -316,26 +334,36 @@ async fn probe_contention(store: &Bucket, key: &str) -> Result<(), ProbeError> {
 /// Finds the cheapest digests for which the store refuses an altered upload. Only the sender of such an
 /// upload could replace it, and that process may end first.
 async fn probe_digests(store: &Bucket, key: &str) -> Result<(), ProbeError> {
-    let (backend, policy) = (&store.routes.get_backends()[0].backend, &store.retry_policy);
-    let is_accepted = async |digests| {
-        let attempt = || policy.run_with_timeout(backend.probe_altered_upload(key, digests));
-        policy.run_with_retries(RequestKind::Put, key, attempt).await
-    };
-    let verifies_crc = match is_accepted(Digests::Crc).await {
-        // A bucket policy can require the SHA-256.
-        Err(BucketError::Rejected { .. }) => false,
-        result => !result?,
-    };
-    store.get_store_state().verifies_crc.get_or_init(|| verifies_crc);
-    if verifies_crc {
+    if probe_crc(store, key).await? {
         return Ok(());
     }
-    match is_accepted(Digests::All).await {
+    match accepts_altered_upload(store, key, Digests::All).await {
         Err(error @ BucketError::Rejected { .. }) => {
             Err(StoreDefect::DigestUnconfirmed(error).into())
         }
         result => check_condition(!result?, StoreDefect::DigestIgnored),
     }
+}
+
+/// Records and returns whether the store refuses an altered upload for its CRC-64 alone.
+async fn probe_crc(store: &Bucket, key: &str) -> Result<bool, BucketError> {
+    let verifies_crc = match accepts_altered_upload(store, key, Digests::Crc).await {
+        // A bucket policy can require the SHA-256.
+        Err(BucketError::Rejected { .. }) => false,
+        result => !result?,
+    };
+    store.get_store_state().verifies_crc.get_or_init(|| verifies_crc);
+    Ok(verifies_crc)
+}
+
+async fn accepts_altered_upload(
+    store: &Bucket,
+    key: &str,
+    digests: Digests,
+) -> Result<bool, BucketError> {
+    let (backend, policy) = (&store.routes.get_backends()[0].backend, &store.retry_policy);
+    let attempt = || policy.run_with_timeout(backend.probe_altered_upload(key, digests));
+    policy.run_with_retries(RequestKind::Put, key, attempt).await
 }
 
 async fn list_keys(store: &Bucket, prefix: &str) -> Result<Vec<String>, BucketError> {

@@ -285,3 +285,35 @@ async fn second_request_replaces_an_altered_upload_whose_response_is_pending() {
     });
     assert_eq!(bucket.get("key").await.unwrap().unwrap().content, CONTENT);
 }
+
+#[tokio::test]
+async fn process_without_a_start_up_probe_omits_the_md5_once_the_store_has_verified_a_crc() {
+    for verifies_crc in [true, false] {
+        let (server, md5_count) = (TestServer::start().await, Arc::new(AtomicUsize::new(0)));
+        let gateway_count = md5_count.clone();
+        let config = start_gateway(&server, move |mut exchange| {
+            let headers = exchange.request.headers();
+            let has_md5 = headers.contains_key("content-md5");
+            let is_counted = has_md5 && exchange.request.uri().path().ends_with("/key");
+            gateway_count.fetch_add(is_counted.into(), SeqCst);
+            let crc = headers.get(CRC_HEADER).cloned();
+            async move {
+                if !verifies_crc {
+                    exchange.remove_signed_header(CRC_HEADER);
+                }
+                let mut response = exchange.forward_request().await;
+                let headers = response.headers_mut();
+                headers.remove(WRITE_SEQUENCE_HEADER);
+                crc.and_then(|crc| headers.insert(CRC_HEADER, crc));
+                response
+            }
+        });
+        let bucket = Bucket::connect(&config.await).unwrap();
+        bucket.get("first").await.unwrap();
+        bucket.probe_crc_support(&Environment::system()).await;
+        bucket.put("first", "content").await.unwrap();
+        bucket.put("key", "content").await.unwrap();
+        assert_eq!(md5_count.load(SeqCst), usize::from(!verifies_crc));
+        assert_eq!(server.connect().list("probes/").await.unwrap(), []);
+    }
+}

@@ -103,7 +103,9 @@ impl HealthMonitor {
             self.store_heartbeats(reports),
             self.probe_all_stores(marker),
             self.refusals.probe_free_space(environment),
-            self.refusals.probe_layer_writes(environment)
+            self.refusals.probe_layer_writes(environment),
+            // A server that has restarted itself has sent no start-up probe.
+            self.bucket.probe_crc_support(environment)
         );
     }
 
