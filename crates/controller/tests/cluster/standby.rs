@@ -8,7 +8,7 @@ use pagestore_client::{DeletionMode, DeletionResult};
 use pagestore_protocol::control::{ControllerRequest, CreateOptions, DatabaseInfo, DatabaseUpdate};
 use pagestore_types::ErrorCode;
 use serde_json::Value;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     databases::{MOVE_FAILPOINTS, request_move},
@@ -264,6 +264,37 @@ async fn cached_pages_stay_readable_throughout_a_store_outage_with_log_servers()
     cluster.network.isolate_host(hosts[0]);
     sleep(Duration::from_secs(100)).await;
     counter.check_value().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_waits_while_partitioned_log_servers_can_renew_the_lease_of_the_owner() {
+    for partitioned_count in 1..=3 {
+        let cluster = Cluster::start(2).await;
+        let hosts = ["log-server-0", "log-server-1", "log-server-2"];
+        let _log_servers = join_all(hosts.map(|host| start_log_server(&cluster, host))).await;
+        sleep(Duration::from_secs(30)).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        let (partitioned_hosts, other_hosts) = hosts.split_at(partitioned_count);
+        for host in partitioned_hosts.iter().chain(&["server-0"]) {
+            for peer in other_hosts.iter().chain(&[CONTROLLER, "server-1"]) {
+                cluster.network.partition_hosts(host, peer);
+            }
+            cluster.store.set_disconnected(host, true);
+        }
+        cluster.set_store_disconnected(0, true);
+        let operator = create_client(&cluster.network, ADMIN_TOKEN);
+        let purge = timeout(Duration::from_secs(60), operator.purge_database(counter.id)).await;
+        let is_purged = matches!(purge, Ok(Ok(_)));
+        assert_eq!(is_purged, partitioned_count == 1, "partitioned_count {partitioned_count}");
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(counter.check_value().await.is_err(), is_purged);
+
+        cluster.network.heal_all();
+        hosts.iter().for_each(|host| cluster.store.set_disconnected(host, false));
+        cluster.set_store_disconnected(0, false);
+        cluster.wait_until_settled().await;
+        cluster.assert_deleted(counter.id).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -293,6 +293,19 @@ async fn check_flush_through_gateway(
     assert!(matches!(flush, Ok(Ok(()))), "the database cannot flush");
 }
 
+/// Runs for 300 s, and ignores errors.
+async fn run_commits_and_flushes(counters: impl Iterator<Item = Counter>) {
+    let run_requests = |mut counter: Counter| async move {
+        loop {
+            _ = counter.increment().await;
+            _ = counter.database.flush().await;
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let requests = join_all(counters.map(run_requests));
+    _ = timeout(Duration::from_secs(300), requests).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn store_that_rejects_a_fraction_of_all_layers_causes_no_failover() {
     for (server_count, probability) in [(3, 0.2), (3, 0.5), (6, 0.7)] {
@@ -304,15 +317,7 @@ async fn store_that_rejects_a_fraction_of_all_layers_causes_no_failover() {
         let filter =
             RequestFilter::new(RequestKind::Put, "databases/").with_probability(probability);
         let fault = cluster.store.intercept_requests(filter, Interception::Reject);
-        let run_requests = |mut counter: Counter| async move {
-            loop {
-                _ = counter.increment().await;
-                _ = counter.database.flush().await;
-                sleep(Duration::from_secs(1)).await;
-            }
-        };
-        let requests = join_all(counters.into_iter().flatten().map(run_requests));
-        _ = timeout(Duration::from_secs(300), requests).await;
+        run_commits_and_flushes(counters.into_iter().flatten()).await;
         assert!(fault.get_match_count() > 100);
         assert_eq!(cluster.list_processes().await, processes, "probability {probability}");
     }
@@ -347,4 +352,47 @@ async fn stalls_that_alternate_between_servers_cause_no_failover_until_one_lasts
 
     let _fault = fail_segments(0);
     timeout(Duration::from_secs(17), counters[0].increment()).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_that_loses_the_store_after_an_outage_is_failed_over() {
+    for (delay_s, max_pause_s) in [(0, 18), (11, 14), (30, 10), (90, 5)] {
+        let cluster = Cluster::start(3).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        cluster.store.set_outage(true);
+        sleep(Duration::from_secs(20)).await;
+        cluster.store.set_outage(false);
+        counter.verify().await;
+        sleep(Duration::from_secs(delay_s)).await;
+        cluster.set_store_disconnected(0, true);
+        let result = timeout(Duration::from_secs(max_pause_s), counter.increment()).await;
+        assert_eq!(result, Ok(Ok(())), "delay_s {delay_s}");
+    }
+}
+
+/// A known issue: until a peer has stalled too, the first stall looks like a fault of that server.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a server was failed over")]
+async fn store_that_lets_a_fraction_of_all_log_writes_time_out_causes_no_failover() {
+    for probability in [0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7] {
+        let cluster = Cluster::start(2).await;
+        let counters = join_all((0..2).map(|index| cluster.create_counters(2, index))).await;
+        sleep(Duration::from_secs(30)).await;
+        let processes = cluster.list_processes().await;
+        let filter = RequestFilter::new(RequestKind::Put, "logs/").with_probability(probability);
+        let _fault = cluster.store.intercept_requests(filter, Interception::Stall);
+        run_commits_and_flushes(counters.into_iter().flatten()).await;
+        assert_eq!(cluster.list_processes().await, processes, "a server was failed over");
+    }
+}
+
+/// A known issue: the start-up probes write below `probes/`, and the later steps repeat a rejected write.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the start has not ended")]
+async fn start_ends_on_a_store_that_rejects_only_process_markers() {
+    let mut cluster = Cluster::start(0).await;
+    let filter = RequestFilter::new(RequestKind::Put, "processes/");
+    let _rejection = cluster.store.intercept_requests(filter, Interception::Reject);
+    let start = timeout(Duration::from_secs(60), cluster.try_start_controller(STANDBY)).await;
+    start.expect("the start has not ended").unwrap_err();
 }
