@@ -75,6 +75,9 @@ pub(crate) enum Fault {
     ControllerPartition,
     /// A server is failed over without learning it, while some clients still reach it.
     SplitBrain,
+    /// A server and some other nodes lose the store and the rest of the cluster, but keep their clients.
+    /// It needs a long run, so it is not in [`Self::ALL`].
+    LongPartition,
     ConnectionReset,
     ClockJump,
     StoreOutage,
@@ -156,6 +159,8 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
     let duration = random.generate_duration(match fault {
         // Longer than the failure timeout.
         Fault::SplitBrain => 3000..=MAX_DURATION_MS,
+        // Longer than a failover and the lease of a server together.
+        Fault::LongPartition => 50_000..=70_000,
         // Longer than a shutdown may take.
         Fault::StuckTasks if random.generate_bool(0.15) => 35_000..=40_000,
         Fault::LateUploads => MAX_DURATION_MS..=MAX_UPLOAD_DELAY_MS,
@@ -219,6 +224,7 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
             sleep(duration).await;
             network.heal_host(name);
         }
+        Fault::LongPartition => partition_nodes(context, cluster, duration).await,
         Fault::ConnectionReset => network.reset_connections(name),
         Fault::ClockJump => {
             network.shift_wall_clock(name, random.generate_in_range(-60_000..60_000))
@@ -292,6 +298,25 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
             }
         }
     }
+}
+
+async fn partition_nodes(context: &Context, cluster: &Cluster, duration: Duration) {
+    let Context { random, network, store, recorder, .. } = context;
+    let server = random.choose_one(&cluster.servers);
+    let controller = random.choose_one(&cluster.controllers);
+    let (hosts, peers): (Vec<_>, Vec<_>) = cluster.iter_hosts().partition(|host| match host.role {
+        Role::LogServer => random.generate_bool(0.4),
+        _ => host.name == server.name || host.name == controller.name,
+    });
+    let mut stalls = Vec::new();
+    for host in &hosts {
+        recorder.record_event("node partitioned", format_args!("{}", host.name));
+        peers.iter().for_each(|peer| network.partition_hosts(&host.name, &peer.name));
+        let filter = RequestFilter::default().with_client(&host.get_process().name);
+        stalls.push(store.intercept_requests(filter, Interception::Stall));
+    }
+    sleep(duration).await;
+    hosts.iter().for_each(|host| network.heal_host(&host.name));
 }
 
 fn arm_failpoints(context: &Context, host: &Host, action: FailpointAction) -> [FailpointHandle; 3] {

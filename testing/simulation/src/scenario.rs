@@ -37,6 +37,8 @@ pub enum Profile {
     Backups,
     /// Like one of the other small profiles, with memory for so few attachments that they are evicted constantly
     Eviction,
+    /// Databases are deleted while their server is partitioned for longer than its lease
+    Partition,
 }
 
 #[derive(Debug)]
@@ -135,6 +137,18 @@ impl Scenario {
                 storage.min_attachment_age = random.generate_duration(10..=100);
                 Self { database_count: scenario.database_count + 2, ..scenario }
             }
+            Profile::Partition => Self {
+                server_count: 3,
+                controller_count: 2,
+                log_server_count: random.choose_one(&[0, 3, 4]),
+                database_count: 3,
+                max_operation_interval_ms: 500,
+                max_fault_interval_ms: 20_000,
+                duration: Duration::from_secs(20),
+                operations: vec![Operation::Delete, Operation::Flush, Operation::Move],
+                faults: vec![Fault::LongPartition],
+                ..small
+            },
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
                 Self { faults: [&small.faults[..], &write_faults].concat(), ..small }

@@ -72,6 +72,11 @@ fn promises_hold_with_branches() {
 }
 
 #[test]
+fn reads_of_a_deleted_database_end_with_the_lease_of_a_partitioned_server() {
+    check_seeds(Profile::Partition, 8, &["database deleted", "lease expired", "server fenced"]);
+}
+
+#[test]
 fn promises_hold_with_limits() {
     check_seeds(
         Profile::Limits,

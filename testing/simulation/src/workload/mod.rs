@@ -2,6 +2,7 @@
 
 mod backups;
 mod branching;
+mod lease;
 mod limits;
 mod operator;
 mod reader;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagestore_client::{Client, Database};
 use pagestore_types::{ApiError, ErrorCode};
 
-use super::{TrackedDatabase, branching, create_client};
+use super::{TrackedDatabase, branching, create_client, lease::spawn_lease_check};
 use crate::{cluster::get_server_id, faults::Fault, model::Existence, report::Violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,5 +138,8 @@ pub(crate) async fn delete_database(
     }
     database.get_model().knowledge.existence = Existence::Deleted;
     database.record_event("database deleted", format_args!(""));
+    if database.context.scenario.faults.contains(&Fault::LongPartition) {
+        spawn_lease_check(database);
+    }
     Ok(())
 }
