@@ -28,6 +28,19 @@ With stored pages of 8 KiB and cipher pages of 4 KiB, a file can end in half a s
 - Refusing cipher pages below the stored size would refuse the defaults of both programs.
 - Chosen: the padding ends with a magic string and the true size. It costs no page.
 
+## Rewinds
+
+After a rewind and a new `CREATE TABLE`, the schema cookie repeats, and an idle connection deletes from the wrong table. For a plain file, the VFS hashes the schema and shifts the cookie.
+
+| Option | Result |
+|---|---|
+| `PRAGMA writable_schema=RESET` whenever a change set has no records | Encrypted pages change whole, so that is the usual case. Each reset restarts the statement, and would starve writers. |
+| A trailer with the LSN in every file | Exact, but it adds a page that an exported file would have too. |
+| Compare writer epochs | Every other writing process opens one. |
+| **The server reports `max_rewind_lsn`, and the connection fails** | Chosen. It costs one manifest write per rewind. |
+
+Servers of 0.3.0 report nothing. Failing for that would refuse every second writer during an upgrade, so the protection starts at the finalization.
+
 ## Not covered
 
 SQLite3 Multiple Ciphers is a VFS shim, and no shim can write through this VFS yet.

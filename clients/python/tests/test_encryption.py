@@ -138,3 +138,23 @@ def test_an_encrypted_local_database_does_not_commit_with_another(
     schema = "other" if local_schema == "main" else "main"
     connection.executescript(f"BEGIN IMMEDIATE; INSERT INTO {schema}.items VALUES (2); COMMIT")
     assert fetch_rows(open_sqlcipher(name)) == [(2,)]
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_a_connection_fails_after_a_rewind_instead_of_using_a_replaced_schema(
+    client, name, is_moved
+):
+    database = client.create_database(name, server="server-0")
+    # With its own `timeout_ms`, it shares no state with the other connections.
+    idle_connection = open_sqlcipher(name, parameters="vfs=pagestore&timeout_ms=60000")
+    idle_connection.executescript("PRAGMA user_version = 1; CREATE TABLE drafts(value)")
+    database.rewind_to_version(1)
+    # This table has the root page and the schema cookie of `drafts`.
+    connection = open_sqlcipher(name, "CREATE TABLE items AS SELECT 1")
+    if is_moved:
+        client.move_database(name, "server-1")
+    for _ in range(2):
+        with pytest.raises(sqlcipher3.OperationalError):
+            idle_connection.execute("DELETE FROM drafts")
+    open_sqlcipher(name, "INSERT INTO items VALUES (2)")
+    assert fetch_rows(connection) == [(1,), (2,)]

@@ -53,6 +53,8 @@ pub struct SharedDatabase {
     pub owned_epoch: Mutex<Option<OwnedEpoch>>,
     /// The holder that got the write lock last. It is accessed under the lock of `owned_epoch`.
     pub last_holder_id: AtomicU64,
+    /// It is written under the lock of `cache`.
+    max_rewind_lsn: AtomicU64,
     /// Is also shared with handles that name the cluster differently.
     last_commit: Arc<LastCommit>,
 }
@@ -72,6 +74,7 @@ impl SharedDatabase {
             cache: Mutex::new(cache),
             owned_epoch: Mutex::default(),
             last_holder_id: AtomicU64::default(),
+            max_rewind_lsn: AtomicU64::default(),
             last_commit,
         }
     }
@@ -196,6 +199,10 @@ impl DatabaseHandle {
             && self.remote.get_connection_count() != self.verified_connection_count.load(Relaxed);
         let diverged = may_be_restored.then(|| ChangeSet { is_diverged: true, ..changes.clone() });
         cache.apply_changes(self.get_store(), base.snapshot, diverged.as_ref().unwrap_or(changes));
+        if cache.get_latest_snapshot().history != base.snapshot.history {
+            self.shared.max_rewind_lsn.store(0, Relaxed);
+        }
+        self.shared.max_rewind_lsn.fetch_max(changes.max_rewind_lsn.0, Relaxed);
         drop(cache);
         self.record_authorized_version(base.snapshot, changes);
         self.verified_connection_count.store(self.remote.get_connection_count(), Relaxed);
@@ -204,6 +211,12 @@ impl DatabaseHandle {
             *confirmation_time = confirmation_time.max(Some(base.request_time));
         }
         true
+    }
+
+    /// Returns whether a rewind or a restore of the cluster may lie between two snapshots.
+    pub fn may_have_rewound(&self, earlier: Snapshot, later: Snapshot) -> bool {
+        earlier.history != later.history
+            || earlier.lsn < later.lsn.min(Lsn(self.shared.max_rewind_lsn.load(Relaxed)))
     }
 
     /// Makes the next snapshot ask the server, whatever its `max_lag`.

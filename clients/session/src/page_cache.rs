@@ -265,6 +265,7 @@ mod tests {
                     writer_epoch: WriterEpoch::ZERO,
                     is_diverged: false,
                     is_start_unknown: false,
+                    max_rewind_lsn: Lsn::ZERO,
                     records: encode_records(&versions[after_lsn as usize..]),
                     pages: random
                         .random_bool(0.98)

@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, stream};
 use pagestore_client::{
-    ApiError, ChangeSet, CommitHeader, Database, Operation, RecordBatchBuilder, WriterEpoch,
+    ApiError, ChangeSet, CommitHeader, Database, Lsn, Operation, RecordBatchBuilder, WriterEpoch,
 };
 use tokio::sync::oneshot;
 
@@ -133,6 +133,7 @@ impl Transaction {
             writer_epoch,
             is_diverged: false,
             is_start_unknown: false,
+            max_rewind_lsn: Lsn::ZERO,
         };
         let snapshot = self.database.apply_commit(self.snapshot, &changes);
         let mut buffer = vec![0; self.database.get_page_size()];

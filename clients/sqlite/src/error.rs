@@ -47,6 +47,11 @@ pub enum Error {
     )]
     OpaqueBackup,
     #[error(
+        "the encrypted database has been rewound or restored, so its schema may have been replaced; \
+         open a new connection"
+    )]
+    OpaqueRewind,
+    #[error(
         "locking_mode EXCLUSIVE is not supported by the pagestore VFS; for a local main database, \
          use PRAGMA main.locking_mode"
     )]

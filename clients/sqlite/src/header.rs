@@ -94,8 +94,8 @@ pub struct HeaderAdapter {
 }
 
 impl HeaderAdapter {
-    pub fn has_seen_version(&self, snapshot: Snapshot) -> bool {
-        self.schema_version.as_ref().is_some_and(|version| version.snapshot == snapshot)
+    pub fn get_seen_version(&self) -> Option<Snapshot> {
+        self.schema_version.as_ref().map(|version| version.snapshot)
     }
 
     /// Is called with the first page of each version before SQLite sees it.

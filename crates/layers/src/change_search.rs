@@ -46,6 +46,7 @@ impl<L: LayerHandle> LayerMap<L> {
             pages: Some(pages),
             is_diverged: false,
             is_start_unknown: false,
+            max_rewind_lsn: Lsn::ZERO,
             writer_epoch,
         })
     }
@@ -69,6 +70,7 @@ impl<L: LayerHandle> LayerMap<L> {
             records: None,
             is_diverged: false,
             is_start_unknown: false,
+            max_rewind_lsn: Lsn::ZERO,
             writer_epoch,
         };
         if start_lsn < self.oldest_lsn {
@@ -122,6 +124,7 @@ impl<L: LayerHandle> LayerMap<L> {
             records: None,
             is_diverged: false,
             is_start_unknown: false,
+            max_rewind_lsn: Lsn::ZERO,
             writer_epoch,
         })
     }

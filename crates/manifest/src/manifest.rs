@@ -107,6 +107,9 @@ pub struct Manifest {
     /// This empty import has started with the settings of its backup, so the restore takes every
     /// difference for the result of a call.
     pub has_restored_settings: bool,
+    /// No rewind has a higher LSN. It is stored before the rewind begins.
+    #[serde(default)]
+    pub max_rewind_lsn: Lsn,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +157,7 @@ impl Manifest {
             retention_version: 0,
             hold_signing_key_ids: BTreeMap::new(),
             has_restored_settings: false,
+            max_rewind_lsn: Lsn::ZERO,
         }
     }
 

@@ -294,10 +294,18 @@ async fn execute_request(
             sequencer.run_change(attachment.get_generation().0, header, change).await
         }
         ServerRequest::BeginStream {
-            stream_id, epoch, header, digest, has_stable_records, ..
+            stream_id,
+            epoch,
+            header,
+            digest,
+            has_stable_records,
+            rewind_target_lsn,
         } => {
             principal.authorize_commit_lsn(header.previous_lsn, header.lsn)?;
             let (attachment, _permit) = get_writable_attachment().await?;
+            if rewind_target_lsn.is_some() {
+                attachment.settings.record_rewind(header.previous_lsn).await?;
+            }
             let generation = principal.get_grant().map(|grant| grant.token_generation);
             let state = attachment
                 .begin_stream_with_digest(
@@ -404,6 +412,7 @@ fn hide_excluded_history(principal: Principal, after_lsn: Lsn, changes: ChangeSe
         records: None,
         is_diverged,
         is_start_unknown,
+        max_rewind_lsn: changes.max_rewind_lsn.max(principal.get_oldest_lsn()),
         writer_epoch,
     }
 }

@@ -128,6 +128,9 @@ pub struct ChangeSet {
     /// The current epoch. With `lsn` it identifies this version, even if the bucket is later
     /// restored and the LSN reused.
     pub writer_epoch: WriterEpoch,
+    /// No rewind has a higher LSN. A rewind that has begun counts, and one before `cluster finalize` does not.
+    #[serde(default)]
+    pub max_rewind_lsn: Lsn,
 }
 
 /// The pages of one version that may have content, from a requested page up to `end_page`.

@@ -80,7 +80,8 @@ impl DatabaseFile {
 
     fn enter_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
         self.get_reader()?.reset(snapshot);
-        if self.header.has_seen_version(snapshot) {
+        let seen_version = self.header.get_seen_version();
+        if seen_version == Some(snapshot) {
             return Ok(());
         }
         (self.header.is_page_cache_stale, self.padding_bytes) = (true, 0);
@@ -93,6 +94,10 @@ impl DatabaseFile {
         }
         let first_page = self.get_reader()?.read_page(0)?;
         if header::is_opaque(&first_page) {
+            let database = &self.get_reader()?.database;
+            if seen_version.is_some_and(|seen| database.may_have_rewound(seen, snapshot)) {
+                return Err(Error::OpaqueRewind);
+            }
             self.padding_bytes = self.read_padding_bytes(snapshot.page_count)?;
             self.header.record_opaque_version(snapshot);
         } else {

@@ -124,6 +124,7 @@ impl LegacyFormat for Manifest {
             retention_version,
             hold_signing_key_ids,
             has_restored_settings,
+            max_rewind_lsn: _,
             format_level: _,
         } = self.clone();
         if has_restored_settings && flushed.lsn == Lsn::ZERO {
@@ -225,6 +226,7 @@ fn convert_manifest(
         retention_version: v5.retention_version,
         hold_signing_key_ids: v5.hold_signing_key_ids,
         has_restored_settings,
+        max_rewind_lsn: Lsn::ZERO,
         ..Manifest::new(v1.database_id, v1.page_size, v1.retention_s, None)
     }
 }

@@ -123,6 +123,8 @@ impl VersionQueries {
         let durable = self.view.get_durable_state();
         let (map, writer_epoch) = (self.view.load_map()?, durable.get_writer_epoch());
         let CommitInfo { lsn, page_count, .. } = durable.commit;
+        // It is read after `durable`, because a rewind raises it before its commit.
+        let max_rewind_lsn = self.manifest.peek_committed().stored.manifest.max_rewind_lsn;
         if query.is_start_unknown(&durable) {
             let is_diverged = query.after_lsn > lsn
                 || query
@@ -136,6 +138,7 @@ impl VersionQueries {
                 records: None,
                 is_diverged,
                 is_start_unknown: true,
+                max_rewind_lsn,
                 writer_epoch,
             });
         }
@@ -146,6 +149,7 @@ impl VersionQueries {
         // Compaction can merge the last commits of a parent with those of its branch.
         let branch_point = self.manifest.peek_committed().stored.manifest.branch_point;
         let hidden_lsn = query.hidden_lsn.max(branch_point.map_or(Lsn::ZERO, |point| point.lsn));
-        self.view.search_changes(map, (hidden_lsn, query.after_lsn), end).await
+        let changes = self.view.search_changes(map, (hidden_lsn, query.after_lsn), end).await?;
+        Ok(ChangeSet { max_rewind_lsn, ..changes })
     }
 }

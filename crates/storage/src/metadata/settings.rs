@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_layer_store::{FLUSH_TASK, Priority};
 use pagestore_manifest::Manifest;
-use pagestore_types::DatabaseSettings;
+use pagestore_types::{DatabaseSettings, Lsn};
 use tokio::sync::Semaphore;
 
 use super::{
@@ -96,6 +96,19 @@ impl Settings {
         self.tasks
             .run_task(&self.tasks.scopes.maintenance, Priority::Foreground, FLUSH_TASK, copy)
             .await
+    }
+
+    /// Tells the readers of the change feed that the commit after `previous_lsn` may be a rewind.
+    pub async fn record_rewind(self: &Arc<Self>, previous_lsn: Lsn) -> Result<()> {
+        self.view.ensure_active()?;
+        // A rewind follows a durable commit. A higher LSN would make all later commits count as one.
+        let previous_lsn = previous_lsn.min(self.view.get_durable_state().commit.lsn);
+        self.update_settings(move |manifest| {
+            manifest.max_rewind_lsn =
+                manifest.max_rewind_lsn.max(Lsn(previous_lsn.0.saturating_add(1)));
+            Ok(())
+        })
+        .await
     }
 
     /// Also stores a copy, so that a manifest that is rebuilt, or goes back, cannot undo `change`.
