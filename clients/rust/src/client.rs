@@ -12,7 +12,7 @@ use pagestore_protocol::{
     control::{
         ClusterInfo, ControllerRequest, CreateOptions, DatabaseInfo, DatabaseList,
         DatabaseSelector, DatabaseState, DatabaseUpdate, FinalizationResult, LogServerInfo,
-        LogServerRequest, ServerInfo, UpdatedDatabase,
+        LogServerRequest, NameLockOutcome, ServerInfo, UpdatedDatabase,
     },
 };
 use pagestore_types::{
@@ -198,6 +198,17 @@ impl Client {
         options: CreateOptions,
     ) -> Result<DatabaseInfo, ApiError> {
         self.call_controller(ControllerRequest::CreateDatabase { name, options }).await
+    }
+
+    /// Takes or renews an advisory lock on `name`, so that writers can take turns before the database
+    /// exists. A zero `duration_ms` releases it, and a change of the active controller drops it.
+    pub async fn lock_name(
+        &self,
+        name: DatabaseName,
+        holder_id: u64,
+        duration_ms: u16,
+    ) -> Result<NameLockOutcome, ApiError> {
+        self.call_controller(ControllerRequest::LockName { name, holder_id, duration_ms }).await
     }
 
     /// Returns the current catalog entry. A former leader refuses the request.

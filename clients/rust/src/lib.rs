@@ -38,10 +38,11 @@ pub use pagestore_protocol::{
     control::{
         ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState,
         DatabaseUpdate, DefaultsUpdate, DeletedDatabase, DeletedDatabaseList, DeletionMode,
-        DeletionResult, IssuedToken, LogServerInfo, LogServerState, ReplicationInfo,
-        ReservationReply, ReservationRequest, RestoredSettings, ServerInfo, ServerState,
-        TransactionStart, UsageEntry, UsageList,
+        DeletionResult, IssuedToken, LogServerInfo, LogServerState, NameLockOutcome,
+        ReplicationInfo, ReservationReply, ReservationRequest, RestoredSettings, ServerInfo,
+        ServerState, TransactionStart, UsageEntry, UsageList,
     },
+    is_database_token,
 };
 pub use pagestore_types::{
     ApiError, BranchPoint, ChangeSet, Commit, CommitHeader, CommitInfo, DatabaseDefaults,

@@ -6,7 +6,7 @@
 //!
 //! | Scope | Modules |
 //! |---|---|
-//! | One transaction | `transaction`, `write_lock`, `page_difference`, `temporary_file` |
+//! | One transaction | `transaction`, `write_lock`, `name_lock`, `page_difference`, `temporary_file` |
 //! | One database | `database_handle`, `snapshot_holds` |
 //! | One process | `process`, `credentials`, `shared_client`, `page_cache`, `runtime`, `event_loop` |
 
@@ -14,6 +14,7 @@ mod credentials;
 mod database_handle;
 mod error;
 mod event_loop;
+mod name_lock;
 mod page_cache;
 mod page_difference;
 mod process;
@@ -27,6 +28,7 @@ mod write_lock;
 pub use credentials::{ClusterOptions, Credentials};
 pub use database_handle::DatabaseHandle;
 pub use error::{Error, Result};
+pub use name_lock::NameLock;
 pub use page_cache::{History, Page, PageStore, Snapshot};
 pub use page_difference::compute_operations;
 pub use process::{DatabaseLocator, Process};

@@ -218,7 +218,7 @@ impl DatabaseLocator {
         (self.credentials.cluster.clone(), self.name.clone())
     }
 
-    fn get_or_create_client(&self) -> Result<Arc<SharedClient>> {
+    pub(crate) fn get_or_create_client(&self) -> Result<Arc<SharedClient>> {
         Ok(match self.find_client() {
             Some(client) => client,
             None => self.share_client(Client::new(self.credentials.create_client_config()?)?),

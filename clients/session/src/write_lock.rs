@@ -29,8 +29,8 @@ use crate::{
 };
 
 /// How long a killed or paused process keeps other writers waiting.
-const RESERVATION_DURATION: Duration = Duration::from_secs(3);
-const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
+pub const RESERVATION_DURATION: Duration = Duration::from_secs(3);
+pub const RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 /// After this long in the server's queue, a request is repeated.
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(60);
 

@@ -11,6 +11,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// Its result code makes `sqlite3_step` prepare and run the statement again.
+    #[error("another connection has created the database since this statement began")]
+    ConcurrentCreation,
     /// [`SessionError::Fenced`], at a point where SQLite must discard the transaction.
     #[error("{}", SessionError::Fenced(*.0))]
     FencedWithRollback(Lsn),
@@ -137,6 +140,7 @@ impl Error {
             Self::FencedWithRollback(_) => ffi::SQLITE_IOERR_LOCK,
             Self::Session(SessionError::Interrupted) => ffi::SQLITE_INTERRUPT,
             Self::FailedCommitInReset { result_code, .. } => *result_code,
+            Self::ConcurrentCreation => ffi::SQLITE_SCHEMA,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
             Self::Session(SessionError::UnknownCommitOutcome { .. })
             | Self::FailedWriteAfterCommit(_) => ffi::SQLITE_IOERR_FSYNC,
@@ -164,9 +168,10 @@ impl Error {
     pub fn is_routine(&self) -> bool {
         matches!(
             self,
-            Self::Session(SessionError::Locked)
-                | Self::Session(SessionError::StaleSnapshot)
-                | Self::Session(SessionError::Interrupted)
+            Self::ConcurrentCreation
+                | Self::Session(
+                    SessionError::Locked | SessionError::StaleSnapshot | SessionError::Interrupted
+                )
         )
     }
 }

@@ -49,6 +49,13 @@ pub fn read_wal_flag(header: &[u8]) -> Option<bool> {
     header.starts_with(MAGIC).then(|| header[WAL_VERSION_OFFSET] == 2)
 }
 
+/// Returns whether the database has only the page that SQLite writes whenever it locks an empty file.
+pub fn is_blank(header: &[u8]) -> bool {
+    !is_opaque(header)
+        && read_field(header, PAGE_COUNT_OFFSET) == 1
+        && header[PAGE_COUNT_OFFSET + 4..RESERVED_RANGE.start].iter().all(|&byte| byte == 0)
+}
+
 pub fn get_change_counter(header: &[u8]) -> u32 {
     read_field(header, CHANGE_COUNTER_OFFSET)
 }

@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     ControllerConfig,
+    advisory_locks::AdvisoryLocks,
     budget::StoreBudget,
     catalog::{Catalog, CatalogError, CatalogStore},
     cleanup::{ImportCleaner, LogCleaner, OrphanScanner, Purger, RetentionScanner},
@@ -48,6 +49,7 @@ pub(crate) struct Leader {
     pub name_locks: KeyedLocks<DatabaseName>,
     /// By the digest of the call.
     pub call_locks: KeyedLocks<u128>,
+    pub advisory_locks: AdvisoryLocks,
     pub term_ended: CancellationToken,
     pub deletion_grace_period: std::time::Duration,
     budget: Arc<StoreBudget>,
@@ -84,6 +86,7 @@ impl Leader {
             change_sequencer: ChangeSequencer::new(term.environment.generate_u64()),
             name_locks: KeyedLocks::default(),
             call_locks: KeyedLocks::default(),
+            advisory_locks: AdvisoryLocks::default(),
             term_ended: CancellationToken::new(),
             deletion_grace_period: config.deletion_grace_period,
             term,

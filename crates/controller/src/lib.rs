@@ -17,6 +17,7 @@
 //! | Register, observe and call servers; place the ensembles of commit logs | `fleet`; `log_servers` |
 //! | Reach the catalog and the store | `term` |
 
+mod advisory_locks;
 mod branches;
 mod budget;
 mod catalog;

@@ -31,6 +31,7 @@ impl<'a> RequestRecord<'a> {
             DeleteDatabase { .. } => ("delete_database", true),
             CreateBranch { .. } => ("create_branch", true),
             ListDeletedDatabases { .. } => ("list_deleted_databases", false),
+            LockName { .. } => ("lock_name", false),
             UndeleteDatabase { .. } => ("undelete_database", true),
             UpdateDatabase { update, .. } => ("update_database", !update.is_dry_run),
             IssueToken { .. } => ("issue_token", true),

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use pagestore_protocol::{
     CallHeader, CallKey, Fence, Principal, Request, Response,
-    control::{ControllerRequest, DatabaseSelector, DeletionMode, LogServerRequest},
+    control::{
+        ControllerRequest, DatabaseSelector, DeletionMode, LogServerRequest, NameLockOutcome,
+    },
 };
 use pagestore_store_identity::{ListedWitness, WitnessId};
 use pagestore_types::ApiError;
@@ -174,6 +176,12 @@ impl Node {
                 let selected_mode = mode.unwrap_or(DeletionMode::Recoverable);
                 let deletion = leader.delete_database(&database, selected_mode, is_retry, fence);
                 encode_result(deletion.await.map(|result| mode.and(Some(result))))
+            }
+            LockName { name, holder_id, duration_ms } => {
+                let duration = Duration::from_millis(duration_ms.into());
+                let is_granted = leader.advisory_locks.lock_name(&name, holder_id, duration);
+                let has_database = leader.catalog.get_state().select_database(&name.into()).is_ok();
+                encode_result(Ok(NameLockOutcome { is_granted, has_database }))
             }
             ListDeletedDatabases { cursor } => {
                 encode_result(Ok(leader.list_deleted_databases(cursor)))

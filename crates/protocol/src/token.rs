@@ -25,6 +25,13 @@ const KEY_ID_CONTEXT: &str = "pagestore signing key id, version 1";
 const MIN_ADMIN_TOKEN_BYTES: usize = 16;
 const MAX_ADMIN_TOKEN_BYTES: usize = 512;
 
+/// Judges by the format alone.
+pub fn is_database_token(token: &str) -> bool {
+    token
+        .split_once('.')
+        .is_some_and(|(prefix, _)| [BASIC_TOKEN_PREFIX, EXTENDED_TOKEN_PREFIX].contains(&prefix))
+}
+
 struct Key {
     /// Is stored in manifests, so it is derived apart from `signing_key`.
     id: u32,

@@ -2,11 +2,11 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use pagestore_client::ErrorCode;
-use pagestore_session::{Page, Snapshot, TemporaryFile, Transaction, WriteLock};
+use pagestore_client::{ErrorCode, Lsn};
+use pagestore_session::{NameLock, Page, Snapshot, TemporaryFile, Transaction, WriteLock};
 use pagestore_types::sqlite_schema::SchemaHasher;
 
-use super::{DatabaseFile, WriteState, WriteTransaction, split_at_pages};
+use super::{Changes, DatabaseFile, WriteState, WriteTransaction, split_at_pages};
 use crate::{
     connection_state::CommitPhase,
     error::{Error, Result, SessionError},
@@ -123,6 +123,7 @@ impl DatabaseFile {
             return Ok(Some(snapshot));
         }
         if matches!(self.write_state, WriteState::Predictable)
+            && database.get_latest_snapshot().lsn > Lsn::ZERO
             && self.write_predictor.predict_write(self.connection)
         {
             match WriteLock::lock_latest_version(&database, self.connection) {
@@ -169,36 +170,46 @@ impl DatabaseFile {
 
     pub(super) fn start_transaction(&mut self) -> Result<()> {
         self.report_earlier_failure()?;
-        let lock = match std::mem::take(&mut self.write_state) {
-            WriteState::Requested(Some(lock)) => lock,
-            write_state => {
-                let result = match write_state {
-                    WriteState::Requested(_) => Err(SessionError::Locked.into()),
-                    _ => self.lock_snapshot(),
-                };
-                let is_refused = matches!(
-                    result,
-                    Err(Error::Session(SessionError::Locked | SessionError::StaleSnapshot))
-                );
-                self.write_predictor.record_request(self.connection, is_refused);
-                result?
+        let (_name_lock, write_lock) = self.acquire_locks()?;
+        let changes = match write_lock {
+            Some(lock) => {
+                let mut pages = Transaction::begin(lock, self.get_reader()?.snapshot);
+                pages.truncate(pages.get_size() - self.padding_bytes);
+                Changes::Pages(pages)
             }
+            None => Changes::NewFile(Default::default()),
         };
         self.snapshot_copy = None;
         let registration = self.connection_state.register_write(self.connection);
-        let mut pages = Transaction::begin(lock, self.get_reader()?.snapshot);
-        pages.truncate(pages.get_size() - self.padding_bytes);
-        let transaction =
-            WriteTransaction { pages, registration, new_temporary_databases: Vec::new() };
+        let transaction = WriteTransaction {
+            changes,
+            _name_lock,
+            registration,
+            new_temporary_databases: Vec::new(),
+        };
         self.write_state = WriteState::Writing(Box::new(transaction));
         Ok(())
     }
 
+    /// Returns a write lock unless the database does not exist.
+    fn acquire_locks(&mut self) -> Result<(Option<NameLock>, Option<WriteLock>)> {
+        let result = match std::mem::take(&mut self.write_state) {
+            WriteState::Requested(Some(lock)) => return Ok((None, Some(lock))),
+            WriteState::Requested(None) => Err(SessionError::Locked.into()),
+            _ => self.lock_name_if_new().and_then(|name_lock| {
+                Ok((name_lock, self.reader.is_some().then(|| self.lock_snapshot()).transpose()?))
+            }),
+        };
+        let is_refused = matches!(
+            result,
+            Err(Error::Session(SessionError::Locked | SessionError::StaleSnapshot))
+        );
+        self.write_predictor.record_request(self.connection, is_refused);
+        result
+    }
+
     fn lock_snapshot(&mut self) -> Result<WriteLock> {
         self.inherit_credentials()?;
-        if self.reader.is_none() {
-            self.create_database()?;
-        }
         let connection = self.connection;
         let reader = self.get_reader()?;
         let lock = WriteLock::lock_snapshot(&reader.database, reader.snapshot, connection)?;
@@ -210,7 +221,9 @@ impl DatabaseFile {
         &mut self,
         super_journal_path: Option<&str>,
     ) -> Result<()> {
-        if !self.get_transaction().is_ok_and(|transaction| transaction.pages.has_written_page(0)) {
+        if !self.create_database_if_changed(super_journal_path)?
+            || !self.get_pages().is_ok_and(|pages| pages.has_written_page(0))
+        {
             return Ok(());
         }
         let mut new_header = [0; HEADER_BYTES];
@@ -234,8 +247,7 @@ impl DatabaseFile {
                 self.truncate(new_size).map_err(Error::require_rollback)?;
             }
             let old_size = old_header.map_or(0, header::get_database_size);
-            let used_size =
-                old_size.max(self.get_transaction()?.pages.written_size).min(self.get_size());
+            let used_size = old_size.max(self.get_pages()?.written_size).min(self.get_size());
             reduced_size = (1..used_size).contains(&new_size).then_some(new_size);
         }
         let connection = self.connection;
@@ -270,12 +282,13 @@ impl DatabaseFile {
         self.inherit_credentials()?;
         let mut first_page = vec![0; self.get_reader()?.database.get_page_size()];
         let has_written_schema_page = matches!(&self.write_state, WriteState::Writing(it)
-            if self.header.list_schema_pages().iter().any(|&page| it.pages.has_written_page(page)));
-        let has_first_page = self.get_transaction()?.pages.read_page(0, 0, &mut first_page)?;
+            if matches!(&it.changes, Changes::Pages(pages)
+                if self.header.list_schema_pages().iter().any(|&page| pages.has_written_page(page))));
+        let has_first_page = self.get_pages()?.read_page(0, 0, &mut first_page)?;
         let is_opaque = has_first_page && header::is_opaque(&first_page);
         let padding_bytes =
             if is_opaque { self.write_trailer().map_err(Error::require_rollback)? } else { 0 };
-        let transaction = &mut self.get_transaction()?.pages;
+        let transaction = self.get_pages()?;
         // After `SQLITE_BUSY`, an application may repeat `COMMIT`, which can never succeed.
         let is_repeated = transaction.is_commit_started();
         let snapshot = match transaction.commit() {

@@ -9,6 +9,7 @@
 //!
 //! SQLite's page size need not equal that of the stored pages, so `VACUUM` can change it.
 
+mod creation;
 mod locking;
 mod opaque;
 mod opening;
@@ -20,12 +21,13 @@ use std::{
     sync::{Arc, atomic::AtomicBool},
 };
 
-use pagestore_client::{Lsn, PageSize};
+use pagestore_client::Lsn;
 use pagestore_session::{
-    BackgroundTask, DatabaseLocator, SnapshotHold, TemporaryFile, Transaction, WaitPolicy,
-    WriteLock,
+    BackgroundTask, DatabaseLocator, NameLock, SnapshotHold, TemporaryFile, Transaction,
+    WaitPolicy, WriteLock,
 };
 
+use self::creation::NewFile;
 use crate::{
     connection_state::{ConnectionState, ReadRegistration, WriteRegistration},
     error::{Error, Result, SessionError},
@@ -37,8 +39,20 @@ use crate::{
     write_prediction::WritePredictor,
 };
 
+enum Changes {
+    Pages(Transaction),
+    NewFile(NewFile),
+}
+
+impl Changes {
+    fn has_changed_pages(&self) -> bool {
+        matches!(self, Self::Pages(pages) if pages.has_changes())
+    }
+}
+
 struct WriteTransaction {
-    pages: Transaction,
+    changes: Changes,
+    _name_lock: Option<NameLock>,
     registration: WriteRegistration,
     /// The temporary databases that were empty, and that SQLite commits before this one is sent.
     new_temporary_databases: Vec<NewDatabase>,
@@ -72,8 +86,6 @@ pub struct DatabaseFile {
     /// All pages of the read transaction, if SQLite would ignore a failed read.
     snapshot_copy: Option<TemporaryFile>,
     feed_follower: Option<Arc<BackgroundTask>>,
-    /// The argument of `PRAGMA page_size`, for the creation of the database.
-    requested_page_size: Option<PageSize>,
     /// Whether the database is known to have had the name since the file was opened. From then on, the
     /// file never moves to another database.
     is_name_confirmed: Arc<AtomicBool>,
@@ -119,6 +131,20 @@ impl DatabaseFile {
         }
     }
 
+    fn get_pages(&mut self) -> Result<&mut Transaction> {
+        match &mut self.get_transaction()?.changes {
+            Changes::Pages(pages) => Ok(pages),
+            Changes::NewFile(_) => Err(Error::create_internal("I/O before the database exists")),
+        }
+    }
+
+    fn get_new_file(&mut self) -> Option<&mut NewFile> {
+        match &mut self.get_transaction().ok()?.changes {
+            Changes::Pages(_) => None,
+            Changes::NewFile(file) => Some(file),
+        }
+    }
+
     /// SQLite has assumed a size for an immutable file, so it would refuse one without a header.
     fn is_empty_and_immutable(&self) -> bool {
         self.options.is_immutable
@@ -135,7 +161,8 @@ impl DatabaseFile {
 
     fn read_page(&mut self, page: u64, offset: usize, buffer: &mut [u8]) -> Result<()> {
         if let WriteState::Writing(transaction) = &mut self.write_state
-            && transaction.pages.read_page(page, offset, buffer)?
+            && let Changes::Pages(pages) = &mut transaction.changes
+            && pages.read_page(page, offset, buffer)?
         {
             return Ok(());
         }
@@ -168,7 +195,10 @@ impl VirtualFile for DatabaseFile {
     fn get_size(&self) -> u64 {
         match (&self.write_state, &self.reader) {
             _ if self.is_empty_and_immutable() => DEFAULT_PAGE_SIZE,
-            (WriteState::Writing(transaction), _) => transaction.pages.get_size(),
+            (WriteState::Writing(transaction), _) => match &transaction.changes {
+                Changes::Pages(pages) => pages.get_size(),
+                Changes::NewFile(file) => file.content.get_size(),
+            },
             (_, Some(SnapshotReader { database, snapshot, .. })) => {
                 snapshot.page_count.saturating_mul(database.get_page_size() as u64)
                     - self.padding_bytes
@@ -182,6 +212,11 @@ impl VirtualFile for DatabaseFile {
             buffer.copy_from_slice(&header::create_empty_file()[offset as usize..][..buffer.len()]);
             return Ok(());
         }
+        if self.reader.is_none()
+            && let Some(file) = self.get_new_file()
+        {
+            return Ok(file.content.read_at(buffer, offset)?);
+        }
         self.inherit_credentials()?;
         let page_size = self.get_reader()?.database.get_page_size();
         for (page, page_offset, range) in split_at_pages(offset, buffer.len(), page_size) {
@@ -192,6 +227,10 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn write_at(&mut self, data: &[u8], offset: u64) -> Result<()> {
+        if let Some(file) = self.get_new_file() {
+            file.page_size.get_or_insert(data.len());
+            return Ok(file.content.write_at(data, offset)?);
+        }
         // SQLite restores the unused pages at the end of the file, which the commit has dropped.
         if matches!(self.write_state, WriteState::Committed { .. })
             && offset >= self.get_size()
@@ -205,19 +244,22 @@ impl VirtualFile for DatabaseFile {
         for (page, page_offset, range) in split_at_pages(offset, data.len(), page_size) {
             let end = offset + range.end as u64;
             if range.len() == page_size {
-                self.get_transaction()?.pages.write_page(page, &data[range], end)?;
+                self.get_pages()?.write_page(page, &data[range], end)?;
             } else {
                 let mut content = vec![0; page_size];
                 self.get_transaction()?;
                 self.read_page(page, 0, &mut content)?;
                 content[page_offset..][..range.len()].copy_from_slice(&data[range]);
-                self.get_transaction()?.pages.write_page(page, &content, end)?;
+                self.get_pages()?.write_page(page, &content, end)?;
             }
         }
         Ok(())
     }
 
     fn truncate(&mut self, size: u64) -> Result<()> {
+        if let Some(file) = self.get_new_file() {
+            return Ok(file.content.truncate(size)?);
+        }
         // The first commit phase has done this already. Only a rollback empties the file.
         if matches!(self.write_state, WriteState::Committed { .. }) && size > 0 {
             return Ok(());
@@ -225,7 +267,7 @@ impl VirtualFile for DatabaseFile {
         let page_size = self.get_reader()?.database.get_page_size() as u64;
         // The rest of a partly dropped page is stored, and must read as zeros.
         self.write_at(&vec![0; (size.next_multiple_of(page_size) - size) as usize], size)?;
-        self.get_transaction()?.pages.truncate(size);
+        self.get_pages()?.truncate(size);
         Ok(())
     }
 
@@ -298,7 +340,7 @@ impl VirtualFile for DatabaseFile {
 
     fn commit(&mut self) -> Result<()> {
         match &mut self.write_state {
-            WriteState::Writing(transaction) if transaction.pages.has_changes() => {
+            WriteState::Writing(transaction) if transaction.changes.has_changed_pages() => {
                 let databases = std::mem::take(&mut transaction.new_temporary_databases);
                 self.send_commit().inspect_err(|_| self.databases_to_clear = databases)
             }
@@ -323,7 +365,7 @@ impl VirtualFile for DatabaseFile {
     fn end_write(&mut self) {
         // SQLite's cache still has the discarded pages if its rollback has failed.
         self.header.is_page_cache_stale |=
-            matches!(&self.write_state, WriteState::Writing(it) if it.pages.has_changes());
+            matches!(&self.write_state, WriteState::Writing(it) if it.changes.has_changed_pages());
         self.write_state = WriteState::Unlocked;
     }
 

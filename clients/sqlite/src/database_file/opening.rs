@@ -5,13 +5,13 @@ use std::{
     time::Duration,
 };
 
-use pagestore_client::{ErrorCode, PageSize};
+use pagestore_client::ErrorCode;
 use pagestore_session::{Credentials, DatabaseHandle, DatabaseLocator, Process};
 
 use super::DatabaseFile;
 use crate::{
     connection_state::ConnectionState,
-    error::{Error, Result, SessionError},
+    error::{Error, Result},
     header::{self, DEFAULT_PAGE_SIZE},
     interface::Connection,
     options::{OpenOptions, get_cache_bytes},
@@ -51,7 +51,6 @@ impl DatabaseFile {
             reader: None,
             snapshot_copy: None,
             feed_follower: None,
-            requested_page_size: None,
             is_name_confirmed: Arc::default(),
             has_confirmed_snapshot: false,
             has_checked_locking_mode: false,
@@ -133,19 +132,8 @@ impl DatabaseFile {
         Ok(())
     }
 
-    /// Creates the database for a transaction that has seen none.
-    pub(super) fn create_database(&mut self) -> Result<()> {
-        let page_size = self.requested_page_size.unwrap_or(PageSize::try_from(DEFAULT_PAGE_SIZE)?);
-        let database = self.run_request(self.locator.clone().create_database(page_size))?;
-        if database.get_latest_snapshot().page_count > 0 {
-            return Err(SessionError::StaleSnapshot.into());
-        }
-        self.set_database(database);
-        Ok(())
-    }
-
     /// Starts at the latest known snapshot, or keeps the snapshot if only the token differs.
-    fn set_database(&mut self, database: Arc<DatabaseHandle>) {
+    pub(super) fn set_database(&mut self, database: Arc<DatabaseHandle>) {
         if !self.options.has_fixed_version() && !self.options.max_lag.is_zero() {
             self.feed_follower = Some(database.follow_change_feed());
         }
@@ -171,8 +159,8 @@ impl DatabaseFile {
                 }
             };
             self.set_database(database.clone());
-            if let Ok(transaction) = self.get_transaction() {
-                transaction.pages.set_database(database);
+            if let Ok(pages) = self.get_pages() {
+                pages.set_database(database);
             }
             if self.read_transaction.is_some() {
                 self.register_read_transaction();

@@ -66,10 +66,6 @@ impl DatabaseFile {
                 self.copy_snapshot_for_serialize()?;
             }
             ("journal_mode", Some(mode)) => self.connection_state.record_journal_mode(mode),
-            ("page_size", Some(size)) => {
-                let size = size.parse::<u64>().ok().and_then(|size| size.try_into().ok());
-                self.requested_page_size = size.or(self.requested_page_size);
-            }
             _ => {}
         }
         Ok(PragmaResult::NotHandled)

@@ -6,6 +6,7 @@
 mod attachments;
 mod commit_outcomes;
 mod concurrency;
+mod creation;
 mod failover;
 mod large_transactions;
 mod parameters;

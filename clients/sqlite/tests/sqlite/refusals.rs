@@ -36,14 +36,6 @@ fn a_failed_open_names_its_cause() {
 }
 
 #[test]
-fn reading_does_not_create_a_database() {
-    let cluster = TestCluster::start(1);
-    let connection = cluster.open_connection("absent", "");
-    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM sqlite_schema"), 0);
-    assert!(cluster.runtime.block_on(cluster.client.list_all_databases(true)).unwrap().is_empty());
-}
-
-#[test]
 fn a_database_token_allows_only_its_access() {
     let cluster = TestCluster::start(1);
     cluster.open_connection("shared", "").execute_batch("CREATE TABLE items(value)").unwrap();

@@ -63,6 +63,9 @@ pub enum ControllerRequest {
     },
     /// -> [`DeletedDatabaseList`](super::DeletedDatabaseList), in id order.
     ListDeletedDatabases { cursor: Option<DatabaseId> },
+    /// -> [`NameLockOutcome`]. Takes or renews an advisory lock, which blocks no other request. A zero
+    /// `duration_ms` releases it.
+    LockName { name: DatabaseName, holder_id: u64, duration_ms: u16 },
     /// -> [`DatabaseInfo`] with a new id. A name alone selects its most recently deleted database. A
     /// repeated `request_id` returns the same database.
     UndeleteDatabase {
@@ -149,6 +152,12 @@ impl ControllerRequest {
             _ => Permission::Admin,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameLockOutcome {
+    pub is_granted: bool,
+    pub has_database: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
