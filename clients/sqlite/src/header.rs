@@ -12,8 +12,9 @@ use std::{
 };
 
 use pagestore_session::{Page, Snapshot};
-use pagestore_types::sqlite_schema::SchemaHash;
-pub use pagestore_types::sqlite_schema::{HEADER_BYTES, get_page_size};
+
+use crate::schema_hash::SchemaHash;
+pub use crate::schema_hash::{HEADER_BYTES, get_page_size};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 /// The file format reserves these bytes, and requires zeros.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | C interface, with all `unsafe` calls into SQLite | `interface`, `virtual_file` |
 //! | One connection | `open_request`, `connection_state` |
-//! | One file | `database_file`, `write_prediction`, `prefetch`, `header` |
+//! | One file | `database_file`, `write_prediction`, `prefetch`, `header`, `schema_hash` |
 //! | Local files | `journal`, `vacuum_output` |
 //!
 //! `pagestore-session` has the page cache, the write lock, commits and all network I/O.
@@ -18,6 +18,7 @@ mod journal;
 mod open_request;
 mod options;
 mod prefetch;
+mod schema_hash;
 mod vacuum_output;
 mod virtual_file;
 mod write_prediction;

@@ -13,7 +13,6 @@ mod retention;
 mod scalars;
 mod secret;
 mod settings;
-pub mod sqlite_schema;
 mod status;
 pub mod varint;
 

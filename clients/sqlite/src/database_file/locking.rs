@@ -4,7 +4,6 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use pagestore_client::{ErrorCode, Lsn};
 use pagestore_session::{NameLock, Page, Snapshot, TemporaryFile, Transaction, WriteLock};
-use pagestore_types::sqlite_schema::SchemaHasher;
 
 use super::{Changes, DatabaseFile, WriteState, WriteTransaction, split_at_pages};
 use crate::{
@@ -12,6 +11,7 @@ use crate::{
     error::{Error, Result, SessionError},
     header::{self, HEADER_BYTES, HashedSchema},
     prefetch::SnapshotReader,
+    schema_hash::SchemaHasher,
     virtual_file::VirtualFile,
 };
 

@@ -8,12 +8,11 @@ use std::{
 use parking_lot::Mutex;
 
 use super::{
-    Connection,
-    default_vfs::guard_default_vfs,
-    ffi,
+    Connection, ffi,
     functions::register_functions,
     host::Host,
     vfs::{create_vfs, find_host},
+    workarounds::default_vfs::guard_default_vfs,
 };
 use crate::error::{Error, Result};
 

@@ -12,7 +12,7 @@ use std::{
 use super::{
     Connection, ffi,
     host::{Host, copy_string},
-    shell,
+    workarounds::shell,
 };
 use crate::{
     error::{Error, Result},

@@ -18,10 +18,10 @@ use std::{
 
 use parking_lot::Mutex;
 
-use super::{Connection, ffi, host::copy_string};
 use crate::{
     error::{Error, Result},
     header::{self, HEADER_BYTES},
+    interface::{Connection, ffi, host::copy_string},
     journal::omit_super_journal_record,
 };
 

@@ -8,8 +8,10 @@ use std::{
     sync::Once,
 };
 
-use super::{Connection, ffi};
-use crate::write_prediction::starts_with_keyword;
+use crate::{
+    interface::{Connection, ffi},
+    write_prediction::starts_with_keyword,
+};
 
 type ExitCallback = extern "C" fn(c_int, *mut c_void);
 /// glibc's `on_exit`, whose callback receives the exit code.

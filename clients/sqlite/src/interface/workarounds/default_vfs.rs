@@ -7,12 +7,15 @@ use std::{
     ptr,
 };
 
-use super::{
-    ffi,
-    host::{Host, copy_string},
-    vfs::{report_deletion, sleep_until_lock_result},
+use crate::{
+    error::Error,
+    interface::{
+        ffi,
+        host::{Host, copy_string},
+        vfs::{report_deletion, sleep_until_lock_result},
+    },
+    open_request::is_unparsed_uri,
 };
-use crate::{error::Error, open_request::is_unparsed_uri};
 
 pub const GUARDED_VFS_NAME: &CStr = c"unix-checked";
 

@@ -1,0 +1,14 @@
+//! What the VFS interface does not offer. This code relies on SQLite's source, not on its documentation,
+//! so check it against each new version. Prefer a refusal to a further workaround.
+
+mod call_stack;
+pub mod default_vfs;
+mod journal_handle;
+mod local_files;
+mod other_databases;
+pub mod shell;
+mod statements;
+
+pub use journal_handle::JournalHandle;
+pub use local_files::LocalFileObserver;
+pub use other_databases::{NewDatabase, OtherDatabase};
