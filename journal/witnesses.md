@@ -35,6 +35,8 @@ Invert the default. A node waits until a running node, the witnesses or an opera
 
 - **"A majority of the listed log servers, while the log names an ensemble" is not enough.** The model found this in 16 steps: two log servers are restarting when the list is
   stored, so it has only the third. That one stops, the other two carry the commits, and the third later confirms the copy alone. Two members of each open log's ensemble must confirm too.
+- **The list does not name every log.** A page server that restarts while no controller runs has an unlisted log, which needs no log server. Its process marker names it, so the check reads those too.
+  That is a request per page server, so page servers leave this check to controllers and log servers.
 - **The new rule is not less code.** Without tests, the files of these checks had 1,442 lines and now have about 2,300. The checks of running nodes had to stay, and the list, the exchange of verdicts
   and the acceptance are new. What went is three of five HTTP headers, and every rule that depended on a period or a path.
 - **Recovery depended on log servers that start unconfirmed.** After the loss of the log bucket they veto the store, no controller may run, and they hold the last commits.
@@ -50,7 +52,7 @@ Debug builds, on a machine that other jobs loaded to many times its CPUs:
 | Check | Result |
 |---|---|
 | 96 simultaneous kills of all nodes and the store under commits, a third of them during a start; object server and MinIO, with and without log servers | No command was needed, no node vetoed, and no LSN repeated. Commits resumed 1.1 to 1.7 s after the last start in the median of each setup, and after 11.3 s at most. |
-| 300 simulated servers that start at once after a power loss | 5,801 requests for the confirmation in all, or 19 per server, and none in 10 idle seconds afterwards |
+| 300 simulated servers that start at once after a power loss | With three log servers, 8,185 requests for verdicts and the record, or 27 per server. None in 10 idle seconds afterwards |
 
 ## Not done
 

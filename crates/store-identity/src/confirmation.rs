@@ -31,7 +31,7 @@ use crate::{
     error::{Result, VerificationError},
     identity::StoreIdentity,
     quorum::check_quorum,
-    record::{Veto, WitnessRecord},
+    record::{Veto, WitnessId, WitnessRecord},
     statement::{Waiter, put_in_all_stores},
     store_check::CheckedStore,
     verdict::{Testimony, Verdict},
@@ -284,7 +284,9 @@ impl Confirmation<'_> {
             )));
         }
         let logs = LogRecovery::new(self.bucket.clone(), self.identity.environment.clone());
-        let Err(causes) = check_quorum(record, |id| waiter.find_verdict(id), &logs).await else {
+        let is_page_server = matches!(self.identity.get_witness_id(), Some(WitnessId::Server(_)));
+        let logs = (!is_page_server).then_some((&self.bucket, &logs));
+        let Err(causes) = check_quorum(record, |id| waiter.find_verdict(id), logs).await else {
             self.identity.start_run(|current| current == record).await?;
             return Ok(Some("the witnesses are confirming the object store".to_owned()));
         };

@@ -1,10 +1,14 @@
 //! The rule by which witnesses confirm a store after all nodes have stopped.
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join_all;
-use pagestore_commit_log::{LogRecovery, LogState};
-use pagestore_types::{Ensemble, LogMember};
+use pagestore_bucket::Bucket;
+use pagestore_commit_log::{LogError, LogRecovery, LogState};
+use pagestore_types::{Ensemble, LogId, LogMember};
 
 use crate::{
+    keys::PROCESS_MARKER_PREFIX,
     record::{WitnessId, WitnessRecord},
     verdict::Verdict,
 };
@@ -13,10 +17,12 @@ const MAX_NAMED_WITNESS_COUNT: usize = 8;
 
 /// Succeeds if all listed page servers confirm the store, or a majority of the listed log servers that
 /// ran until the stop. Otherwise it returns what is missing. It does not consider vetoes.
+///
+/// The log servers count only with `logs`. That takes a request per page server, so those pass `None`.
 pub(crate) async fn check_quorum(
     record: &WitnessRecord,
     find_verdict: impl Fn(&WitnessId) -> Option<Verdict>,
-    logs: &LogRecovery,
+    logs: Option<(&Bucket, &LogRecovery)>,
 ) -> Result<(), String> {
     let witnesses = record.witnesses.iter().filter(|witness| witness.file_time.is_some());
     let (servers, log_servers): (Vec<_>, Vec<_>) = witnesses
@@ -55,7 +61,7 @@ pub(crate) async fn check_quorum(
 async fn did_commits_need_log_servers(
     record: &WitnessRecord,
     votes: &[(&WitnessId, Option<Verdict>)],
-    logs: &LogRecovery,
+    logs: Option<(&Bucket, &LogRecovery)>,
 ) -> bool {
     let confirms_store = |member: &&LogMember| {
         votes.contains(&(&WitnessId::LogServer(member.id.clone()), Some(Verdict::Confirms)))
@@ -63,10 +69,26 @@ async fn did_commits_need_log_servers(
     let has_quorum = |ensemble: &Ensemble| {
         ensemble.members.iter().filter(confirms_store).count() * 2 > ensemble.members.len()
     };
-    let processes = record.witnesses.iter().filter_map(|witness| witness.process.as_ref());
-    let reads = Vec::from_iter(processes.map(|(_, log_id)| logs.get_header(*log_id)));
+    let Some((bucket, logs)) = logs else { return false };
+    let listed_ids =
+        BTreeSet::from_iter(record.witnesses.iter().filter_map(|it| Some(it.process.as_ref()?.1)));
+    // A page server that has started without a controller is not listed. Its marker has the id of its log.
+    let Ok(markers) = bucket.list(PROCESS_MARKER_PREFIX).await else { return false };
+    let mut log_ids = listed_ids.clone();
+    log_ids.extend(
+        markers
+            .iter()
+            .filter_map(|it| it.key.strip_prefix(PROCESS_MARKER_PREFIX)?.parse::<LogId>().ok()),
+    );
+    let listed_ids = &listed_ids;
+    let reads = log_ids.into_iter().map(|log_id| async move {
+        match logs.get_header(log_id).await {
+            Err(LogError::Corrupt { .. }) if !listed_ids.contains(&log_id) => Ok(None),
+            result => result.map(Some),
+        }
+    });
     try_join_all(reads).await.is_ok_and(|headers| {
-        headers.iter().all(|header| {
+        headers.iter().flatten().all(|header| {
             header.state != LogState::Open || header.ensemble.as_ref().is_some_and(has_quorum)
         })
     })

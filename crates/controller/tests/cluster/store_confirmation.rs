@@ -271,6 +271,22 @@ async fn log_servers_are_witnesses_only_if_commits_needed_them() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn log_servers_are_no_witnesses_beside_a_log_that_no_controller_has_listed() {
+    let (mut deployment, mut counter) = Deployment::start(1, 3).await;
+    deployment.kill_all_nodes().await;
+    deployment.start_log_servers();
+    deployment.start_servers([0]).await;
+    counter.verify().await;
+    deployment.log_servers.clear();
+    let copy = deployment.copy_and_commit(&mut counter).await;
+    deployment.kill_all_nodes().await;
+    deployment.restore_objects(&copy, "");
+    deployment.files.remove("server-0");
+    deployment.start_nodes([0]).await;
+    deployment.assert_waiting(&counter, "commits may have continued without the log servers").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_with_current_sentinels_is_vetoed_until_it_is_complete() {
     for (prefix, expected_reason) in [("catalog", "of catalog/head"), ("logs/", "lacks position")] {
         let (mut deployment, mut counter) = Deployment::start(1, 0).await;
@@ -444,9 +460,12 @@ async fn a_lost_witness_record_is_stored_again() {
 #[tokio::test(start_paused = true)]
 async fn the_requests_of_a_starting_or_idle_server_do_not_grow_with_the_cluster() {
     const SERVER_COUNT: usize = 300;
-    let (mut deployment, mut counter) = Deployment::start(SERVER_COUNT, 0).await;
+    let (mut deployment, mut counter) = Deployment::start(SERVER_COUNT, 3).await;
     let store = deployment.cluster.store.clone();
-    assert_eq!(WitnessRecord::read(&store.connect()).await.unwrap().witnesses.len(), SERVER_COUNT);
+    assert_eq!(
+        WitnessRecord::read(&store.connect()).await.unwrap().witnesses.len(),
+        SERVER_COUNT + 3
+    );
     deployment.kill_all_nodes().await;
     let count_requests = async || {
         store.take_requests();
