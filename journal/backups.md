@@ -25,7 +25,7 @@ table. So restored layers have generation 1,000,000, and a manifest copy provide
 
 ## Measurements
 
-`docs/operations/backups.md` has the drill. Its 256 jobs back up about 3,300 small databases a second, and raise read p99 from 0.6 ms to as much as
+`docs/performance.md` has the drill. Its 256 jobs back up about 3,300 small databases a second, and raise read p99 from 0.6 ms to as much as
 41 ms. The load generator's own send lag rose to 17 ms in the same second, so part of that is contention for the shared CPUs. The
 default is therefore 32 jobs, which the drill has not measured.
 

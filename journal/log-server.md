@@ -75,3 +75,10 @@ keeps the state version of the last heartbeat, which works during a store outage
 
 Clearing each file before its reuse would double the writes. A file is instead overwritten once it has held a trimmed segment for 30 s, and under load
 most are reused completely before that. One log that cannot be sealed would have retained the segments of all others in its files, so its own are copied away.
+
+## Power loss on six machines
+
+`fault-runner load` ran for 180 s against six virtual machines: three log servers, two page servers, and one with the controller
+and the object server. All six lost power together five times, and the three log servers once. In three of these, one log server's journal was also
+erased, zeroed or truncated. Exactly those three reported lost data, and the check found no violation in 126,008 commits. That power loss drops unsynced buffered writes but keeps direct ones, so only
+the simulated disk tests that a log server waits for `fdatasync`.
