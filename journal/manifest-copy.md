@@ -20,7 +20,7 @@ Two faults had one cause: the manifest was the only record of which layers count
 The chosen rule gives a short proof. Nothing is deleted until a copy lacks it, so the newest copy's layers exist, and so does every later flush. Recovery appends those
 flushes and ignores merges and images. The key has the version, so the listing that every attach already makes exposes an older manifest without a further request.
 
-By the request counts in `docs/operations/operations.md`, three flushes and a compaction now take 9 PUTs instead of 8. That was calculated, not measured.
+By the request counts in `docs/operations/sizing.md`, three flushes and a compaction now take 9 PUTs instead of 8. That was calculated, not measured.
 
 ## What failed
 
