@@ -11,7 +11,6 @@ mod history;
 mod leaks;
 mod load;
 pub mod observation;
-mod proxy;
 mod run;
 mod testbed;
 

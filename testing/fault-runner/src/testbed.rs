@@ -5,17 +5,19 @@ use std::sync::Arc;
 use anyhow::Result;
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_client::ClientConfig;
-use pagestore_local_cluster::{ClusterConfig, Link, LocalCluster, NodeConfig, PreExecHook, Role};
+use pagestore_local_cluster::{
+    ClusterConfig, Link, LocalCluster, NodeConfig, PreExecHook, Role, TcpProxy,
+};
 use parking_lot::Mutex;
 
-use crate::{RunConfig, proxy::Proxy};
+use crate::RunConfig;
 
 const SERVER_COUNT: usize = 3;
 const CONTROLLER_COUNT: usize = 2;
 
 pub(crate) struct Testbed {
     pub cluster: LocalCluster,
-    pub proxies: Vec<(Link, Proxy)>,
+    pub proxies: Vec<(Link, TcpProxy)>,
     /// Reaches the object server without a proxy.
     pub bucket: Bucket,
 }
@@ -43,7 +45,7 @@ impl Testbed {
         config.link_hook = Some(Arc::new({
             let proxies = proxies.clone();
             move |link| {
-                let proxy = Proxy::start(link.target_address.clone())?;
+                let proxy = TcpProxy::start(link.target_address.clone())?;
                 let address = proxy.address.clone();
                 proxies.lock().push((link, proxy));
                 Ok(address)

@@ -23,8 +23,10 @@ mod node;
 mod node_options;
 mod ports;
 mod process;
+mod proxy;
 mod secrets;
 mod startup;
+mod temporary;
 
 pub use certificates::{CertificateAuthority, CertificateFiles};
 pub use cluster::{LocalCluster, create_http_client};
@@ -34,5 +36,7 @@ pub use error::ClusterError;
 pub use files::write_private_file;
 pub use node::Node;
 pub use process::bind_to_launcher;
+pub use proxy::{ProxyStream, TcpProxy};
 pub use rustix::process::Signal;
 pub use secrets::{Secrets, generate_secret};
+pub use temporary::TemporaryCluster;

@@ -2,8 +2,7 @@
 
 use std::{
     collections::BTreeSet,
-    io::{self, Read, Write},
-    net::{Shutdown, TcpListener, TcpStream},
+    io,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
@@ -13,9 +12,10 @@ use std::{
 };
 
 use pagestore_client::{Access, Lsn};
-use pagestore_local_cluster::{ClusterConfig, Role, Signal};
+use pagestore_local_cluster::{ClusterConfig, ProxyStream, Role, Signal, TcpProxy};
 use parking_lot::Mutex;
 use rusqlite::{Connection, backup::Backup, ffi::*};
+use tokio::io::AsyncReadExt;
 
 use crate::support::*;
 
@@ -53,74 +53,63 @@ impl Proxy {
 
     fn start_cluster_with(
         server_count: usize,
-        adjust: impl FnOnce(&mut ClusterConfig),
+        adjust: impl Fn(&mut ClusterConfig),
     ) -> (TestCluster, Arc<Self>) {
         let proxy = Arc::new(Self::default());
-        let hook_proxy = proxy.clone();
-        let cluster = TestCluster::start_with(server_count, |config| {
+        let listeners = Arc::new(Mutex::new(Vec::new()));
+        let mut cluster = TestCluster::start_with(server_count, |config| {
             adjust(config);
-            config.link_hook = Some(Arc::new(move |link| match link.target_role {
-                Role::Server => hook_proxy.clone().start_listener(link.target_address),
-                _ => Ok(link.target_address),
+            let (proxy, listeners) = (proxy.clone(), listeners.clone());
+            config.link_hook = Some(Arc::new(move |link| {
+                if link.target_role != Role::Server {
+                    return Ok(link.target_address);
+                }
+                let proxy = proxy.clone();
+                let listener =
+                    TcpProxy::start_with_forwarder(link.target_address, move |stream| {
+                        Box::pin(proxy.clone().forward_requests(stream))
+                    })?;
+                let address = listener.address.clone();
+                listeners.lock().push(listener);
+                Ok(address)
             }));
         });
+        cluster.proxies.append(&mut listeners.lock());
         cluster.open_isolated_connection("items", "").execute_batch(SCHEMA).unwrap();
         (cluster, proxy)
     }
 
-    fn start_listener(self: Arc<Self>, server_address: String) -> io::Result<String> {
-        let listener = TcpListener::bind("127.0.0.1:0")?;
-        let address = listener.local_addr()?.to_string();
-        thread::spawn(move || {
-            for client in listener.incoming().flatten() {
-                let Ok(server) = TcpStream::connect(&server_address) else { continue };
-                let proxy = self.clone();
-                thread::spawn(move || {
-                    let close_streams = |_| {
-                        [&client, &server].map(|stream| stream.shutdown(Shutdown::Both).is_ok())
-                    };
-                    thread::scope(|scope| {
-                        scope.spawn(|| {
-                            close_streams(io::copy(&mut &server, &mut &client).map(drop))
-                        });
-                        close_streams(proxy.forward_requests(&client, &server));
-                    });
-                });
-            }
-        });
-        Ok(address)
-    }
-
-    fn forward_requests(&self, mut client: &TcpStream, mut server: &TcpStream) -> io::Result<()> {
-        client.set_nodelay(true)?;
-        server.set_nodelay(true)?;
-        io::copy(&mut client.take(4), &mut server)?;
+    async fn forward_requests(self: Arc<Self>, mut stream: ProxyStream<'_>) -> io::Result<()> {
+        let mut preamble = [0; 4];
+        stream.reader.read_exact(&mut preamble).await?;
+        stream.write_bytes(&preamble).await?;
+        let close_connection = || Err(io::ErrorKind::ConnectionAborted.into());
         let mut is_observed = false;
         loop {
             let mut frame = vec![0; 16];
-            client.read_exact(&mut frame)?;
+            stream.reader.read_exact(&mut frame).await?;
             let length = u32::from_le_bytes(frame[..4].try_into().unwrap());
-            client.take(length.into()).read_to_end(&mut frame)?;
+            (&mut stream.reader).take(length.into()).read_to_end(&mut frame).await?;
             let payload = String::from_utf8_lossy(&frame[16..]);
             is_observed |=
                 frame[4] == 1 && (payload.contains("psdb") || self.observes_admin.load(SeqCst));
             if is_observed && length > 100_000 {
-                self.large_frame_ports.lock().push(client.peer_addr()?.port());
+                self.large_frame_ports.lock().push(stream.reader.peer_addr()?.port());
             }
             if is_observed && let Some((_, token)) = payload.split_once(r#""writer_token":""#) {
                 self.writer_ids.lock().push(token[..16].to_owned());
             }
             while is_observed && length > 100_000 && self.delays_large_frames.load(SeqCst) {
                 self.requests.lock().push("delayed");
-                thread::sleep(Duration::from_millis(10));
+                tokio::time::sleep(Duration::from_millis(10)).await;
             }
             self.renewal_count
                 .fetch_add((is_observed && payload.contains("reserve_commit")).into(), SeqCst);
             let name = match frame[4] {
                 _ if !is_observed => None,
-                _ if self.is_partitioned.load(SeqCst) => return Ok(()),
+                _ if self.is_partitioned.load(SeqCst) => return close_connection(),
                 1 | 2 => None,
-                _ if self.closes_next_connection.swap(false, SeqCst) => return Ok(()),
+                _ if self.closes_next_connection.swap(false, SeqCst) => return close_connection(),
                 3 => Some("pages"),
                 6 => Some("commit"),
                 8 if payload.contains("read_changes") => Some("changes"),
@@ -138,13 +127,13 @@ impl Proxy {
             }
             if name == Some("commit") && self.loses_commit_response.swap(false, SeqCst) {
                 self.is_partitioned.store(true, SeqCst);
-                client.shutdown(Shutdown::Write)?;
+                stream.close_responses()?;
             }
             if name == Some("lock") && self.drops_lock_requests.load(SeqCst) {
                 continue;
             }
             if !(is_observed && frame[4] == 7 && self.drops_status_requests.load(SeqCst)) {
-                server.write_all(&frame)?;
+                stream.write_bytes(&frame).await?;
             }
         }
     }

@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
     process::Command,
     sync::{
-        Mutex, Once,
+        Arc, Mutex, Once,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     thread,
@@ -16,7 +16,7 @@ use std::{
 };
 
 use pagestore_client::{Access, Client, ClientConfig, Database, DatabaseName};
-use pagestore_local_cluster::{ClusterConfig, LocalCluster};
+use pagestore_local_cluster::{ClusterConfig, TcpProxy, TemporaryCluster};
 use rusqlite::{Connection, types::FromSql};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -26,7 +26,9 @@ pub const MEMORY_URI: &str = "file:main?vfs=memdb";
 
 /// A cluster that the test has started.
 pub struct TestCluster {
-    pub processes: LocalCluster,
+    pub processes: TemporaryCluster,
+    /// Proxies that run as long as the cluster.
+    pub proxies: Vec<TcpProxy>,
     access: ClusterAccess,
 }
 
@@ -36,7 +38,7 @@ pub struct ClusterAccess {
     pub admin_token: String,
     pub client: Client,
     pub runtime: Runtime,
-    pub directory: TempDir,
+    pub directory: Arc<TempDir>,
 }
 
 impl Deref for TestCluster {
@@ -61,37 +63,22 @@ impl TestCluster {
         Self::start_with(server_count, |_| {})
     }
 
-    pub fn start_with(server_count: usize, adjust: impl FnOnce(&mut ClusterConfig)) -> Self {
+    pub fn start_with(server_count: usize, mut adjust: impl FnMut(&mut ClusterConfig)) -> Self {
+        /// The extension remembers databases by URL and name for the whole process, so the cluster
+        /// of one test must not get the controller port of an earlier one.
+        static USED_URLS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
         let executable = get_dependency_directory().with_file_name("pagestore");
         assert!(executable.exists(), "{executable:?} is missing; build the package `pagestore`");
-        let directory = tempfile::tempdir().unwrap();
-        let mut config = ClusterConfig::new(executable, directory.path(), server_count);
-        for server in &mut config.servers {
-            server.extra_arguments.push("--reactor-count=2".to_owned());
-        }
-        adjust(&mut config);
         let runtime = create_runtime();
-        let processes = runtime.block_on(start_at_unused_url(config));
-        let (url, token) = (processes.get_controller_url(), processes.get_admin_token().to_owned());
-        Self { processes, access: ClusterAccess::new(url, token, runtime, directory) }
-    }
-}
-
-/// The extension remembers databases by URL and name for the whole process, so the cluster of one test
-/// must not get the controller port of an earlier one.
-async fn start_at_unused_url(config: ClusterConfig) -> LocalCluster {
-    static USED_URLS: Mutex<BTreeSet<String>> = Mutex::new(BTreeSet::new());
-    loop {
-        let processes = LocalCluster::start(config.clone()).await.unwrap();
-        if USED_URLS.lock().unwrap().insert(processes.get_controller_url()) {
-            return processes;
+        loop {
+            let processes =
+                runtime.block_on(TemporaryCluster::start(&executable, server_count, &mut adjust));
+            let (url, token) = (processes.get_controller_url(), processes.get_admin_token().into());
+            if USED_URLS.lock().unwrap().insert(url.clone()) {
+                let access = ClusterAccess::new(url, token, runtime, processes.directory.clone());
+                return Self { processes, proxies: Vec::new(), access };
+            }
         }
-        for node in processes.get_nodes() {
-            node.kill().await.unwrap();
-        }
-        drop(processes);
-        fs::remove_dir_all(&config.data_directory).unwrap();
-        fs::create_dir(&config.data_directory).unwrap();
     }
 }
 
@@ -100,7 +87,7 @@ fn create_runtime() -> Runtime {
 }
 
 impl ClusterAccess {
-    fn new(url: String, admin_token: String, runtime: Runtime, directory: TempDir) -> Self {
+    fn new(url: String, admin_token: String, runtime: Runtime, directory: Arc<TempDir>) -> Self {
         static LOAD: Once = Once::new();
         LOAD.call_once(|| {
             let connection = Connection::open_in_memory().unwrap();
@@ -118,7 +105,7 @@ impl ClusterAccess {
     pub fn from_environment() -> Self {
         let [url, token] =
             ["PAGESTORE_URL", "PAGESTORE_TOKEN"].map(|name| env::var(name).expect(name));
-        Self::new(url, token, create_runtime(), tempfile::tempdir().unwrap())
+        Self::new(url, token, create_runtime(), tempfile::tempdir().unwrap().into())
     }
 
     /// `parameters` is empty or starts with `&`.
@@ -182,16 +169,6 @@ impl ClusterAccess {
     pub fn open_database(&self, name: &str) -> Database {
         let name: DatabaseName = name.parse().unwrap();
         self.runtime.block_on(self.client.open_database(name)).unwrap()
-    }
-}
-
-impl Drop for TestCluster {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            for node in self.processes.get_nodes() {
-                eprintln!("--- end of the log of {}\n{}", node.get_id(), node.read_log_tail());
-            }
-        }
     }
 }
 

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use pagestore_client::{Client, ClientConfig, CreateOptions, Database, Lsn, PageSize};
 use pagestore_fault_runner::{CommitSpecification, observation::fetch_metric};
-use pagestore_local_cluster::{ClusterConfig, LocalCluster, Node};
+use pagestore_local_cluster::{ClusterConfig, Node, TemporaryCluster};
 use pagestore_reference::History;
-use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_pagestore");
@@ -23,25 +22,23 @@ pub fn get_server_arguments() -> Vec<String> {
 }
 
 pub struct TestCluster {
-    pub processes: LocalCluster,
+    pub processes: TemporaryCluster,
     pub client: Client,
-    _directory: TempDir,
 }
 
 impl TestCluster {
     pub async fn start(adjust: impl FnOnce(&mut ClusterConfig)) -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let mut config = ClusterConfig::new(EXECUTABLE, directory.path(), 1);
-        config.servers[0].extra_arguments.push("--reactor-count=2".to_owned());
-        config.servers[0].extra_arguments.extend(get_server_arguments());
-        adjust(&mut config);
-        let processes = LocalCluster::start(config).await.unwrap_or_else(|error| panic!("{error}"));
+        let adjust = |config: &mut ClusterConfig| {
+            config.servers[0].extra_arguments.extend(get_server_arguments());
+            adjust(config);
+        };
+        let processes = TemporaryCluster::start(EXECUTABLE, 1, adjust).await;
         let config = ClientConfig {
             request_timeout: HANG_TIMEOUT,
             ..ClientConfig::new(&processes.get_controller_url(), processes.get_admin_token())
         };
         let config = config.with_optional_ca_file(processes.get_ca_file()).unwrap();
-        Self { processes, client: Client::new(config).unwrap(), _directory: directory }
+        Self { processes, client: Client::new(config).unwrap() }
     }
 
     pub fn get_server(&self) -> &Node {
@@ -66,14 +63,6 @@ impl TestCluster {
         let options = CreateOptions { page_size, ..CreateOptions::default() };
         let info = self.client.create_database(name.parse().unwrap(), options).await.unwrap();
         self.client.open_database_from_info(info)
-    }
-}
-
-impl Drop for TestCluster {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            eprintln!("--- end of the server's log\n{}", self.get_server().read_log_tail());
-        }
     }
 }
 

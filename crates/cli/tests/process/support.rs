@@ -10,11 +10,10 @@ use std::{
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::future::try_join_all;
 use pagestore_fault_runner::observation::list_paths;
-use pagestore_local_cluster::{ClusterConfig, LocalCluster, Node, Role};
+use pagestore_local_cluster::{ClusterConfig, Node, Role, TemporaryCluster};
 use pagestore_object_server::list_stored_objects;
 use pagestore_types::ErrorCode;
 use serde_json::{Value, json};
-use tempfile::TempDir;
 use tokio::process::Command;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_pagestore");
@@ -23,9 +22,8 @@ pub const PAGE_SIZE: usize = 512;
 pub const HANG_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct TestCluster {
-    pub processes: LocalCluster,
+    pub processes: TemporaryCluster,
     pub api: Api,
-    _directory: TempDir,
 }
 
 impl TestCluster {
@@ -34,17 +32,14 @@ impl TestCluster {
     }
 
     pub async fn start_with(server_count: usize, adjust: impl FnOnce(&mut ClusterConfig)) -> Self {
-        let directory = tempfile::tempdir().unwrap();
-        let mut config = ClusterConfig::new(EXECUTABLE, directory.path(), server_count);
-        for server in &mut config.servers {
-            server.extra_arguments.push("--reactor-count=2".to_owned());
-        }
-        config.minio_executable = std::env::var_os("MINIO").map(PathBuf::from);
-        adjust(&mut config);
-        let processes = LocalCluster::start(config).await.unwrap_or_else(|error| panic!("{error}"));
+        let adjust = |config: &mut ClusterConfig| {
+            config.minio_executable = std::env::var_os("MINIO").map(PathBuf::from);
+            adjust(config);
+        };
+        let processes = TemporaryCluster::start(EXECUTABLE, server_count, adjust).await;
         let mut api = Api::new(&processes.get_controller_url(), processes.get_admin_token());
         api.http_client = create_http_client(processes.get_ca_file());
-        Self { processes, api, _directory: directory }
+        Self { processes, api }
     }
 
     /// Kills all nodes at once, as in a power loss.
@@ -102,16 +97,6 @@ impl Deref for TestCluster {
 
     fn deref(&self) -> &Api {
         &self.api
-    }
-}
-
-impl Drop for TestCluster {
-    fn drop(&mut self) {
-        if std::thread::panicking() {
-            for node in self.processes.get_nodes() {
-                eprintln!("--- end of the log of {}\n{}", node.get_id(), node.read_log_tail());
-            }
-        }
     }
 }
 
