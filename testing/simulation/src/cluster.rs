@@ -9,16 +9,16 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 use axum::Router;
 use pagestore_bucket::Bucket;
 use pagestore_client::{Client, ClientConfig};
-use pagestore_controller::{ControllerConfig, ControllerServices};
-use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
+use pagestore_controller::ControllerConfig;
+use pagestore_log_server::{LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::{Environment, MemoryDisk};
 use pagestore_protocol::Authenticator;
-use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
+use pagestore_server::ServerSettings;
+use pagestore_simulated_node::{SimulatedNode, create_log_server_settings};
 use pagestore_storage::StorageEngine;
 use pagestore_store_identity::{SentinelFiles, StoreIdentity, WitnessId};
 use pagestore_types::ServerId;
 use tokio::{
-    runtime::Handle,
     sync::watch,
     task::spawn_local,
     time::{sleep, timeout},
@@ -219,24 +219,21 @@ async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
     let mut inherited_cluster_id = None;
     for restart_count in 1.. {
         let process = host.get_process();
-        let (bucket, address) =
-            (context.store.connect_as(&process.name), format!("{}:{PORT}", host.name));
+        let mut node =
+            SimulatedNode::new(process.environment.clone(), &context.store, &process.name);
+        let (bucket, address) = (node.bucket.clone(), format!("{}:{PORT}", host.name));
         let identity = Arc::new(create_identity(&host, &process, &bucket, files.clone()));
         if let Some(cluster_id) = inherited_cluster_id {
             identity.import_evidence(cluster_id, "");
         }
+        node.identity = Some(identity);
+        node.authenticator = Authenticator::parse(ADMIN_TOKEN).expect("ADMIN_TOKEN is valid");
         let mut execution = Box::pin(async {
-            let (id, bucket) = (host.name.parse().expect("the id is valid"), bucket.clone());
+            let id = host.name.parse().expect("the id is valid");
             match host.role {
-                Role::Server => {
-                    run_server(&context, &process, &id, &address, bucket, identity).await
-                }
-                Role::Controller => {
-                    run_controller(&context, &process, &address, bucket, identity).await
-                }
-                Role::LogServer => {
-                    run_log_server(&context, &process, &id, &address, bucket, identity).await
-                }
+                Role::Server => run_server(&context, &process, &id, &address, node).await,
+                Role::Controller => run_controller(&context, &process, &address, node).await,
+                Role::LogServer => run_log_server(&context, &process, &id, node).await,
             }
         });
         let result = tokio::select! {
@@ -322,31 +319,14 @@ async fn run_server(
     process: &Process,
     id: &ServerId,
     address: &str,
-    bucket: Bucket,
-    identity: Arc<StoreIdentity>,
+    node: SimulatedNode,
 ) -> ExitResult {
     let settings = ServerSettings {
         id: id.clone(),
         controller_addresses: list_controller_addresses(context),
         ..context.scenario.server_settings.clone()
     };
-    let services = ServerServices {
-        identity,
-        environment: process.environment.clone(),
-        authenticator: Authenticator::parse(ADMIN_TOKEN)?,
-        listener: process.environment.network.listen(address).await?,
-        reactors: vec![Handle::current()],
-        storage: StorageResources {
-            log_runtime: Handle::current(),
-            log_bucket: bucket.clone(),
-            background_bucket: bucket.clone(),
-            bucket,
-            disk: Arc::new(process.disk.clone()),
-            foreground: Handle::current().into(),
-            background: Handle::current().into(),
-        },
-    };
-    let server = Server::start(settings, services).await?;
+    let server = node.start_server(settings, address, process.disk.clone()).await?;
     process.engine.replace(Some(server.get_engine().clone()));
     tokio::select! {
         biased;
@@ -372,23 +352,14 @@ async fn run_controller(
     context: &Context,
     process: &Process,
     address: &str,
-    bucket: Bucket,
-    identity: Arc<StoreIdentity>,
+    node: SimulatedNode,
 ) -> ExitResult {
     let config = ControllerConfig {
         rebalance: context.scenario.has_rebalancing,
         deletion_grace_period: context.scenario.deletion_grace_period,
         ..ControllerConfig::new(address)
     };
-    let services = ControllerServices {
-        identity,
-        reactors: vec![tokio::runtime::Handle::current()],
-        environment: process.environment.clone(),
-        catalog_bucket: bucket.clone(),
-        bucket,
-        authenticator: Authenticator::parse(ADMIN_TOKEN)?,
-    };
-    let controller = pagestore_controller::start(config, services, |_| Router::new()).await?;
+    let controller = node.start_controller(config, |_| Router::new()).await?;
     controller.run_until(process.wait_for_stop(StopMode::Terminate)).await?;
     Ok("process terminated")
 }
@@ -397,27 +368,13 @@ async fn run_log_server(
     context: &Context,
     process: &Process,
     id: &ServerId,
-    address: &str,
-    bucket: Bucket,
-    identity: Arc<StoreIdentity>,
+    node: SimulatedNode,
 ) -> ExitResult {
     let settings = LogServerSettings {
         controller_addresses: list_controller_addresses(context),
-        ..LogServerSettings::new(
-            id.clone(),
-            id.as_str().parse().expect("an id is a valid zone"),
-            address,
-        )
+        ..create_log_server_settings(id.as_str(), PORT)
     };
-    let services = LogServerServices {
-        identity,
-        environment: process.environment.clone(),
-        authenticator: Authenticator::parse(ADMIN_TOKEN)?,
-        bucket,
-        disk: process.journal.clone(),
-        journal_runtime: Handle::current(),
-    };
-    let server = LogServer::start(settings, services).await?;
+    let server = node.start_log_server(settings, process.journal.clone()).await?;
     process.wait_for_stop(StopMode::Terminate).await;
     let metrics = server.encode_metrics();
     let segment_count = (metrics.lines())

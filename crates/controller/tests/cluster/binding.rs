@@ -4,16 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::MemoryStore;
 use pagestore_client::{Client, ClientConfig, VersionQuery};
-use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
+use pagestore_log_server::LogServerSettings;
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Authenticator, Connection,
+    Connection,
     control::{
         ControllerRequest, DatabaseInfo, Heartbeat, HeartbeatReply, LogServerInfo,
         LogServerRequest, ServerRequest, ServerState,
     },
 };
-use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ApiError, ErrorCode, LogId, Lsn, ServerAddress};
 use tokio::time::sleep;
 
@@ -273,25 +272,12 @@ async fn a_controller_on_a_copy_cannot_drain_a_log_server_that_reaches_it() {
     let _copy = start_copy(&cluster, COPY_CONTROLLER).await;
     let settings = LogServerSettings {
         controller_addresses: [CONTROLLER, COPY_CONTROLLER].map(|host| format!("{host}:1")).into(),
-        ..LogServerSettings::new(
-            "log-server".parse().unwrap(),
-            "log-server".parse().unwrap(),
-            "log-server:1",
-        )
+        ..create_log_server_settings("log-server")
     };
     let drain =
         ControllerRequest::LogServer(LogServerRequest::Drain { server: settings.id.clone() });
-    let bucket = cluster.store.connect();
-    let environment = Environment::simulated(&cluster.network, "log-server");
-    let services = LogServerServices {
-        identity: StoreIdentity::create_trusted(&bucket, &environment),
-        environment,
-        authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-        bucket,
-        disk: Arc::new(SimulatedJournalDisk::default()),
-        journal_runtime: tokio::runtime::Handle::current(),
-    };
-    let _log_server = LogServer::start(settings, services).await.unwrap();
+    let node = cluster.create_node("log-server");
+    let _log_server = node.start_log_server(settings, Arc::default()).await.unwrap();
     cluster.crash_controller(CONTROLLER);
     sleep(Duration::from_secs(10)).await;
     cluster.call_controller::<LogServerInfo>(COPY_CONTROLLER, drain.clone()).await.unwrap_err();

@@ -6,16 +6,11 @@ use futures::future::join_all;
 use pagestore_bucket::MemoryFaults;
 use pagestore_commit_log::{CommitLog, LogConfig, LogHeader, LogState};
 use pagestore_log_protocol::{MemberConnection, MemberRequest};
-use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
+use pagestore_log_server::LogServer;
 use pagestore_platform::Environment;
-use pagestore_protocol::{
-    Authenticator,
-    control::{
-        ControllerRequest, CreateOptions, LogServerInfo, LogServerRequest, LogServerState,
-        ServerState,
-    },
+use pagestore_protocol::control::{
+    ControllerRequest, CreateOptions, LogServerInfo, LogServerRequest, LogServerState, ServerState,
 };
-use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{Ensemble, ErrorCode, Incarnation, LogId, LogMember, envelope::StoredFormat};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -175,21 +170,7 @@ async fn no_read_waits_for_the_store_during_a_planned_restart() {
 }
 
 pub async fn start_log_server(cluster: &Cluster, host: &str) -> LogServer {
-    let settings = LogServerSettings {
-        controller_addresses: vec![format!("{CONTROLLER}:1")],
-        ..LogServerSettings::new(host.parse().unwrap(), host.parse().unwrap(), format!("{host}:1"))
-    };
-    let bucket = cluster.store.connect();
-    let environment = Environment::simulated(&cluster.network, host);
-    let services = LogServerServices {
-        identity: StoreIdentity::create_trusted(&bucket, &environment),
-        environment,
-        authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-        bucket,
-        disk: Arc::new(SimulatedJournalDisk::default()),
-        journal_runtime: tokio::runtime::Handle::current(),
-    };
-    LogServer::start(settings, services).await.unwrap()
+    cluster.start_log_server(host, Arc::default()).await
 }
 
 /// Returns `None` if the drain does not finish within 4 s.

@@ -10,9 +10,8 @@ use axum::{
 use futures::future::join_all;
 use pagestore_bucket::{Bucket, MemoryFaults, MemoryStore};
 use pagestore_client::{Client, ClientConfig, Database};
-use pagestore_controller::{
-    Controller, ControllerConfig, ControllerError, ControllerServices, RouterContext,
-};
+use pagestore_controller::{Controller, ControllerConfig, ControllerError, RouterContext};
+use pagestore_log_server::{LogServer, LogServerSettings, SimulatedJournalDisk};
 use pagestore_manifest::{Manifest, Ownership, read_manifest};
 use pagestore_platform::{
     Environment, FailpointAction, FailpointHandle, MemoryDisk, SimulatedNetwork,
@@ -21,7 +20,9 @@ use pagestore_protocol::{
     Authenticator, Connection,
     control::{ControllerRequest, CreateOptions, ServerInfo, ServerRequest, ServerState},
 };
-use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
+use pagestore_server::ServerSettings;
+pub use pagestore_simulated_node::ADMIN_TOKEN;
+use pagestore_simulated_node::SimulatedNode;
 use pagestore_store_identity::{
     CLUSTER_KEY, SentinelFiles, StoreIdentity, WitnessId, create_cluster,
 };
@@ -31,7 +32,6 @@ use pagestore_types::{
 };
 use serde::de::DeserializeOwned;
 use tokio::{
-    runtime::Handle,
     sync::watch,
     time::{sleep, timeout},
 };
@@ -41,7 +41,6 @@ use tower::ServiceExt;
 pub const CONTROLLER: &str = "controller-0";
 pub const STANDBY: &str = "controller-1";
 pub const STORE_LATENCY: Duration = Duration::from_millis(5);
-pub const ADMIN_TOKEN: &str = "admin-token-for-tests";
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub fn get_server_id(index: usize) -> ServerId {
@@ -87,6 +86,13 @@ pub async fn initialize_empty_store(store: &MemoryStore, environment: &Environme
 pub fn create_identity(bucket: &Bucket, environment: &Environment) -> StoreIdentity {
     bucket.get_store_state().set_needs_check(true);
     StoreIdentity::new(bucket, environment)
+}
+
+pub fn create_log_server_settings(host: &str) -> LogServerSettings {
+    LogServerSettings {
+        controller_addresses: vec![format!("{CONTROLLER}:1")],
+        ..pagestore_simulated_node::create_log_server_settings(host, 1)
+    }
 }
 
 struct ServerProcess {
@@ -159,6 +165,15 @@ impl Cluster {
         self
     }
 
+    pub fn create_node(&self, host: &str) -> SimulatedNode {
+        SimulatedNode::with_host(&self.network, &self.store, host)
+    }
+
+    pub async fn start_log_server(&self, host: &str, disk: Arc<SimulatedJournalDisk>) -> LogServer {
+        let settings = create_log_server_settings(host);
+        self.create_node(host).start_log_server(settings, disk).await.unwrap()
+    }
+
     pub async fn start_controller(&mut self, host: &'static str) {
         self.try_start_controller(host).await.unwrap();
     }
@@ -184,7 +199,8 @@ impl Cluster {
         host: &'static str,
         authenticator: Authenticator,
     ) -> Result<(), ControllerError> {
-        let environment = Environment::simulated(&self.network, host);
+        let mut node = self.create_node(host);
+        let environment = node.environment.clone();
         if self.initializes_store {
             initialize_empty_store(&self.store, &environment).await;
         }
@@ -193,18 +209,10 @@ impl Cluster {
             store_location: Some(self.store_location.into()),
             ..ControllerConfig::new(format!("{host}:1"))
         };
-        let bucket = self.store.connect_as(host);
-        let services = ControllerServices {
-            identity: match self.requires_witnesses {
-                true => Arc::new(create_identity(&bucket, &environment)),
-                false => StoreIdentity::create_trusted(&bucket, &environment),
-            },
-            reactors: vec![tokio::runtime::Handle::current()],
-            environment: environment.clone(),
-            bucket,
-            catalog_bucket: self.store.connect_as(host),
-            authenticator,
-        };
+        node.identity =
+            self.requires_witnesses.then(|| create_identity(&node.bucket, &environment).into());
+        node.authenticator = authenticator;
+        node.has_separate_connections = true;
         let create_router = |context: RouterContext| {
             let client_config = create_client_config(&self.network, "");
             let lookup = move |selector: &_| context.catalog.find_database(selector);
@@ -217,7 +225,7 @@ impl Cluster {
             self.routers.insert(host, router);
             Router::new()
         };
-        let controller = pagestore_controller::start(config, services, create_router).await;
+        let controller = node.start_controller(config, create_router).await;
         self.controllers.insert(host, (controller?, environment));
         Ok(())
     }
@@ -487,39 +495,24 @@ async fn run_server(
         let environment = Environment::simulated(&network, host);
         let store_client = format!("{host}/{}", environment.generate_u64());
         store_client_sender.send_replace(store_client.clone());
-        let bucket = store.connect_as(&store_client);
+        let mut node = SimulatedNode::new(environment.clone(), &store, &store_client);
         let _guard = ProcessGuard { network: &network, store: &store, host, store_client };
         let identity = match sentinel_files.clone() {
-            Some(files) => Arc::new(create_identity(&bucket, &environment).with_files(
+            Some(files) => Arc::new(create_identity(&node.bucket, &environment).with_files(
                 WitnessId::Server(settings.id.clone()),
                 settings.store_location.as_deref().unwrap_or_default(),
                 files,
             )),
-            None => StoreIdentity::create_trusted(&bucket, &environment),
+            None => StoreIdentity::create_trusted(&node.bucket, &environment),
         };
         if let Some((cluster_id, evidence)) = inherited_evidence.take() {
             identity.import_evidence(cluster_id, &evidence);
         }
-        let services = ServerServices {
-            identity: identity.clone(),
-            listener: environment.network.listen(&format!("{host}:1")).await.unwrap(),
-            environment,
-            authenticator: authenticator
-                .clone()
-                .unwrap_or_else(|| Authenticator::parse(ADMIN_TOKEN).unwrap()),
-            reactors: vec![Handle::current()],
-            storage: StorageResources {
-                log_runtime: Handle::current(),
-                log_bucket: bucket.clone(),
-                background_bucket: bucket.clone(),
-                bucket,
-                disk: Arc::new(disk.clone().unwrap_or_default()),
-                foreground: Handle::current().into(),
-                background: Handle::current().into(),
-            },
-        };
-        initialize_empty_store(&store, &services.environment).await;
-        let server = Server::start(settings.clone(), services).await.unwrap();
+        node.identity = Some(identity.clone());
+        node.authenticator = authenticator.clone().unwrap_or(node.authenticator);
+        initialize_empty_store(&store, &environment).await;
+        let (address, disk) = (format!("{host}:1"), disk.clone().unwrap_or_default());
+        let server = node.start_server(settings.clone(), &address, disk).await.unwrap();
         if terminate.run_until_cancelled(server.wait_until_fenced()).await.is_none() {
             server.shut_down().await;
         }

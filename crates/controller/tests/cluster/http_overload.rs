@@ -9,10 +9,9 @@ use axum::{
 };
 use futures::{StreamExt, future::join_all, stream};
 use pagestore_client::{ClientConfig, ReadOptions};
-use pagestore_controller::{ControllerConfig, ControllerServices, RouterContext};
+use pagestore_controller::{ControllerConfig, RouterContext};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Access, Authenticator};
-use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ErrorCode, Lsn};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -113,21 +112,13 @@ async fn cancelled_waits_soon_return_the_credit_of_their_connection() {
 #[tokio::test(start_paused = true)]
 async fn an_admin_call_can_connect_to_its_own_controller_beyond_max_connections() {
     let cluster = Cluster::new();
-    let environment = Environment::simulated(&cluster.network, CONTROLLER);
+    let node = cluster.create_node(CONTROLLER);
+    let environment = node.environment.clone();
     let address = format!("{CONTROLLER}:1");
     let config = ControllerConfig { max_connections: 2, ..ControllerConfig::new(address.clone()) };
     crate::harness::initialize_empty_store(&cluster.store, &environment).await;
-    let bucket = cluster.store.connect();
-    let services = ControllerServices {
-        identity: StoreIdentity::create_trusted(&bucket, &environment),
-        reactors: vec![tokio::runtime::Handle::current()],
-        environment: environment.clone(),
-        bucket,
-        catalog_bucket: cluster.store.connect(),
-        authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-    };
     let router = |_: RouterContext| create_router(&cluster);
-    let controller = pagestore_controller::start(config, services, router).await.unwrap();
+    let controller = node.start_controller(config, router).await.unwrap();
     controller.wait_until_active().await;
     let _connections =
         [cluster.connect(CONTROLLER).await.unwrap(), cluster.connect(CONTROLLER).await.unwrap()];

@@ -2,36 +2,17 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
-use pagestore_platform::Environment;
-use pagestore_protocol::{Authenticator, control::LogServerState};
-use pagestore_store_identity::StoreIdentity;
+use pagestore_log_server::{LogServer, SimulatedJournalDisk};
+use pagestore_protocol::control::LogServerState;
 use pagestore_types::ErrorCode;
-use tokio::{
-    runtime::Handle,
-    time::{sleep, timeout},
-};
+use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
 
 const HOST: &str = "log-server-0";
 
 async fn start_log_server(cluster: &Cluster, disk: Arc<SimulatedJournalDisk>) -> LogServer {
-    let settings = LogServerSettings {
-        controller_addresses: vec![format!("{CONTROLLER}:1")],
-        ..LogServerSettings::new(HOST.parse().unwrap(), HOST.parse().unwrap(), format!("{HOST}:1"))
-    };
-    let bucket = cluster.store.connect_as(HOST);
-    let environment = Environment::simulated(&cluster.network, HOST);
-    let services = LogServerServices {
-        identity: StoreIdentity::create_trusted(&bucket, &environment),
-        environment,
-        authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-        bucket,
-        disk,
-        journal_runtime: Handle::current(),
-    };
-    let server = LogServer::start(settings, services).await.unwrap();
+    let server = cluster.start_log_server(HOST, disk).await;
     sleep(Duration::from_secs(3)).await;
     server
 }

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagestore_bucket::MemoryStore;
 use pagestore_controller::ControllerError;
-use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
+use pagestore_log_server::SimulatedJournalDisk;
 use pagestore_platform::Environment;
-use pagestore_protocol::{Authenticator, control::ServerRequest};
+use pagestore_protocol::control::ServerRequest;
 use pagestore_recovery::ClusterRecovery;
 use pagestore_store_identity::{
     STATEMENT_PREFIX, SentinelFiles, WITNESS_RECORD_KEY, WitnessId, WitnessRecord,
@@ -61,34 +61,17 @@ impl Deployment {
     fn start_log_servers(&mut self) {
         for (index, journal) in self.journals.iter().enumerate() {
             let host = format!("log-{index}");
-            let settings = LogServerSettings {
-                controller_addresses: vec![format!("{CONTROLLER}:1")],
-                ..LogServerSettings::new(
-                    host.parse().unwrap(),
-                    host.parse().unwrap(),
-                    format!("{host}:1"),
-                )
-            };
-            let (bucket, environment) = (
-                self.cluster.store.connect_as(&host),
-                Environment::simulated(&self.cluster.network, &host),
-            );
-            let identity = create_identity(&bucket, &environment).with_files(
+            let settings = create_log_server_settings(&host);
+            let mut node = self.cluster.create_node(&host);
+            let identity = create_identity(&node.bucket, &node.environment).with_files(
                 WitnessId::LogServer(settings.id.clone()),
                 self.cluster.store_location,
                 self.files.entry(host).or_default().clone(),
             );
-            let services = LogServerServices {
-                environment,
-                authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-                bucket,
-                identity: Arc::new(identity),
-                disk: journal.clone(),
-                journal_runtime: tokio::runtime::Handle::current(),
-            };
+            node.identity = Some(Arc::new(identity));
+            let start = node.start_log_server(settings, journal.clone());
             self.log_servers.push(AbortOnDropHandle::new(tokio::spawn(async {
-                let server = LogServer::start(settings, services).await.unwrap();
-                server.wait_until_vetoed().await;
+                start.await.unwrap().wait_until_vetoed().await;
             })));
         }
     }

@@ -6,16 +6,14 @@ use pagestore_commit_log::{CommitLog, LogConfig, LogHeader, LogRecovery, LogStat
 use pagestore_log_protocol::{
     MemberConnection, MemberError, MemberRequest, MemberResponse, MemberResult, ReplicaSummary,
 };
-use pagestore_log_server::{
-    LogServer, LogServerError, LogServerServices, LogServerSettings, SimulatedJournalDisk,
-};
+use pagestore_log_server::{LogServer, LogServerError, LogServerSettings, SimulatedJournalDisk};
 use pagestore_platform::{Environment, SimulatedNetwork};
-use pagestore_protocol::Authenticator;
-use pagestore_store_identity::{StoreIdentity, create_cluster};
+pub use pagestore_simulated_node::ADMIN_TOKEN;
+use pagestore_simulated_node::{SimulatedNode, create_log_server_settings};
+use pagestore_store_identity::create_cluster;
 use pagestore_types::{LogId, LogMember, envelope::StoredFormat};
-use tokio::{runtime::Handle, time::sleep};
+use tokio::time::sleep;
 
-pub const ADMIN_TOKEN: &str = "0123456789abcdef0123456789abcdef";
 pub const SYNC_LATENCY: Duration = Duration::from_millis(20);
 const HOST: &str = "log-server";
 
@@ -59,18 +57,9 @@ async fn start_server(
     store: &MemoryStore,
     disk: &Arc<SimulatedJournalDisk>,
 ) -> Result<LogServer, LogServerError> {
-    let bucket = store.connect_as(HOST);
-    let environment = Environment::simulated(network, HOST);
-    let services = LogServerServices {
-        identity: StoreIdentity::create_trusted(&bucket, &environment),
-        environment,
-        authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-        bucket,
-        disk: disk.clone(),
-        journal_runtime: Handle::current(),
-    };
-    create_cluster(&store.connect(), &services.environment).await?;
-    LogServer::start(settings.clone(), services).await
+    let node = SimulatedNode::with_host(network, store, HOST);
+    create_cluster(&store.connect(), &node.environment).await?;
+    node.start_log_server(settings.clone(), disk.clone()).await
 }
 
 impl Fixture {
@@ -82,11 +71,7 @@ impl Fixture {
         let (network, store) = (SimulatedNetwork::new(1), MemoryStore::new());
         let disk = Arc::new(SimulatedJournalDisk::default());
         disk.set_sync_latency(SYNC_LATENCY);
-        let mut settings = LogServerSettings::new(
-            HOST.parse().unwrap(),
-            HOST.parse().unwrap(),
-            format!("{HOST}:1"),
-        );
+        let mut settings = create_log_server_settings(HOST, 1);
         configure(&mut settings);
         let server = start_server(&settings, &network, &store, &disk).await.unwrap();
         let (client, member) =

@@ -3,7 +3,7 @@ use std::time::Duration;
 use axum::Router;
 use pagestore_bucket::MemoryStore;
 use pagestore_commit_log::LogRecovery;
-use pagestore_controller::{Controller, ControllerConfig, ControllerServices};
+use pagestore_controller::{Controller, ControllerConfig};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::{
     CommitRequest, Request, Response,
@@ -12,7 +12,8 @@ use pagestore_protocol::{
         ServerInfo, ServerRequest, ServerState,
     },
 };
-use pagestore_store_identity::{StoreIdentity, create_cluster};
+use pagestore_simulated_node::SimulatedNode;
+use pagestore_store_identity::create_cluster;
 use pagestore_types::{DatabaseId, ErrorCode, Lsn};
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
@@ -37,20 +38,10 @@ impl Cluster {
     }
 
     async fn start_controller(&self) -> Controller {
-        let bucket = self.store.connect();
-        let environment = Environment::simulated(&self.network, "controller");
-        let services = ControllerServices {
-            identity: StoreIdentity::create_trusted(&bucket, &environment),
-            reactors: vec![tokio::runtime::Handle::current()],
-            environment,
-            bucket,
-            catalog_bucket: self.store.connect(),
-            authenticator: create_authenticator(),
-        };
-        create_cluster(&self.store.connect(), &services.environment).await.unwrap();
+        let node = SimulatedNode::with_host(&self.network, &self.store, "controller");
+        create_cluster(&self.store.connect(), &node.environment).await.unwrap();
         let config = ControllerConfig::new("controller:1");
-        let controller =
-            pagestore_controller::start(config, services, |_| Router::new()).await.unwrap();
+        let controller = node.start_controller(config, |_| Router::new()).await.unwrap();
         controller.wait_until_active().await;
         controller
     }

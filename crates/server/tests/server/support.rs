@@ -1,6 +1,6 @@
 //! A server on an in-memory object store, and a client that sends frames without any retry.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use pagestore_bucket::MemoryStore;
@@ -12,18 +12,16 @@ use pagestore_protocol::{
     Authenticator, CommitRequest, FrameReader, FrameWriter, MAX_RESPONSE_FRAME_BYTES, ReadRequest,
     Request, RequestId, Response, control::ServerRequest,
 };
-use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
-use pagestore_store_identity::{StoreIdentity, create_cluster};
+use pagestore_server::{Server, ServerSettings};
+pub use pagestore_simulated_node::ADMIN_TOKEN;
+use pagestore_simulated_node::SimulatedNode;
+use pagestore_store_identity::create_cluster;
 use pagestore_types::{
     ApiError, Commit, DatabaseId, ErrorCode, Lsn, Operation, PageSize, RecordBatchBuilder,
     WriterEpoch, WriterEpochStart, WriterToken,
 };
-use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
-    runtime::Handle,
-};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-pub const ADMIN_TOKEN: &str = "admin-token-for-tests";
 pub const PAGE_BYTES: usize = PageSize::DEFAULT.as_usize();
 pub const EPOCH: WriterEpoch = WriterEpoch(1);
 
@@ -72,24 +70,10 @@ impl TestServer {
         let mut settings = ServerSettings::new(id, 1 << 30, 1 << 30);
         configure(&mut settings);
         create_cluster(&store.connect(), &environment).await.unwrap();
-        let bucket = store.connect_as(settings.id.as_str());
-        let services = ServerServices {
-            identity: StoreIdentity::create_trusted(&bucket, &environment),
-            listener: environment.network.listen(address).await.unwrap(),
-            environment: environment.clone(),
-            authenticator: create_authenticator(),
-            reactors: vec![Handle::current(); 2],
-            storage: StorageResources {
-                log_runtime: Handle::current(),
-                log_bucket: store.connect_as(settings.id.as_str()),
-                bucket,
-                background_bucket: store.connect_as(settings.id.as_str()),
-                disk: Arc::new(MemoryDisk::new()),
-                foreground: Handle::current().into(),
-                background: Handle::current().into(),
-            },
-        };
-        Self { server: Server::start(settings, services).await.unwrap(), environment, store }
+        let mut node = SimulatedNode::new(environment.clone(), &store, settings.id.as_str());
+        (node.reactor_count, node.has_separate_connections) = (2, true);
+        let server = node.start_server(settings, address, MemoryDisk::new()).await.unwrap();
+        Self { server, environment, store }
     }
 
     /// Shuts a server of [`Self::start`] down, and starts one with empty caches in its place.

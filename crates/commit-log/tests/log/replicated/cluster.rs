@@ -8,20 +8,15 @@ use pagestore_commit_log::{
     LogConfig, LogError, LogHeader, LogPayload, LogRecovery, ReplicationServices,
 };
 use pagestore_log_protocol::{EnsembleRequest, EnsembleSource};
-use pagestore_log_server::{LogServer, LogServerServices, LogServerSettings, SimulatedJournalDisk};
+use pagestore_log_server::{LogServer, SimulatedJournalDisk};
 use pagestore_platform::Environment;
-use pagestore_protocol::Authenticator;
-use pagestore_store_identity::StoreIdentity;
+use pagestore_simulated_node::{ADMIN_TOKEN, SimulatedNode, create_log_server_settings};
 use pagestore_types::{ApiError, DatabaseId, EnsembleMembers, Lsn, envelope::StoredFormat};
 use parking_lot::Mutex;
-use tokio::{
-    runtime::Handle,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::fixture::*;
 
-const ADMIN_TOKEN: &str = "0123456789abcdef0123456789abcdef";
 pub const SERVER_COUNT: usize = 5;
 pub const STORE_LATENCY: Duration = Duration::from_millis(30);
 /// An upper bound for an operation that does not wait for the store.
@@ -91,22 +86,9 @@ impl Cluster {
     async fn start_server(&self, index: usize) -> LogServer {
         let host = get_host(index);
         self.disks[index].set_sync_latency(Duration::from_millis(1));
-        let bucket = self.store.connect_as(&host);
-        let environment = Environment::simulated(&self.network, &host);
-        let services = LogServerServices {
-            identity: StoreIdentity::create_trusted(&bucket, &environment),
-            environment,
-            authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
-            bucket,
-            disk: self.disks[index].clone(),
-            journal_runtime: Handle::current(),
-        };
-        let settings = LogServerSettings::new(
-            host.parse().unwrap(),
-            host.parse().unwrap(),
-            format!("{host}:{}", self.port),
-        );
-        LogServer::start(settings, services).await.unwrap()
+        let node = SimulatedNode::with_host(&self.network, &self.store, &host);
+        let settings = create_log_server_settings(&host, self.port);
+        node.start_log_server(settings, self.disks[index].clone()).await.unwrap()
     }
 
     /// Cuts the power of a log server, and starts a new process on `disk`.
