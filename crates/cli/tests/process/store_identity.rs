@@ -1,10 +1,16 @@
 //! A cluster serves only from its own, current object store.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    fs,
+    path::Path,
+    process::Command,
+    sync::{Arc, Mutex},
+};
 
-use pagestore_local_cluster::{ClusterError, Node, Role};
+use pagestore_bucket::{Bucket, BucketConfig};
+use pagestore_local_cluster::{ClusterError, Node, Role, TcpProxy};
 
-use crate::support::{TestCluster, expect_failure, wait_until};
+use crate::support::{Api, TestCluster, expect_failure, wait_until};
 
 #[tokio::test]
 async fn only_cluster_init_creates_a_cluster() {
@@ -127,4 +133,62 @@ async fn a_late_veto_makes_every_running_node_wait() {
     }
     cluster.run_command("cluster accept-store").await;
     cluster.increment_counter("a", 2).await;
+}
+
+/// A load balancer that checks `/health` sends a standby no heartbeat before its takeover.
+#[tokio::test]
+async fn a_standby_without_heartbeats_takes_over_after_a_server_has_lost_its_sentinels() {
+    let proxies = Arc::new(Mutex::new(Vec::new()));
+    let cluster = TestCluster::start_with(2, |config| {
+        config.controllers.push(Default::default());
+        let proxies = proxies.clone();
+        config.link_hook = Some(Arc::new(move |link| {
+            if link.target_role != Role::Controller {
+                return Ok(link.target_address);
+            }
+            let proxy = TcpProxy::start(link.target_address.clone())?;
+            let address = proxy.address.clone();
+            proxies.lock().unwrap().push((link, proxy));
+            Ok(address)
+        }));
+    })
+    .await;
+    let (processes, secrets) = (&cluster.processes, cluster.processes.get_secrets());
+    let [controller, standby] = [0, 1].map(|index| processes.get_node(Role::Controller, index));
+    let proxies = std::mem::take(&mut *proxies.lock().unwrap());
+    let standby_links = proxies.iter().filter(|(link, _)| {
+        link.node_id.starts_with("server-") && link.target_address == standby.get_address()
+    });
+    assert_eq!(standby_links.clone().count(), 2);
+    standby.kill().await.unwrap();
+    standby_links.clone().for_each(|(_, proxy)| proxy.partition_link(true, true));
+    standby.start().await.unwrap();
+    let health = cluster.http_client.get(format!("{}/health", standby.get_url())).send().await;
+    assert_eq!(health.unwrap().status(), 503);
+    cluster.create_database("a", "server-0").await;
+    cluster.increment_counter("a", 1).await;
+
+    let url = processes.get_node(Role::ObjectServer, 0).get_url();
+    let config = BucketConfig::new(url, &secrets.access_key_id, &secrets.secret_access_key);
+    let (bucket, server) = (Bucket::connect(&config).unwrap(), processes.get_server(1));
+    server.kill().await.unwrap();
+    let other_ids = bucket.list_directories("sentinels/").await.unwrap();
+    server.start().await.unwrap();
+    wait_for_sentinel_file(server).await;
+    server.kill().await.unwrap();
+    let objects = bucket.list("sentinels/").await.unwrap();
+    let mut keys = Vec::from_iter(objects.into_iter().map(|object| object.key));
+    keys.retain(|key| !other_ids.iter().any(|id| key.contains(id)));
+    assert!(!keys.is_empty());
+    bucket.delete(&keys).await.unwrap();
+
+    server.spawn_process().unwrap();
+    controller.kill().await.unwrap();
+    standby.wait_until_healthy().await.unwrap();
+    standby_links.for_each(|(_, proxy)| proxy.heal_link(true));
+    let api = Api::new(&standby.get_url(), processes.get_admin_token());
+    assert_eq!(api.get("/health").await["status"], "ok");
+    api.assert_counter("a", 1).await;
+    server.wait_until_healthy().await.unwrap();
+    processes.wait_until_registered(server).await.unwrap();
 }

@@ -12,7 +12,7 @@ use pagestore_store_identity::{
     STATEMENT_PREFIX, SentinelFiles, WITNESS_RECORD_KEY, WitnessId, WitnessRecord,
 };
 use pagestore_types::Lsn;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{binding::copy_store, harness::*};
@@ -375,6 +375,33 @@ async fn a_file_from_a_restore_test_stops_neither_a_running_cluster_nor_its_stan
 
     deployment.start_servers([1]).await;
     deployment.cluster.crash_controller(CONTROLLER);
+    deployment.cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+    counter.verify().await;
+}
+
+/// A load balancer that checks `/health` sends a standby no heartbeat before its takeover.
+#[tokio::test(start_paused = true)]
+async fn lost_sentinels_of_a_server_do_not_delay_a_standby_without_heartbeats() {
+    let (mut deployment, mut counter) = Deployment::start(1, 0).await;
+    let (network, store) = (deployment.cluster.network.clone(), deployment.cluster.store.clone());
+    (0..2).for_each(|index| network.partition_hosts(get_server_id(index).as_str(), STANDBY));
+    deployment.cluster.start_controller(STANDBY).await;
+    sleep(SETTLING_TIME).await;
+    let other_ids = deployment.cluster.bucket.list_directories("sentinels/").await.unwrap();
+    deployment.start_servers([1]).await;
+    deployment.kill_server(1).await;
+    let mut keys = store.list_keys("sentinels/");
+    keys.retain(|key| !other_ids.iter().any(|id| key.contains(id)));
+    assert!(!keys.is_empty());
+    keys.iter().for_each(|key| store.remove_object(key));
+
+    deployment.cluster.crash_controller(CONTROLLER);
+    let deadline = Instant::now() + Duration::from_secs(40);
+    deployment.start_servers([1]).await;
+    let takeover = deployment.cluster.get_controller(STANDBY).wait_until_active();
+    timeout_at(deadline, takeover).await.unwrap();
+    network.heal_all();
+    counter.verify().await;
     deployment.cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
     counter.verify().await;
 }
