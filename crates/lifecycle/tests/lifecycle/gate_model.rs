@@ -2,7 +2,7 @@
 //! against loom's mutex.
 
 #[expect(dead_code, reason = "the model uses part of the gate")]
-#[path = "../src/gate.rs"]
+#[path = "../../src/gate.rs"]
 mod gate;
 
 mod sync {

@@ -1,9 +1,8 @@
 //! Authentication, limits and invalid requests.
 
-mod support;
-
 use std::time::Duration;
 
+use crate::support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content, wait_until};
 use bytesize::ByteSize;
 use pagestore_bucket::{Bucket, BucketConfig, BucketError, RetryPolicy};
 use pagestore_object_server::{AdminClient, AdminError};
@@ -12,7 +11,6 @@ use pagestore_store_identity::{
     VerificationError, create_cluster, create_cluster_at_level, restore_markers,
 };
 use pagestore_types::envelope::FormatLevel;
-use support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content, wait_until};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,

@@ -1,7 +1,5 @@
 //! An object server on a temporary directory.
 
-#![allow(dead_code, reason = "each test binary uses a subset")]
-
 pub mod gateway;
 pub mod node;
 

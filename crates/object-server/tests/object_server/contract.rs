@@ -4,8 +4,7 @@
 //! `PAGESTORE_TEST_S3_ACCESS_KEY_ID` and `PAGESTORE_TEST_S3_SECRET_ACCESS_KEY`, create the bucket
 //! `pagestore`, and pass `--ignored`.
 
-mod support;
-
+use crate::support::{TestServer, expect_written, generate_content};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use pagestore_bucket::{
@@ -13,7 +12,6 @@ use pagestore_bucket::{
 };
 use pagestore_platform::Environment;
 use pagestore_store_identity::create_cluster;
-use support::{TestServer, expect_written, generate_content};
 
 /// Runs each check with a bucket and a key prefix that no other check uses.
 macro_rules! define_contract_tests {

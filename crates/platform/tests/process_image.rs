@@ -1,4 +1,6 @@
 //! Replaces the image of a child process whose other threads write to closed pipes.
+//!
+//! This test has its own binary, because each child process runs the whole binary again.
 
 use std::{env, io::Write, path::Path, process::Command, sync::mpsc, thread};
 

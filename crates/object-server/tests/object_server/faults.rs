@@ -1,16 +1,12 @@
 //! Fault injection, and how the S3 backend of `Bucket` handles each fault.
 
-mod data_loss;
-mod gateways;
-mod support;
-
 use std::time::Duration;
 
+use crate::support::{TestServer, expect_written, generate_content, wait_until};
 use pagestore_bucket::{BucketError, RetryPolicy};
 use pagestore_object_server::{
     AdminError, FaultAction, FaultRule, Faults, OperationKind, RequestLogEntry,
 };
-use support::{TestServer, expect_written, generate_content, wait_until};
 
 fn create_faults(action: FaultAction, probability: f64) -> Faults {
     Faults { rules: vec![FaultRule::new(action, probability)], stall_ms: 20, ..Faults::default() }

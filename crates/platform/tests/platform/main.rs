@@ -1,0 +1,5 @@
+//! Tests of the disk, the executor and the network.
+
+mod disk;
+mod executor;
+mod network;

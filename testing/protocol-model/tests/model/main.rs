@@ -1,0 +1,4 @@
+//! Exhaustive checks of the protocol models.
+
+mod check;
+mod replication;
