@@ -1,4 +1,4 @@
-//! A loopback TCP proxy that can partition either direction of a link, and filter its requests.
+//! A loopback TCP proxy that can partition either direction of a link, and filter its bytes.
 //!
 //! A partition holds bytes back, as TCP does while packets are lost. When it heals they arrive
 //! late, even if their sender has closed the connection, unless the connections are reset.
@@ -31,12 +31,13 @@ struct LinkState {
 /// One direction of a proxied connection.
 pub struct ProxyStream<'a> {
     pub reader: ReadHalf<'a>,
+    /// Whether the receiver is the proxy's target.
+    pub carries_requests: bool,
     writer: WriteHalf<'a>,
     state: watch::Receiver<LinkState>,
-    is_blocked: fn(&LinkState) -> bool,
 }
 
-type RequestForwarder = dyn Fn(ProxyStream<'_>) -> BoxFuture<'_, io::Result<()>> + Send + Sync;
+type Forwarder = dyn Fn(ProxyStream<'_>) -> BoxFuture<'_, io::Result<()>> + Send + Sync;
 
 /// Runs on the current tokio runtime. Dropping it closes its connections.
 pub struct TcpProxy {
@@ -50,15 +51,15 @@ impl TcpProxy {
         Self::start_with_forwarder(target_address, |stream| Box::pin(stream.forward_bytes()))
     }
 
-    /// Calls `forward_requests` for each connection. If it fails, the connection closes.
+    /// Calls `forward_stream` for each direction of each connection. If it fails, the connection closes.
     pub fn start_with_forwarder(
         target_address: String,
-        forward_requests: impl Fn(ProxyStream<'_>) -> BoxFuture<'_, io::Result<()>>
+        forward_stream: impl Fn(ProxyStream<'_>) -> BoxFuture<'_, io::Result<()>>
         + Send
         + Sync
         + 'static,
     ) -> io::Result<Self> {
-        let forward_requests = Arc::new(forward_requests);
+        let forward_stream = Arc::new(forward_stream);
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?.to_string();
@@ -71,7 +72,7 @@ impl TcpProxy {
                         stream,
                         target_address.clone(),
                         receiver.clone(),
-                        forward_requests.clone(),
+                        forward_stream.clone(),
                     ));
                 }
             }
@@ -97,7 +98,7 @@ async fn forward_connection(
     mut source: TcpStream,
     target_address: String,
     mut state: watch::Receiver<LinkState>,
-    forward_requests: Arc<RequestForwarder>,
+    forward_stream: Arc<Forwarder>,
 ) -> io::Result<()> {
     let reset_count = state.borrow().reset_count;
     let mut target = TcpStream::connect(target_address).await?;
@@ -105,16 +106,11 @@ async fn forward_connection(
     target.set_nodelay(true)?;
     let (source_reader, source_writer) = source.split();
     let (target_reader, target_writer) = target.split();
-    let create_stream = |reader, writer, is_blocked| ProxyStream {
-        reader,
-        writer,
-        state: state.clone(),
-        is_blocked,
+    let forward = |reader, writer, carries_requests| {
+        forward_stream(ProxyStream { reader, carries_requests, writer, state: state.clone() })
     };
-    let requests =
-        forward_requests(create_stream(source_reader, target_writer, |link| link.blocks_requests));
-    let responses =
-        create_stream(target_reader, source_writer, |link| link.blocks_responses).forward_bytes();
+    let requests = forward(source_reader, target_writer, true);
+    let responses = forward(target_reader, source_writer, false);
     tokio::select! {
         biased;
         _ = state.wait_for(|state| state.reset_count != reset_count) => Ok(()),
@@ -136,11 +132,15 @@ impl ProxyStream<'_> {
     }
 
     async fn wait_until_unblocked(&mut self) -> io::Result<()> {
-        let result = self.state.wait_for(|state| !(self.is_blocked)(state)).await;
-        result.map(drop).map_err(io::Error::other)
+        let wait = self.state.wait_for(|state| match self.carries_requests {
+            true => !state.blocks_requests,
+            false => !state.blocks_responses,
+        });
+        wait.await.map(drop).map_err(io::Error::other)
     }
 
-    async fn forward_bytes(mut self) -> io::Result<()> {
+    /// Forwards all bytes unchanged.
+    pub async fn forward_bytes(mut self) -> io::Result<()> {
         let mut buffer = vec![0; 32 << 10];
         loop {
             let result = self.reader.read(&mut buffer).await;

@@ -80,6 +80,9 @@ impl Proxy {
     }
 
     async fn forward_requests(self: Arc<Self>, mut stream: ProxyStream<'_>) -> io::Result<()> {
+        if !stream.carries_requests {
+            return stream.forward_bytes().await;
+        }
         let mut preamble = [0; 4];
         stream.reader.read_exact(&mut preamble).await?;
         stream.write_bytes(&preamble).await?;

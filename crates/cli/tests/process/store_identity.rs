@@ -1,14 +1,15 @@
 //! A cluster serves only from its own, current object store.
 
 use std::{
-    fs,
+    fs, io,
     path::Path,
     process::Command,
     sync::{Arc, Mutex},
 };
 
 use pagestore_bucket::{Bucket, BucketConfig};
-use pagestore_local_cluster::{ClusterError, Node, Role, TcpProxy};
+use pagestore_local_cluster::{ClusterError, Node, ProxyStream, Role, TcpProxy};
+use tokio::io::AsyncReadExt;
 
 use crate::support::{Api, TestCluster, expect_failure, wait_until};
 
@@ -135,6 +136,19 @@ async fn a_late_veto_makes_every_running_node_wait() {
     cluster.increment_counter("a", 2).await;
 }
 
+/// Renames a response header, so that nodes keep sentinels, as they do on a third-party store.
+async fn hide_write_sequence(mut stream: ProxyStream<'_>) -> io::Result<()> {
+    let (name, mut buffer) = (b"x-pagestore-write-sequence", Vec::with_capacity(1 << 16));
+    while !stream.carries_requests && stream.reader.read_buf(&mut buffer).await? > 0 {
+        if let Some(offset) = buffer.windows(name.len()).position(|bytes| bytes == name) {
+            buffer[offset] = b'y';
+        }
+        stream.write_bytes(&buffer).await?;
+        buffer.clear();
+    }
+    stream.forward_bytes().await
+}
+
 /// A load balancer that checks `/health` sends a standby no heartbeat before its takeover.
 #[tokio::test]
 async fn a_standby_without_heartbeats_takes_over_after_a_server_has_lost_its_sentinels() {
@@ -143,10 +157,13 @@ async fn a_standby_without_heartbeats_takes_over_after_a_server_has_lost_its_sen
         config.controllers.push(Default::default());
         let proxies = proxies.clone();
         config.link_hook = Some(Arc::new(move |link| {
-            if link.target_role != Role::Controller {
-                return Ok(link.target_address);
-            }
-            let proxy = TcpProxy::start(link.target_address.clone())?;
+            let target_address = link.target_address.clone();
+            let proxy = match link.target_role {
+                Role::ObjectServer => TcpProxy::start_with_forwarder(target_address, |stream| {
+                    Box::pin(hide_write_sequence(stream))
+                }),
+                _ => TcpProxy::start(target_address),
+            }?;
             let address = proxy.address.clone();
             proxies.lock().unwrap().push((link, proxy));
             Ok(address)
