@@ -1,4 +1,4 @@
-# A refusal prevents the takeover by a standby behind a load balancer (open)
+# A refusal prevents the takeover by a standby behind a load balancer
 
 - **Found by** a model that tested [the confirmation of a standby](refusal-prevents-takeover.md). It is a regression from [the controller's poll of refusals](controller-stays-on-refused-copy.md): 0.2.0 takes over.
 - **Symptom:** a node with a sentinel file from another copy refuses a third-party store, in a cluster that has never stopped. The active controller fails, and the standby is not active 40 s later.
@@ -7,4 +7,4 @@
   would also be in an older copy, so the standby would have to see a renewal. That changes a stored format or the protocol.
 - **Rejected, without an attempt:** a confirmation period for controllers, as page servers have. A controller that waited alone on an older copy would confirm it, and pass that on to an empty server.
   That would replace an outage by lost commits.
-- **Test:** the scenario `standby_behind_load_balancer` is expected to fail. It passes if the servers have both URLs.
+- **Fixed** by the [witness rule](../../docs/internals/store-identity.md). The test is `a_standby_without_heartbeats_takes_over_after_a_server_has_lost_its_sentinels`.
