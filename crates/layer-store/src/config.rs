@@ -38,7 +38,7 @@ pub struct StorageConfig {
     /// A commit is flushed after half to all of this time, at the latest.
     pub max_unflushed_age: Duration,
     pub compaction: CompactionPolicy,
-    /// Zero disables background compaction; `Attachment::compact` still works.
+    /// Zero disables background compaction; `Maintenance::compact` still works.
     pub max_concurrent_compactions: usize,
     /// Compresses the chunks of layer files with LZ4, which saves storage and disk traffic.
     pub is_compression_enabled: bool,

@@ -160,15 +160,17 @@ async fn execute_request(
         ServerRequest::Delete => encode_result(engine.delete(database_id).await),
         ServerRequest::Purge => encode_result(engine.purge(database_id).await),
         ServerRequest::PrepareMove => encode_result(engine.prepare_move(database_id).await),
-        ServerRequest::CreateBranch { branch_id, version, server } => {
-            encode_result(get_attachment().await?.create_branch(branch_id, version, server).await)
-        }
+        ServerRequest::CreateBranch { branch_id, version, server } => encode_result(
+            get_attachment().await?.branches.create_branch(branch_id, version, server).await,
+        ),
         ServerRequest::RaiseNameVersion { name_version } => {
-            encode_result(get_attachment().await?.raise_name_version(name_version).await)
+            encode_result(get_attachment().await?.settings.raise_name_version(name_version).await)
         }
-        ServerRequest::Flush => encode_result(get_attachment().await?.flush().await),
-        ServerRequest::Compact => encode_result(get_attachment().await?.compact().await),
-        ServerRequest::Evict => encode_result(get_attachment().await?.evict().await),
+        ServerRequest::Flush => encode_result(get_attachment().await?.flusher.flush().await),
+        ServerRequest::Compact => {
+            encode_result(get_attachment().await?.maintenance.compact().await)
+        }
+        ServerRequest::Evict => encode_result(get_attachment().await?.maintenance.evict().await),
         ServerRequest::SetRetention { retention_s }
         | ServerRequest::SetRetentionIf { retention_s, .. } => {
             let condition = match request {
@@ -182,7 +184,7 @@ async fn execute_request(
                         .map_or(Ok(()), |it| it.check_change(current_s, version, retention_s))?;
                     fence.record_change(Setting::Retention(database_id))
                 };
-                encode_result(attachment.set_retention_if(retention_s, check).await)
+                encode_result(attachment.retention.set_retention_if(retention_s, check).await)
             };
             sequencer.run_change(attachment.get_generation().0, header, change).await
         }
@@ -190,12 +192,12 @@ async fn execute_request(
             update.validate_values()?;
             let attachment = &get_attachment().await?;
             let change = |fence: Fence| async move {
-                let result = attachment.change_settings(move |settings| {
+                let result = attachment.settings.change_settings(move |settings| {
                     if fence.record_change(Setting::Limits(database_id)).is_ok() {
                         update.apply_to(&mut settings.limits);
                     }
                 });
-                encode_result(result.await.map(|()| attachment.get_limits()))
+                encode_result(result.await.map(|()| attachment.limits.get_limits()))
             };
             sequencer.run_change(attachment.get_generation().0, header, change).await
         }
@@ -215,18 +217,18 @@ async fn execute_request(
                 )));
             }
             let attachment = get_attachment().await?;
-            let result = attachment.raise_token_generation(token_generation).await;
+            let result = attachment.revocations.raise_token_generation(token_generation).await;
             // It cancels the waiting requests, whose permits the next step waits for.
             server.token_revocations.send_replace(());
             result?;
-            attachment.finish_revocation(token_generation).await?;
+            attachment.revocations.finish_revocation(token_generation).await?;
             server.reservations.end_revoked_reservation(database_id, token_generation);
             attachment.wait_for_earlier_read_periods().await;
             encode_result(Ok(()))
         }
         ServerRequest::AnnounceRewind { .. } => encode_result(get_attachment().await.map(drop)),
         ServerRequest::FindVersion { query } => {
-            let version = get_attachment().await?.find_version(query).await?;
+            let version = get_attachment().await?.versions.find_version(query).await?;
             encode_result(principal.authorize_lsn(version.lsn).map(|()| version))
         }
         ServerRequest::ReadChanges { after_lsn, after_epoch, timeout_ms, may_lag } => {
@@ -238,7 +240,7 @@ async fn execute_request(
                 hidden_lsn: principal.get_oldest_lsn(),
             };
             let attachment = get_attachment().await?;
-            let changes = attachment.read_changes(query).await?;
+            let changes = attachment.versions.read_changes(query).await?;
             if may_lag {
                 // The log has not confirmed this reply, and the lease may have expired during its wait.
                 server.lease.check_lease(Instant::now())?;
@@ -254,7 +256,7 @@ async fn execute_request(
         ServerRequest::OpenWriter { token, expected_epoch, expected_lsn } => {
             let condition = WriterCondition { expected_epoch, expected_lsn };
             let (attachment, _permit) = get_writable_attachment().await?;
-            let (epoch, durable_lsn) = attachment.open_writer_if(token, condition).await?;
+            let (epoch, durable_lsn) = attachment.writer.open_writer_if(token, condition).await?;
             Ok(Response::encode_json(&WriterState { epoch, durable_lsn }))
         }
         ServerRequest::HoldVersion { hold_id, lsn, duration_s } => {
@@ -275,7 +277,10 @@ async fn execute_request(
                 for _ in 0..MAX_HOLD_ATTEMPT_COUNT {
                     let (fence, start_time) = (fence.clone(), Instant::now());
                     let check = move || fence.record_change(Setting::Hold(database_id, hold_id));
-                    attachment.hold_version_if(hold_id, lsn, stored_duration, token, check).await?;
+                    attachment
+                        .retention
+                        .hold_version_if(hold_id, lsn, stored_duration, token, check)
+                        .await?;
                     let update_duration = start_time.elapsed();
                     if duration.is_zero() || update_duration + duration / 2 <= stored_duration {
                         return encode_result(Ok(()));
@@ -290,7 +295,7 @@ async fn execute_request(
         }
         ServerRequest::ExpireVersions { lsn } => {
             let attachment = &get_attachment().await?;
-            let change = |_| attachment.expire_versions(lsn).map(encode_result);
+            let change = |_| attachment.retention.expire_versions(lsn).map(encode_result);
             sequencer.run_change(attachment.get_generation().0, header, change).await
         }
         ServerRequest::BeginStream {
@@ -308,6 +313,7 @@ async fn execute_request(
             }
             let generation = principal.get_grant().map(|grant| grant.token_generation);
             let state = attachment
+                .streams
                 .begin_stream_with_digest(
                     stream_id,
                     epoch,
@@ -321,14 +327,16 @@ async fn execute_request(
         }
         ServerRequest::FinishStream { stream_id, part_count } => {
             let (attachment, _permit) = get_writable_attachment().await?;
-            let state = attachment.finish_stream(stream_id, part_count).await?;
-            let merge_queue_progress = attachment.get_merge_queue_progress(stream_id);
+            let state = attachment.streams.finish_stream(stream_id, part_count).await?;
+            let merge_queue_progress = attachment.streams.get_merge_queue_progress(stream_id);
             encode_result(Ok(StreamProgress { state, merge_queue_progress }))
         }
         ServerRequest::ListWrittenPages { first_page, lsn } => {
             principal.authorize_lsn(lsn)?;
             let (attachment, hidden_lsn) = (get_attachment().await?, principal.get_oldest_lsn());
-            encode_result(attachment.list_readable_pages(first_page, lsn, hidden_lsn).await)
+            encode_result(
+                attachment.listings.list_readable_pages(first_page, lsn, hidden_lsn).await,
+            )
         }
         ServerRequest::ReserveCommit(request) => {
             let (attachment, _permit) = get_writable_attachment().await?;
@@ -355,7 +363,7 @@ async fn execute_request(
         }
         ServerRequest::Describe { may_lag: false } => {
             let attachment = get_attachment().await?;
-            attachment.get_status().await?;
+            attachment.versions.get_status().await?;
             Ok(describe_database(&server, &attachment))
         }
         ServerRequest::Describe { may_lag: true } => {
@@ -386,7 +394,7 @@ async fn refuse_sqlite_header_change(
     if is_unchanged || changes.page_count == 0 {
         return Ok(());
     }
-    match attachment.inspect_page(0, changes.lsn).await {
+    match attachment.view.inspect_page(0, changes.lsn).await {
         Ok(page) if page.starts_with(b"SQLite format 3\0") => Err(ApiError::invalid_argument(
             "read_changes of a SQLite database needs after_epoch, which may be null; the SQLite \
              extension of release 0.1.0 omits it and is not supported, so upgrade it",
@@ -430,5 +438,8 @@ fn encode_with_name_version(
     attachment: &Attachment,
     result: impl Serialize,
 ) -> Result<Response, ApiError> {
-    encode_result(Ok(WithNameVersion { result, name_version: attachment.get_name_version() }))
+    encode_result(Ok(WithNameVersion {
+        result,
+        name_version: attachment.settings.get_name_version(),
+    }))
 }

@@ -13,7 +13,7 @@ pub(crate) fn check_revocation(
     principal: &Principal,
     attachment: &Attachment,
 ) -> Result<(), ApiError> {
-    principal.check_revocation(|| attachment.get_settings().token_generation)
+    principal.check_revocation(|| attachment.settings.get_settings().token_generation)
 }
 
 /// Shortens `duration` to the time for which the token of `principal` remains valid.
@@ -47,5 +47,5 @@ pub(crate) fn acquire_token_permit(
 ) -> Result<Option<TokenPermit>, ApiError> {
     let Principal::Database(grant) = principal else { return Ok(None) };
     principal.authorize(Permission::Authenticated, environment)?;
-    attachment.acquire_token_permit(grant.token_generation).map(Some)
+    attachment.revocations.acquire_token_permit(grant.token_generation).map(Some)
 }

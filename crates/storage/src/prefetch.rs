@@ -75,7 +75,7 @@ impl Attachment {
     /// Flushes if the final flush of a move would be large, and returns the hot set.
     pub async fn prepare_move(self: &Arc<Self>) -> Result<HotSet> {
         if self.has_large_final_flush() {
-            self.flush().await?;
+            self.flusher.flush().await?;
         }
         let map = self.view.load_map()?;
         let min_access_s = self.store.get_clock_s().saturating_sub(HOT_PERIOD_S);

@@ -33,10 +33,10 @@ impl AttachmentCache {
             self.entries.clear();
         }
         let attachment = match self.entries.entry(database_id) {
-            Entry::Occupied(entry) if entry.get().is_readable() => entry.into_mut(),
+            Entry::Occupied(entry) if entry.get().view.is_readable() => entry.into_mut(),
             entry => {
                 let attachment =
-                    engine.get_attachment(database_id).filter(|it| it.is_readable())?;
+                    engine.get_attachment(database_id).filter(|it| it.view.is_readable())?;
                 entry.insert_entry(attachment).into_mut()
             }
         };

@@ -83,7 +83,8 @@ impl Connection {
                 self.respond_later(request_id, batch.0.len(), async move {
                     let attachment =
                         server.wait_for_attachment(principal, database_id, ATTACH_TIMEOUT).await?;
-                    let state = attachment.add_stream_part(stream_id, part_index, batch).await?;
+                    let state =
+                        attachment.streams.add_stream_part(stream_id, part_index, batch).await?;
                     Ok(Response::encode_json(&state))
                 })?;
             }
@@ -175,7 +176,7 @@ async fn get_status(
     database_id: DatabaseId,
 ) -> Result<Response, ApiError> {
     let attachment = server.wait_for_attachment(principal, database_id, ATTACH_TIMEOUT).await?;
-    let mut status = attachment.get_status().await?;
+    let mut status = attachment.versions.get_status().await?;
     status.oldest_lsn = status.oldest_lsn.max(principal.get_oldest_lsn());
     Ok(Response::encode_json(&status))
 }

@@ -180,13 +180,16 @@ impl Connection {
         match (attachment.filter(|it| it.is_active()), operation) {
             (Some(attachment), WriteOperation::Commit { epoch, commit, .. })
                 if header.record_bytes <= MAX_INLINE_COMMIT_BYTES
-                    && attachment.compute_ingest_delay().is_none()
-                    && attachment.has_ingest_capacity(commit.get_byte_count() as u64) =>
+                    && attachment.backpressure.compute_ingest_delay().is_none()
+                    && attachment
+                        .backpressure
+                        .has_ingest_capacity(commit.get_byte_count() as u64) =>
             {
                 let permit =
                     acquire_token_permit(&self.principal, &self.server.environment, attachment);
-                let result = permit
-                    .and_then(|permit| Ok((attachment.submit_commit(epoch, commit)?, permit)));
+                let result = permit.and_then(|permit| {
+                    Ok((attachment.writer.submit_commit(epoch, commit)?, permit))
+                });
                 self.finish_admission(header, Admission::Submitted(result));
                 None
             }
@@ -302,21 +305,24 @@ async fn wait_for_admission(
                 Ok(permit) => permit,
                 Err(error) => return Admission::AttachFailed(error),
             };
-            let result = attachment.open_writer(token).await;
+            let result = attachment.writer.open_writer(token).await;
             Admission::WriterOpened(
                 result.map(|(epoch, durable_lsn)| WriterState { epoch, durable_lsn }),
             )
         }
         WriteOperation::Commit { epoch, commit, reservations } => {
             // Any other commit is a resend or a conflict, which adds nothing to the log.
-            if commit.previous_lsn == attachment.get_admitted_lsn() {
+            if commit.previous_lsn == attachment.writer.get_admitted_lsn() {
                 let timeout = server.settings.backpressure_timeout;
                 let deadline = (Instant::now() + timeout)
                     .min(header.arrival_time + MAX_BACKPRESSURE_TIMEOUT_COUNT * timeout);
                 // After the deadline the engine refuses the commit and gives the reason.
                 let _ = timeout_at(deadline, async {
-                    attachment.wait_for_ingest_rate().await;
-                    attachment.wait_for_ingest_capacity(commit.get_byte_count() as u64).await;
+                    attachment.backpressure.wait_for_ingest_rate().await;
+                    attachment
+                        .backpressure
+                        .wait_for_ingest_capacity(commit.get_byte_count() as u64)
+                        .await;
                 })
                 .await;
             }
@@ -327,7 +333,7 @@ async fn wait_for_admission(
             let submit = move || {
                 // The engine charges the commit from here on.
                 drop(reservations);
-                attachment.submit_commit(epoch, commit).map(|ticket| (ticket, permit))
+                attachment.writer.submit_commit(epoch, commit).map(|ticket| (ticket, permit))
             };
             if header.record_bytes <= MAX_INLINE_COMMIT_BYTES {
                 return Admission::Submitted(submit());

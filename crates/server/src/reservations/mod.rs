@@ -201,19 +201,19 @@ impl Reservations {
             None => None,
         };
         if is_holder {
-            let admitted_lsn = attachment.get_admitted_lsn();
+            let admitted_lsn = attachment.writer.get_admitted_lsn();
             let max_wait = get_wait_timeout(u32::MAX);
-            attachment.wait_for_lsn(&[], admitted_lsn, None, max_wait).await?;
+            attachment.view.wait_for_lsn(&[], admitted_lsn, None, max_wait).await?;
         }
         let query = ChangeQuery {
-            after_lsn: transaction.map_or(attachment.get_durable_lsn(), |_| previous_lsn),
+            after_lsn: transaction.map_or(attachment.view.get_durable_lsn(), |_| previous_lsn),
             after_epoch: transaction.and_then(|transaction| transaction.previous_epoch),
             max_wait: Duration::ZERO,
             // Opening an epoch has confirmed the ownership.
             may_lag: opened_epoch.is_some(),
             hidden_lsn: principal.get_oldest_lsn(),
         };
-        let changes = attachment.read_changes(query).await?;
+        let changes = attachment.versions.read_changes(query).await?;
         let is_granted = is_holder && request.accepts_lsn(changes.lsn);
         if is_granted {
             *reserved_lsn.lock() = changes.lsn;
@@ -233,10 +233,12 @@ impl Reservations {
         else {
             return Ok(None);
         };
-        let Some(epoch) = attachment.find_writer_epoch(writer_token) else { return Ok(None) };
+        let Some(epoch) = attachment.writer.find_writer_epoch(writer_token) else {
+            return Ok(None);
+        };
         // With a repeated token, this only waits until the epoch is durable.
         let condition = WriterCondition { expected_epoch: Some(epoch), expected_lsn: None };
-        attachment.open_writer_if(writer_token, condition).await?;
+        attachment.writer.open_writer_if(writer_token, condition).await?;
         let query = ChangeQuery {
             after_lsn: request.previous_lsn,
             after_epoch: previous_epoch,
@@ -244,7 +246,7 @@ impl Reservations {
             may_lag: true,
             hidden_lsn: Lsn::ZERO,
         };
-        let changes = attachment.read_changes(query).await?;
+        let changes = attachment.versions.read_changes(query).await?;
         if changes.writer_epoch != epoch {
             return Err(ApiError::writer_fenced(format!(
                 "the request has opened epoch {epoch}, which a later one has ended"
@@ -282,7 +284,7 @@ impl Reservations {
                 let message = format!("{MAX_WAITER_COUNT} writers are waiting for the reservation");
                 return Err(ApiError::throttled(message));
             }
-            queue.expire_holder(attachment.get_start_time(), attachment.get_admitted_lsn());
+            queue.expire_holder(attachment.get_start_time(), attachment.writer.get_admitted_lsn());
             queue.waiters.push_back(Waiter {
                 holder_id: request.holder_id,
                 writer_id: request.transaction.map(|start| start.writer_token.get_writer_id()),
@@ -295,7 +297,7 @@ impl Reservations {
         loop {
             let (is_holder, position, holder) =
                 self.update_open_queue(database_id, |queue| {
-                    let admitted_lsn = attachment.get_admitted_lsn();
+                    let admitted_lsn = attachment.writer.get_admitted_lsn();
                     queue.expire_holder(attachment.get_start_time(), admitted_lsn);
                     if self.is_closing.load(Relaxed)
                         && queue
@@ -331,7 +333,7 @@ impl Reservations {
                 .map(|start| start.writer_token);
             pending_epoch = tokio::select! {
                 biased;
-                result = attachment.wait_for_admission(reserved_lsn, token), if holder.is_some() => result?,
+                result = attachment.writer.wait_for_admission(reserved_lsn, token), if holder.is_some() => result?,
                 () = signal.notified() => None,
                 () = self.wait_for_key_removal(holder) => None,
                 () = sleep_until(expiration_time) => None,
@@ -347,7 +349,7 @@ impl Reservations {
             database_ids.retain(|&id| {
                 engine.get_attachment(id).filter(|it| it.is_active()).is_some_and(|attachment| {
                     self.update_queue(id, |queue| {
-                        let admitted_lsn = attachment.get_admitted_lsn();
+                        let admitted_lsn = attachment.writer.get_admitted_lsn();
                         queue.expire_holder(attachment.get_start_time(), admitted_lsn);
                         queue.get_holder(admitted_lsn).is_some()
                     })
@@ -370,8 +372,9 @@ impl Reservations {
         has_read_period: bool,
     ) -> Result<(), ApiError> {
         let attachment = engine.get_attachment(database_id);
-        let (attach_time, admitted_lsn) = attachment
-            .map_or((Instant::now(), Lsn::ZERO), |it| (it.get_start_time(), it.get_admitted_lsn()));
+        let (attach_time, admitted_lsn) = attachment.map_or((Instant::now(), Lsn::ZERO), |it| {
+            (it.get_start_time(), it.writer.get_admitted_lsn())
+        });
         let (start_time, holder) = self.update_queue(database_id, |queue| {
             queue.expire_holder(attach_time, admitted_lsn);
             queue.release_count += 1;
@@ -463,7 +466,7 @@ fn check_duration(duration_ms: u32) -> Result<Duration, ApiError> {
 }
 
 fn needs_epoch(attachment: &Attachment, transaction: &TransactionStart) -> bool {
-    transaction.owned_epoch != Some(attachment.get_admitted_epoch())
+    transaction.owned_epoch != Some(attachment.writer.get_admitted_epoch())
 }
 
 /// Opens an epoch for the new holder, unless it has the current one. That saves it a round trip,
@@ -478,7 +481,7 @@ async fn open_epoch(
     }
     let expected_lsn = (!transaction.accepts_later_lsn).then_some(previous_lsn);
     let condition = WriterCondition { expected_epoch: None, expected_lsn };
-    match attachment.open_writer_if(transaction.writer_token, condition).await {
+    match attachment.writer.open_writer_if(transaction.writer_token, condition).await {
         Ok((epoch, _)) => Ok(Some(epoch)),
         // The log has moved on, or the token's epoch has ended since an earlier attempt.
         Err(error) if matches!(error.code, ErrorCode::LsnConflict | ErrorCode::WriterFenced) => {

@@ -388,7 +388,7 @@ async fn copy_records_in_a_memory_layer_are_replayed_in_slices() {
     assert_eq!(client.call(Request::Commit(request)).await, create_acknowledgement(1));
 
     let attachment = node.server.get_engine().get_attachment(id).unwrap();
-    assert_eq!(attachment.try_read_page(0, Lsn(1)), Ok(None));
+    assert_eq!(attachment.view.try_read_page(0, Lsn(1)), Ok(None));
     // The concurrent replays continue from each other's images.
     let response = client.call(create_read(id, 1, [0; 8])).await.unwrap();
     let Response::Pages(pages) = response else { panic!("expected Pages") };

@@ -99,7 +99,7 @@ impl Attachment {
     /// Is called after the shutdown, with the result of [`Self::has_unexpired_branch_point`] before it.
     pub(crate) fn defer_maintenance(&self, had_branch_point: bool) -> Option<DeferredMaintenance> {
         let (now, sweep_delay) = (Instant::now(), self.store.config.orphan_sweep_delay);
-        let has_refused_commit = self.get_admitted_lsn() > self.view.get_durable_lsn();
+        let has_refused_commit = self.writer.get_admitted_lsn() > self.view.get_durable_lsn();
         let objects = self.store.objects.lock();
         let is_interrupted = has_refused_commit
             || !objects.live_ids.is_empty()

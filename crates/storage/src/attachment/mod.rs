@@ -8,7 +8,6 @@
 //!   always through the gate.
 //! - The view refuses requests before [`Attachment::is_active`] returns `false`.
 
-mod delegation;
 mod diagnostics;
 mod idleness;
 mod shutdown;

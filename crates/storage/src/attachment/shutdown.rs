@@ -308,7 +308,7 @@ impl Attachment {
     ) -> Result<()> {
         let store = &self.store;
         store.reach_failpoint("shutdown.before_final_flush").await?;
-        let has_refused_commit = self.get_admitted_lsn() > frozen.commit.lsn;
+        let has_refused_commit = self.writer.get_admitted_lsn() > frozen.commit.lsn;
         let mut may_have_orphans =
             store.may_leave_objects(map.iter_files().len()) || has_refused_commit;
         let mut current = self.manifest.peek_committed().stored.clone();

@@ -358,7 +358,7 @@ impl StorageEngine {
 
     async fn explain_shutdown(&self, attachment: &Attachment) -> ApiError {
         let database_id = attachment.get_id();
-        let max_wait = if attachment.is_readable() { READ_PERIOD_WAIT } else { HANDOVER_WAIT };
+        let max_wait = if attachment.view.is_readable() { READ_PERIOD_WAIT } else { HANDOVER_WAIT };
         match timeout(max_wait, attachment.wait_for_handover()).await {
             Ok(Ok(ShutdownMode::Delete)) => create_not_found_error(database_id),
             Ok(Ok(ShutdownMode::Release { successor, .. })) => {

@@ -39,7 +39,7 @@ async fn write_sparse_pages(write_count: u64) -> (u64, usize) {
         });
         database.commit(reference::Commit { lsn, page_count, records: records.collect() }).await;
     }
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     database.verify(&[0, 1, page_count - 1]).await;
     let layers = database.attachment.describe().layers;
     (
@@ -64,8 +64,8 @@ async fn reads_of_other_pages_do_not_load_the_shrinks() {
     database.commit_additions(4).await;
     let mut last_ticket = None;
     for lsn in 2..=800_001 {
-        if !database.attachment.has_ingest_capacity(0) {
-            database.attachment.wait_for_ingest_capacity(0).await;
+        if !database.attachment.backpressure.has_ingest_capacity(0) {
+            database.attachment.backpressure.wait_for_ingest_capacity(0).await;
         }
         let commit = Commit {
             previous_lsn: Lsn(lsn - 1),
@@ -73,12 +73,13 @@ async fn reads_of_other_pages_do_not_load_the_shrinks() {
             page_count: 6 - lsn % 2,
             batches: vec![],
         };
-        last_ticket = Some(database.attachment.submit_commit(database.epoch, commit).unwrap());
+        last_ticket =
+            Some(database.attachment.writer.submit_commit(database.epoch, commit).unwrap());
     }
     let lsn = last_ticket.unwrap().await.unwrap();
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     wait_for_background_work().await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     let count_block_reads = || {
         let statistics = server.engine.get_statistics();
         statistics.remote_block_reads + statistics.disk_block_reads
@@ -103,13 +104,13 @@ async fn small_flushes_of_a_large_database_do_not_cost_a_file_per_page() {
         .map(|page| reference::Record { page, operation: operation.clone() })
         .collect();
     database.commit(reference::Commit { lsn: 1, page_count: PAGE_COUNT, records }).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     cluster.store.take_requests();
     for lsn in 2..2 + FLUSH_COUNT {
         let pages =
             (1..PAGES_PER_FLUSH).map(|index| (lsn * PAGES_PER_FLUSH + index) * 7919 % PAGE_COUNT);
         database.commit(create_additions(lsn, PAGE_COUNT, pages.chain([0]))).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     let requests = cluster.store.take_requests().into_iter();
@@ -151,15 +152,15 @@ async fn run_uniform_writes(policy: CompactionPolicy, duration: Duration) -> Amp
     let Database { attachment, epoch, .. } =
         cluster.create_database_with_page_size(&server, page_size).await;
     let submit = async |records: RecordBatchBuilder| {
-        attachment.wait_for_ingest_capacity(records.get_byte_count() as u64).await;
-        let previous_lsn = attachment.get_admitted_lsn();
+        attachment.backpressure.wait_for_ingest_capacity(records.get_byte_count() as u64).await;
+        let previous_lsn = attachment.writer.get_admitted_lsn();
         let commit = Commit {
             previous_lsn,
             lsn: previous_lsn.next(),
             page_count: PAGE_COUNT,
             batches: records.finish(),
         };
-        attachment.submit_commit(epoch, commit)
+        attachment.writer.submit_commit(epoch, commit)
     };
     let (mut random, mut data) = (SmallRng::seed_from_u64(1), [0; PAGE_BYTES]);
     for page in 0..PAGE_COUNT {
@@ -168,7 +169,7 @@ async fn run_uniform_writes(policy: CompactionPolicy, duration: Duration) -> Amp
         records.push(page, Operation::Image { data: &data });
         submit(records).await.unwrap().await.unwrap();
     }
-    attachment.flush().await.unwrap();
+    attachment.flusher.flush().await.unwrap();
 
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(30)));
     cluster.store.take_requests();
@@ -181,7 +182,7 @@ async fn run_uniform_writes(policy: CompactionPolicy, duration: Duration) -> Amp
             let (page, offset) = (random.random_range(0..PAGE_COUNT), random.random_range(0..8000));
             random.fill_bytes(&mut data[..128]);
             records.push(page, Operation::Write { offset, data: &data[..128] });
-            write_lsns[page as usize].push(attachment.get_admitted_lsn().next());
+            write_lsns[page as usize].push(attachment.writer.get_admitted_lsn().next());
         }
         drop(submit(records).await.unwrap());
         commit_count += 1;

@@ -33,7 +33,7 @@ async fn wait_for_eviction(cluster: &Cluster, server: &Server, database: &Databa
 }
 
 async fn overwrite_secret(database: &mut Database) {
-    database.attachment.set_retention(Some(RETENTION_S)).await.unwrap();
+    database.attachment.retention.set_retention(Some(RETENTION_S)).await.unwrap();
     write_data(database, [1], SECRET).await;
     write_data(database, [1], &[0; SECRET.len()]).await;
 }
@@ -82,7 +82,7 @@ async fn below_the_limit_an_idle_attachment_stays_and_is_seldom_checked() {
     let limits = DatabaseLimits { max_reads_per_s: Some(7), ..DatabaseLimits::default() };
     a.engine.set_default_limits(limits);
     sleep(Duration::from_millis(1100)).await;
-    assert_eq!(database.attachment.get_limits(), limits);
+    assert_eq!(database.attachment.limits.get_limits(), limits);
 
     database.start_read(0, 1).await.unwrap().unwrap();
     let (_, load) = a.engine.sample_loads(0).await.databases[0];
@@ -141,14 +141,14 @@ async fn an_attach_displaces_a_waiting_request_but_no_streamed_commit() {
 async fn an_evicted_database_moves_fails_over_and_is_deleted_with_its_revocation() {
     let (cluster, a, b, mut database) = start_cluster(create_config(1)).await;
     overwrite_secret(&mut database).await;
-    database.attachment.raise_token_generation(3).await.unwrap();
+    database.attachment.revocations.raise_token_generation(3).await.unwrap();
     wait_for_eviction(&cluster, &a, &database).await;
     database.move_between(&a, &b).await;
     wait_for_eviction(&cluster, &b, &database).await;
     expect_no_attach(&a).await;
     cluster.fail_over(&mut database, &b, &a).await;
     database.verify(&[1]).await;
-    assert!(database.attachment.acquire_token_permit(2).is_err());
+    assert!(database.attachment.revocations.acquire_token_permit(2).is_err());
     wait_for_eviction(&cluster, &a, &database).await;
     a.engine.delete(database.id).await.unwrap();
     let error = a.engine.attach(database.id, AttachMode::OnDemand).await.err().unwrap();
@@ -162,7 +162,7 @@ async fn an_evicted_database_keeps_its_hold_and_then_erases_its_history_on_time(
     let (cluster, a, _, mut database) = start_cluster(create_config(1)).await;
     overwrite_secret(&mut database).await;
     let hold_duration = ERASURE_DEADLINE + Duration::from_secs(30);
-    database.attachment.hold_version(1, Lsn(1), hold_duration, None).await.unwrap();
+    database.attachment.retention.hold_version(1, Lsn(1), hold_duration, None).await.unwrap();
     sleep(ERASURE_DEADLINE).await;
     assert!(!database.attachment.is_active());
     assert_eq!(cluster.read_manifest(&database).await.oldest_lsn, Lsn(1));
@@ -179,7 +179,7 @@ async fn an_evicted_parent_and_branch_erase_the_history_that_they_share() {
     let (cluster, _a, b, mut parent) = start_cluster(create_config(1)).await;
     overwrite_secret(&mut parent).await;
     let mut branch = parent.create_branch(2, &b).await.unwrap();
-    branch.attachment.set_retention(Some(RETENTION_S)).await.unwrap();
+    branch.attachment.retention.set_retention(Some(RETENTION_S)).await.unwrap();
     sleep(ERASURE_DEADLINE).await;
     assert!(!parent.attachment.is_active() && !branch.attachment.is_active());
     assert!(!has_secret(&cluster, &parent) && !has_secret(&cluster, &branch));

@@ -29,7 +29,7 @@ async fn start_with_block_file() -> (Cluster, Server, Server, Database) {
     };
     let records = (0..PAGE_COUNT).map(create_record).collect();
     database.commit(Commit { lsn: 1, page_count: PAGE_COUNT, records }).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     check_pages_twice(&database, HOT_PAGES).await;
     wait_for_background_work().await;
     assert_eq!(a.disk.list_files().len(), 1);
@@ -70,7 +70,7 @@ async fn block_files_stay_within_the_disk_limit() {
     assert!(statistics.local_written_blocks > PAGE_COUNT / 4, "{statistics:?}");
     assert_eq!(statistics.local_file_errors, 0);
     wait_for_background_work().await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     assert_eq!((a.disk.list_files(), a.engine.get_statistics().local_disk_bytes), (vec![], 0));
 }
 
@@ -96,7 +96,7 @@ async fn a_block_file_is_removed_with_its_layer() {
     let (_cluster, a, _, mut database) = start_with_block_file().await;
     let (path, _) = a.disk.list_files().remove(0);
     database.commit(create_additions(2, PAGE_COUNT, [0])).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     wait_for_background_work().await;
     assert!(a.disk.list_files().iter().all(|(other_path, _)| *other_path != path));
 }
@@ -115,7 +115,7 @@ async fn a_restart_removes_block_files() {
 async fn a_shutdown_ends_queued_appends_and_leaves_no_block_file() {
     let (cluster, a, b, database) = start_with_block_file().await;
     a.disk.set_latency(Duration::from_millis(100));
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     check_pages_twice(&database, HOT_PAGES).await;
     sleep(Duration::from_millis(250)).await;
     assert_eq!(a.disk.list_files().len(), 1);

@@ -10,15 +10,20 @@ use crate::support::{
 /// Makes `database` drop every layer that it has.
 async fn replace_all_layers(database: &mut Database) {
     database.commit_additions(4).await;
-    database.attachment.expire_versions(Lsn(database.history.get_last_lsn())).await.unwrap();
+    database
+        .attachment
+        .retention
+        .expire_versions(Lsn(database.history.get_last_lsn()))
+        .await
+        .unwrap();
     // It reports an error while the manifest of a branch is missing.
-    _ = database.attachment.compact().await;
+    _ = database.attachment.maintenance.compact().await;
     wait_for_background_work().await;
     assert_eq!(database.attachment.describe().layer_count, 1);
 }
 
 async fn verify_without_caches(database: &Database) {
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     database.verify(&[0, 1, 2, 3]).await;
 }
 
@@ -28,7 +33,7 @@ async fn a_branch_without_commits_stores_no_layer() {
     for _ in 0..30 {
         parent.commit_additions(40).await;
         parent.commit_additions(40).await;
-        parent.attachment.flush().await.unwrap();
+        parent.attachment.flusher.flush().await.unwrap();
     }
     for lsn in 0..=60 {
         let branch = parent.create_branch(lsn, &a).await.unwrap();
@@ -68,7 +73,8 @@ async fn a_manifest_that_a_former_owner_creates_late_finds_all_its_layers() {
     parent.create_deltas(1).await;
     let pause = a.pause_at("branch.before_manifest", &parent);
     let (id, attachment, server) = (DatabaseId(7), parent.attachment.clone(), b.address.clone());
-    let creation = tokio::spawn(async move { attachment.create_branch(id, None, server).await });
+    let creation =
+        tokio::spawn(async move { attachment.branches.create_branch(id, None, server).await });
     pause.wait_until_reached().await;
 
     cluster.fail_over(&mut parent, &a, &b).await;
@@ -84,7 +90,7 @@ async fn a_manifest_that_a_former_owner_creates_late_finds_all_its_layers() {
 async fn retention_erases_the_history_that_a_branch_has_inherited() {
     let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
     let (cluster, a, _, mut parent) = start_cluster(config).await;
-    parent.attachment.set_retention(Some(1000)).await.unwrap();
+    parent.attachment.retention.set_retention(Some(1000)).await.unwrap();
     parent.create_deltas(2).await;
     let branch = parent.create_branch(2, &a).await.unwrap();
     tokio::time::sleep(std::time::Duration::from_secs(900)).await;
@@ -116,7 +122,7 @@ async fn a_retried_creation_does_not_flush_the_commits_after_its_first_attempt()
     let (id, attachment) = (DatabaseId(7), parent.attachment.clone());
     let start_attempt = || {
         let (attachment, server) = (attachment.clone(), a.address.clone());
-        tokio::spawn(async move { attachment.create_branch(id, None, server).await })
+        tokio::spawn(async move { attachment.branches.create_branch(id, None, server).await })
     };
     parent.commit_additions(4).await;
     let pause = a.pause_at("flush.before_manifest", &parent);

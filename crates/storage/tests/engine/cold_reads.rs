@@ -20,7 +20,7 @@ async fn write_large_layer(database: &mut Database) {
     };
     let records = (0..PAGE_COUNT).map(create_record).collect();
     database.commit(Commit { lsn: 1, page_count: PAGE_COUNT, records }).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
 }
 
 /// Returns a database with one layer of 5 MiB, on a new process of its server.
@@ -143,7 +143,7 @@ async fn a_database_that_moves_back_to_a_full_cache_is_prefetched_again() {
     let config = StorageConfig { shared_memory_bytes: 64 << 10, ..create_manual_config() };
     let (_cluster, a, b, mut database) = start_cluster(config).await;
     database.commit_additions(2000).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     for (source, destination) in [(&a, &b), (&b, &a)] {
         let hot_set = source.engine.prepare_move(database.id).await.unwrap();
         destination.engine.prefetch(database.id, hot_set, Duration::MAX).await.unwrap();
@@ -172,13 +172,13 @@ async fn a_merge_of_remote_layers_overlaps_its_round_trips() {
             records: (0..page_count).map(create_record).collect(),
         })
         .await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     wait_for_background_work().await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
 
     cluster.store.set_faults(MemoryFaults::with_latency(ROUND_TRIP));
     let start_time = tokio::time::Instant::now();
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     assert!(start_time.elapsed() < ROUND_TRIP * WINDOW_COUNT / 2, "{:?}", start_time.elapsed());
     assert!(a.engine.get_statistics().scanned_bytes >= page_count << 16);
     check_pages(&database, 0..page_count).await;
@@ -197,7 +197,7 @@ async fn reads_of_cold_layers_download_no_more_than_the_disk_holds() {
         let page_count = lsn * LAYER_PAGE_COUNT;
         let records = (page_count - LAYER_PAGE_COUNT..page_count).map(create_record).collect();
         database.commit(Commit { lsn, page_count, records }).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
     }
     let restarted = cluster.crash_and_restart(&a, false).await;
     database.attach(&restarted).await;

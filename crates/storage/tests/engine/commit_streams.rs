@@ -38,14 +38,14 @@ async fn start_database() -> (Cluster, Server, Server, Database, reference::Comm
 }
 
 async fn begin_again(database: &Database) -> Result<StreamState, ApiError> {
-    database.attachment.begin_stream(StreamId(1), database.epoch, HEADER).await
+    database.attachment.streams.begin_stream(StreamId(1), database.epoch, HEADER).await
 }
 
 /// Sends the parts of a stored `commit` again. Its digest alone must have the same result.
 async fn resend_commit(database: &Database, commit: &reference::Commit) -> Result<Lsn, ApiError> {
     let (attachment, commit) = (&database.attachment, encode_commit(1, commit));
     let begin = |hash| {
-        attachment.begin_stream_with_digest(
+        attachment.streams.begin_stream_with_digest(
             StreamId(1),
             database.epoch,
             HEADER,
@@ -83,15 +83,22 @@ async fn reordered_and_repeated_parts_are_applied_once_in_order() {
     let batches: Vec<_> = commit.records.chunks(300).flat_map(reference::encode_records).collect();
     assert_eq!(begin_again(&database).await, Ok(StreamState::Open));
     let add_part = |index: usize| {
-        database.attachment.add_stream_part(StreamId(1), index as u64, batches[index].clone())
+        database.attachment.streams.add_stream_part(
+            StreamId(1),
+            index as u64,
+            batches[index].clone(),
+        )
     };
     for outcome in join_all([3, 1, 1, 2, 0, 0, 3].map(add_part)).await {
         assert_eq!(outcome, Ok(StreamState::Open));
     }
     assert_eq!(begin_again(&database).await, Ok(StreamState::Open));
-    let error = database.attachment.finish_stream(StreamId(1), 3).await.unwrap_err();
+    let error = database.attachment.streams.finish_stream(StreamId(1), 3).await.unwrap_err();
     assert_eq!(error.message, "part_count is 3, but the stream has 4 parts");
-    assert_eq!(database.attachment.finish_stream(StreamId(1), 5).await, Ok(StreamState::Open));
+    assert_eq!(
+        database.attachment.streams.finish_stream(StreamId(1), 5).await,
+        Ok(StreamState::Open)
+    );
     database.verify(&PAGES).await;
 
     assert_eq!(database.start_stream_commit((StreamId(1), 4)).await.unwrap(), COMMITTED);
@@ -109,6 +116,7 @@ async fn an_invalid_oversized_or_abandoned_stream_leaves_nothing() {
         let (id, part_count) = database.send_stream(&commit).await;
         let _ = database
             .attachment
+            .streams
             .add_stream_part(id, part_count, RecordBatch(vec![255; byte_count].into()))
             .await;
         let outcome = database.start_stream_commit((id, part_count + 1)).await.unwrap();
@@ -128,13 +136,14 @@ async fn a_new_writer_or_another_commit_supersedes_a_stream() {
         let outcome = database.start_stream_commit(database.send_stream(&commit).await);
         pause.wait_until_reached().await;
         if expected_code == ErrorCode::WriterFenced {
-            database.epoch = database.attachment.open_writer(WriterToken(2)).await.unwrap().0;
+            database.epoch =
+                database.attachment.writer.open_writer(WriterToken(2)).await.unwrap().0;
         } else {
             database.commit(create_additions(5, 4, 0..4)).await;
         }
         drop(pause);
         assert_eq!(outcome.await.unwrap(), Ok(StreamState::Unknown));
-        let outcome = database.attachment.begin_stream(StreamId(1), epoch, HEADER).await;
+        let outcome = database.attachment.streams.begin_stream(StreamId(1), epoch, HEADER).await;
         assert_eq!(outcome.unwrap_err().code, expected_code);
         database.verify(&PAGES).await;
         expect_no_orphans(&cluster, &database).await;
@@ -144,12 +153,12 @@ async fn a_new_writer_or_another_commit_supersedes_a_stream() {
 #[tokio::test(start_paused = true)]
 async fn nothing_enters_the_log_while_the_outcome_of_a_stream_is_unknown() {
     let (mut cluster, a, _, mut database, commit) = start_database().await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let pause = a.pause_at("manifest.before_publish", &database);
     let outcome = database.start_stream_commit(database.send_stream(&commit).await);
     pause.wait_until_reached().await;
     assert_retryable(database.submit_next().1);
-    assert_retryable(database.attachment.open_writer(WriterToken(2)).await);
+    assert_retryable(database.attachment.writer.open_writer(WriterToken(2)).await);
     assert_retryable(begin_again(&database).await);
     drop(pause);
     assert_eq!(outcome.await.unwrap(), COMMITTED);
@@ -165,7 +174,7 @@ async fn a_move_keeps_a_streamed_commit_if_and_only_if_its_manifest_is_stored() 
         ("manifest.after_publish", true),
     ] {
         let (cluster, a, b, mut database, commit) = start_database().await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
         let pause = a.pause_at(failpoint, &database);
         let outcome = database.start_stream_commit(database.send_stream(&commit).await);
         pause.wait_until_reached().await;
@@ -219,7 +228,7 @@ async fn a_stream_that_commits_during_a_failover_is_kept() {
 #[tokio::test(start_paused = true)]
 async fn a_manifest_from_before_a_streamed_commit_is_refused() {
     let (mut cluster, a, _, mut database, commit) = start_database().await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let key = get_manifest_key(database.id);
     let old_manifest = cluster.store.connect().get(&key).await.unwrap().unwrap().content;
     database.commit_as_stream(commit).await;
@@ -233,7 +242,7 @@ async fn a_manifest_from_before_a_streamed_commit_is_refused() {
 #[tokio::test(start_paused = true)]
 async fn retention_counts_from_when_a_slow_streamed_commit_became_durable() {
     let (_cluster, a, _, database, commit) = start_database().await;
-    database.attachment.set_retention(Some(100)).await.unwrap();
+    database.attachment.retention.set_retention(Some(100)).await.unwrap();
     let pause = a.pause_at("stream.before_manifest", &database);
     let outcome = database.start_stream_commit(database.send_stream(&commit).await);
     sleep(Duration::from_secs(500)).await;
@@ -256,7 +265,7 @@ async fn start_stream(
     assert_eq!(begin_again(&database).await, Ok(StreamState::Open));
     let batch = reference::encode_records(&create_additions(2, 40, vec![0; record_count]).records)
         .remove(0);
-    let outcome = database.attachment.add_stream_part(StreamId(1), 0, batch).await;
+    let outcome = database.attachment.streams.add_stream_part(StreamId(1), 0, batch).await;
     (database, outcome)
 }
 
@@ -299,7 +308,7 @@ async fn small_superseded_and_idle_streams_do_not_block_others() {
     let stream_bytes = (get_part_bytes() - idle_bytes) / 10;
     assert!(stream_bytes > 0);
     databases[0].commit_additions(4).await;
-    databases[1].attachment.open_writer(WriterToken(2)).await.unwrap();
+    databases[1].attachment.writer.open_writer(WriterToken(2)).await.unwrap();
     sleep(Duration::from_millis(1)).await;
     assert_eq!(get_part_bytes(), idle_bytes + 8 * stream_bytes);
     saturate_part_memory(&cluster, &a).await;
@@ -322,6 +331,7 @@ async fn slow_streams_block_no_other_and_still_commit() {
             sleep(Duration::from_secs(1)).await;
             while database
                 .attachment
+                .streams
                 .add_stream_part(StreamId(1), index, batch.clone())
                 .await
                 .is_err()
@@ -358,7 +368,7 @@ async fn a_manifest_from_before_a_streamed_commit_is_refused_without_any_compact
     for is_acknowledged_after_move in [false, true] {
         let (mut cluster, a, b, mut database, commit) =
             start_with_config(create_manual_config()).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
         let key = get_manifest_key(database.id);
         let old_manifest = cluster.store.get_object(&key).unwrap();
         if is_acknowledged_after_move {

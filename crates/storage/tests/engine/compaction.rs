@@ -15,13 +15,13 @@ async fn reads_during_a_200_file_compaction_are_exact() {
     let (_cluster, server, _, mut database) = start_cluster(config).await;
     for _ in 0..200 {
         database.commit_additions(8).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
     }
     assert_eq!(database.attachment.describe().layer_count, 200);
 
     server.disk.set_latency(Duration::from_millis(1));
     let attachment = database.attachment.clone();
-    let compaction = tokio::spawn(async move { attachment.compact().await });
+    let compaction = tokio::spawn(async move { attachment.maintenance.compact().await });
     let mut reads = Vec::new();
     while !compaction.is_finished() {
         let (page, lsn) = (reads.len() as u64 % 8, 200 - reads.len() as u64 * 7 % 200);
@@ -47,7 +47,7 @@ async fn read_depth_stays_bounded_under_continuous_flushes() {
     let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
     for _ in 0..300 {
         database.commit_additions(40).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
         assert!(database.attachment.describe().read_depth <= 24);
     }
     database.verify(&[0, 20, 39]).await;
@@ -64,7 +64,7 @@ async fn a_bulk_load_is_never_rewritten() {
             ((lsn - 1) * 30..lsn * 30).map(|page| Record { page, operation: operation.clone() });
         database.commit(Commit { lsn, page_count: lsn * 30, records: records.collect() }).await;
     }
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     sleep(Duration::from_secs(10)).await;
     let statistics = server.engine.get_statistics();
     assert!(statistics.uploaded_bytes < statistics.ingested_bytes * 5 / 4, "{statistics:?}");
@@ -78,15 +78,19 @@ async fn a_version_hold_delays_expiration() {
         database.commit_additions(2).await;
     }
     let attachment = &database.attachment;
-    attachment.hold_version(7, Lsn(4), Duration::from_secs(60), None).await.unwrap();
-    attachment.set_retention(Some(1)).await.unwrap();
+    attachment.retention.hold_version(7, Lsn(4), Duration::from_secs(60), None).await.unwrap();
+    attachment.retention.set_retention(Some(1)).await.unwrap();
     sleep(Duration::from_secs(5)).await;
-    attachment.compact().await.unwrap();
-    assert_eq!(attachment.get_status().await.unwrap().oldest_lsn, Lsn(4));
+    attachment.maintenance.compact().await.unwrap();
+    assert_eq!(attachment.versions.get_status().await.unwrap().oldest_lsn, Lsn(4));
     database.verify(&[0, 1]).await;
 
     sleep(Duration::from_secs(60)).await;
-    assert_eq!(attachment.get_status().await.unwrap().oldest_lsn, Lsn(10));
-    let error = attachment.hold_version(7, Lsn(4), Duration::from_secs(1), None).await.unwrap_err();
+    assert_eq!(attachment.versions.get_status().await.unwrap().oldest_lsn, Lsn(10));
+    let error = attachment
+        .retention
+        .hold_version(7, Lsn(4), Duration::from_secs(1), None)
+        .await
+        .unwrap_err();
     assert_eq!(error.code, ErrorCode::LsnExpired);
 }

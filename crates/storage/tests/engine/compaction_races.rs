@@ -13,12 +13,12 @@ use crate::support::*;
 async fn a_paused_read_keeps_the_200_remote_files_that_compaction_replaces() {
     let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
     database.create_deltas(200).await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     let pause = a.pause_at("read.after_map_load", &database);
     let read = database.start_read(0, 199);
     pause.wait_until_reached().await;
-    database.attachment.set_retention(Some(0)).await.unwrap();
-    database.attachment.compact().await.unwrap();
+    database.attachment.retention.set_retention(Some(0)).await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     wait_for_background_work().await;
     assert_eq!(database.attachment.describe().layer_count, 1);
     assert_eq!(cluster.list_layer_keys(&database).len(), 201);
@@ -36,11 +36,11 @@ async fn a_rerun_never_reuses_a_name_so_a_late_delete_is_harmless() {
     let failure = a.arm("compaction.before_manifest", &database, FailpointAction::Fail);
     let filter = RequestFilter::new(RequestKind::Delete, "/layers/").with_max_match_count(1);
     let late_delete = cluster.store.intercept_requests(filter, Interception::StallThenApply);
-    assert_retryable(database.attachment.compact().await);
+    assert_retryable(database.attachment.maintenance.compact().await);
     assert_eq!(failure.get_hit_count(), 1);
     late_delete.wait_until_reached().await;
     failure.release();
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     late_delete.release();
     wait_for_background_work().await;
 
@@ -62,16 +62,16 @@ async fn a_delta_that_spans_an_image_is_applied_once_whatever_is_cached() {
     database.create_deltas(3).await;
     // Its size makes garbage collection create an image without an erasure, which would split the delta.
     database.commit(create_additions(4, 4, [0; 5000])).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     for _ in 0..6 {
         database.commit(create_additions(database.history.get_last_lsn() + 1, 4, [0; 100])).await;
         sleep(Duration::from_secs(10)).await;
     }
     database.verify(&[0, 1]).await;
     // The image lands at LSN 7, in the middle of what is now one memory layer.
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     database.verify(&[0, 1]).await;
-    database.attachment.expire_versions(Lsn(7)).await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(7)).await.unwrap();
     database.create_deltas(1).await;
     sleep(Duration::from_secs(10)).await;
     let layers = database.attachment.describe().layers;
@@ -88,11 +88,11 @@ async fn a_delta_that_spans_an_image_is_applied_once_whatever_is_cached() {
 async fn garbage_collection_keeps_the_image_below_retained_deltas() {
     let (mut cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
     database.create_deltas(2).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     sleep(Duration::from_secs(1000)).await;
     database.create_deltas(2).await;
-    database.attachment.set_retention(Some(900)).await.unwrap();
-    database.attachment.compact().await.unwrap();
+    database.attachment.retention.set_retention(Some(900)).await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     let layers = database.attachment.describe().layers;
     let mut layers: Vec<_> =
         layers.iter().map(|layer| (layer.end_lsn.0, layer.kind.as_str())).collect();
@@ -142,7 +142,7 @@ async fn a_sender_that_outruns_compaction_is_throttled() {
     let (cluster, a, _, mut database) = start_cluster(create_small_config()).await;
     let mut neighbor = cluster.create_database(&a).await;
     let pause = a.pause_at("compaction.before_upload", &database);
-    while database.attachment.has_ingest_capacity(0) {
+    while database.attachment.backpressure.has_ingest_capacity(0) {
         database.create_deltas(1).await;
         assert!(database.attachment.describe().read_depth <= 2 * 18);
     }

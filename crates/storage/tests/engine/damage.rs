@@ -30,7 +30,7 @@ async fn flush_self_checksummed_page(database: &mut Database, seed: u32) {
     let records =
         vec![reference::Record { page: 0, operation: reference::Operation::Image { data } }];
     database.commit(reference::Commit { lsn: 1, page_count: 1, records }).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -53,7 +53,7 @@ async fn the_layer_of_another_database_is_an_error_and_never_a_page() {
                 false => other_content.to_vec(),
             };
             cluster.store.set_object(key, replacement);
-            database.attachment.evict().await.unwrap();
+            database.attachment.maintenance.evict().await.unwrap();
             assert_damage(database.attachment.view.read_page(0, Lsn(1)).await, key);
         }
     }
@@ -90,7 +90,7 @@ async fn a_missing_or_older_manifest_stops_its_database_until_it_is_restored() {
             true => cluster.store.remove_object(&key),
             false => cluster.store.set_object(&key, older_content),
         }
-        assert!(database.attachment.set_retention(Some(1000)).await.is_err());
+        assert!(database.attachment.retention.set_retention(Some(1000)).await.is_err());
         wait_for_background_work().await;
         assert!(database.submit_next().1.is_err());
         assert_damage(server.engine.attach(database.id, AttachMode::OnDemand).await, &key);
@@ -109,7 +109,7 @@ async fn after_an_eviction_no_cache_hides_a_damaged_object() {
     let key = cluster.list_layer_keys(&database).remove(0);
     let summary_offset = cluster.store.get_object(&key).unwrap().len() - 20;
     cluster.store.corrupt_object(&key, summary_offset);
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     assert_damage(database.attachment.view.read_page(0, Lsn(1)).await, &key);
 }
 
@@ -119,20 +119,20 @@ async fn a_damaged_layer_fails_only_its_pages() {
     for page_count in [4, 256] {
         let (cluster, server, _, mut database) = start_cluster(create_small_config()).await;
         database.commit_additions(page_count).await;
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
         let earlier_keys = cluster.list_layer_keys(&database);
         let pages = [0, 1, 2, 3].map(|index| index * page_count / 4);
         database.commit(create_additions(2, page_count, pages)).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
         let mut keys = cluster.list_layer_keys(&database);
         keys.retain(|key| !earlier_keys.contains(key));
         cluster.store.corrupt_object(&keys[0], 0);
-        database.attachment.evict().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
 
         for lsn in 3..300 {
             expect_timely(database.commit(create_additions(lsn, page_count, pages[1..].to_vec())))
                 .await;
-            database.attachment.flush().await.unwrap();
+            database.attachment.flusher.flush().await.unwrap();
             sleep(Duration::from_millis(100)).await;
         }
         assert_damage(database.attachment.view.read_page(0, Lsn(299)).await, &keys[0]);
@@ -155,14 +155,14 @@ async fn assert_no_retries(cluster: &Cluster, key: &str) {
 async fn compaction_does_not_retry_a_damaged_shrink_layer_of_another_partition() {
     let (cluster, server, _, mut database) = start_cluster(create_small_config()).await;
     database.commit_additions(64).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     let earlier_keys = cluster.list_layer_keys(&database);
     database.commit(create_additions(2, 62, [0])).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let mut keys = cluster.list_layer_keys(&database);
     keys.retain(|key| !earlier_keys.contains(key));
     cluster.store.remove_object(&keys[0]);
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     for lsn in 3..40 {
         let data = (0..PAGE_BYTES as u64 / 4)
             .flat_map(|index| compute_checksum(&(lsn << 16 | index).to_le_bytes()).to_le_bytes());
@@ -170,7 +170,7 @@ async fn compaction_does_not_retry_a_damaged_shrink_layer_of_another_partition()
         let records = [60, 61].map(|page| reference::Record { page, operation: operation.clone() });
         let commit = reference::Commit { lsn, page_count: 62, records: records.into() };
         expect_timely(database.commit(commit)).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
     }
     assert_no_retries(&cluster, &keys[0]).await;
     assert_eq!(server.engine.list_damaged_objects(10), keys);
@@ -182,10 +182,15 @@ async fn expiry_does_not_retry_the_damaged_layer_of_a_held_version() {
     database.commit_additions(4).await;
     database.create_deltas(1).await;
     let keys = cluster.list_layer_keys(&database);
-    database.attachment.hold_version(1, Lsn(1), Duration::from_secs(3600), None).await.unwrap();
+    database
+        .attachment
+        .retention
+        .hold_version(1, Lsn(1), Duration::from_secs(3600), None)
+        .await
+        .unwrap();
     cluster.store.remove_object(&keys[0]);
-    database.attachment.evict().await.unwrap();
-    database.attachment.set_retention(Some(1)).await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
+    database.attachment.retention.set_retention(Some(1)).await.unwrap();
     assert_no_retries(&cluster, &keys[0]).await;
     assert_eq!(server.engine.list_damaged_objects(10), keys);
 }
@@ -231,9 +236,9 @@ async fn a_manifest_from_before_a_compaction_deletes_nothing_and_lowers_no_lsn()
         let older_content = cluster.store.get_object(&key).unwrap();
         if has_later_commits {
             database.create_deltas(2).await;
-            database.attachment.expire_versions(Lsn(4)).await.unwrap();
+            database.attachment.retention.expire_versions(Lsn(4)).await.unwrap();
         }
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
         wait_for_background_work().await;
         let layer_keys = cluster.list_layer_keys(&database);
         assert_eq!(layer_keys.iter().all(|key| key.ends_with(".image")), has_later_commits);
@@ -293,9 +298,9 @@ async fn an_older_manifest_with_the_same_layers_is_detected_by_its_version() {
     let (cluster, server, _, database) = start_cluster(create_manual_config()).await;
     let key = get_manifest_key(database.id);
     let older_content = cluster.store.get_object(&key).unwrap();
-    database.attachment.set_retention(Some(2000)).await.unwrap();
+    database.attachment.retention.set_retention(Some(2000)).await.unwrap();
     cluster.store.set_object(&key, older_content);
-    assert!(database.attachment.set_retention(Some(1000)).await.is_err());
+    assert!(database.attachment.retention.set_retention(Some(1000)).await.is_err());
     wait_for_background_work().await;
     assert_damage(server.engine.attach(database.id, AttachMode::OnDemand).await, &key);
 }
@@ -306,19 +311,19 @@ async fn retention_erases_a_damaged_layer_once_no_retained_page_needs_it() {
     for (page_count, is_removed) in [(4, false), (4, true), (256, false), (256, true)] {
         let (mut cluster, server, _, mut database) = start_cluster(create_small_config()).await;
         database.commit_additions(page_count).await;
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
         let earlier_keys = cluster.list_layer_keys(&database);
         let pages = [0, 1, 2, 3].map(|index| index * page_count / 4);
         database.commit(create_additions(2, page_count, pages)).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
         let keys = cluster.list_layer_keys(&database);
         let key = keys.iter().find(|key| !earlier_keys.contains(key)).unwrap();
         match is_removed {
             true => cluster.store.remove_object(key),
             false => cluster.store.corrupt_object(key, 0),
         }
-        database.attachment.evict().await.unwrap();
-        database.attachment.set_retention(Some(1)).await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
+        database.attachment.retention.set_retention(Some(1)).await.unwrap();
         sleep(Duration::from_secs(900)).await;
         assert_damage(database.attachment.view.read_page(0, Lsn(2)).await, key);
 
@@ -339,7 +344,7 @@ async fn retention_erases_a_damaged_layer_once_no_retained_page_needs_it() {
 async fn an_eviction_hides_the_blocks_that_an_earlier_attachment_has_cached() {
     let (cluster, a, b, mut database) = start_cluster(create_small_config()).await;
     database.create_deltas(1).await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     database.verify(&[0]).await;
     database.move_between(&a, &b).await;
     database.move_between(&b, &a).await;
@@ -347,7 +352,7 @@ async fn an_eviction_hides_the_blocks_that_an_earlier_attachment_has_cached() {
     let key = cluster.list_layer_keys(&database).remove(0);
     cluster.store.set_object(&key, vec![0; cluster.store.get_object(&key).unwrap().len()]);
     for database in [&database, &branch] {
-        database.attachment.evict().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
         assert_damage(database.attachment.view.read_page(0, Lsn(1)).await, &key);
     }
 }

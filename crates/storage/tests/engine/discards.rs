@@ -23,12 +23,12 @@ fn create_commit(
 async fn discarded_pages_take_no_space_once_their_history_has_expired() {
     let (cluster, _server, _, mut database) =
         start_cluster(StorageConfig::new(1 << 30, 1 << 30)).await;
-    database.attachment.set_retention(Some(5)).await.unwrap();
+    database.attachment.retention.set_retention(Some(5)).await.unwrap();
     let mut random = SmallRng::seed_from_u64(1);
     let create_image =
         || Operation::Image { data: (0..PAGE_BYTES).map(|_| random.random()).collect() };
     database.commit(create_commit(1, 0..PAGE_COUNT, create_image)).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     database.commit(create_commit(2, 10..990, || Operation::Discard)).await;
     database.verify(&[9, 10, 989, 990]).await;
 

@@ -43,7 +43,7 @@ pub fn create_partitioned_config(max_concurrent_compactions: usize) -> StorageCo
 
 pub async fn create_partitions(database: &mut Database) {
     write_data(database, 0..PAGE_COUNT, &[1; 400]).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
 }
 
 /// Makes each step of compaction wait for up to a second, until the result is dropped.
@@ -66,7 +66,7 @@ async fn a_branch_that_inherits_a_backlog_and_a_recent_delta_accepts_commits() {
     create_partitions(&mut parent).await;
     for _ in 0..cluster.config.compaction.get_max_read_depth() {
         write_data(&mut parent, [1], b"row").await;
-        parent.attachment.flush().await.unwrap();
+        parent.attachment.flusher.flush().await.unwrap();
     }
     write_data(&mut parent, (1..PAGE_COUNT).step_by(40), b"row").await;
     cluster.config.max_concurrent_compactions = 1;
@@ -87,10 +87,10 @@ async fn compacting_a_branch_copies_no_overwritten_data_of_its_parent() {
         let mut branch = parent.create_branch(3, &a).await.unwrap();
         for _ in 0..flush_count {
             write_data(&mut branch, [2], b"row").await;
-            branch.attachment.flush().await.unwrap();
+            branch.attachment.flusher.flush().await.unwrap();
         }
         wait_for_background_work().await;
-        branch.attachment.compact().await.unwrap();
+        branch.attachment.maintenance.compact().await.unwrap();
         assert!(!has_secret(&cluster, &branch), "{flush_count} flushes");
         let manifest = cluster.read_manifest(&branch).await;
         assert!(manifest.layers.iter().all(|layer| layer.origin.is_none() || layer.is_image()));
@@ -106,17 +106,17 @@ async fn check_erasure_after_downtime(format_level: FormatLevel, move_count: u64
     cluster.format_level = format_level;
     let a = cluster.start_server("a", MemoryDisk::new()).await;
     let mut database = cluster.create_database(&a).await;
-    database.attachment.set_retention(Some(RETENTION_S)).await.unwrap();
+    database.attachment.retention.set_retention(Some(RETENTION_S)).await.unwrap();
     write_data(&mut database, [1], b"row").await;
     let a = cluster.crash_and_restart(&a, false).await;
     sleep(Duration::from_secs(4 * 3600)).await;
     database.attach(&a).await;
     for data in [SECRET, &[0; SECRET.len()], b"row"] {
         write_data(&mut database, [0], data).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
     }
     sleep(Duration::from_secs(RETENTION_S - 10)).await;
-    database.attachment.find_version(VersionQuery::Lsn(Lsn(0))).await.unwrap();
+    database.attachment.versions.find_version(VersionQuery::Lsn(Lsn(0))).await.unwrap();
     let deadline = Instant::now() + Duration::from_secs(120 + RETENTION_S + 3 * RETENTION_S / 2);
     for _ in 0..move_count {
         database.move_between(&a, &a).await;
@@ -147,17 +147,17 @@ async fn erasure_continues_while_compaction_has_a_backlog() {
     create_partitions(&mut database).await;
     write_data(&mut database, [PAGE_COUNT - 1], SECRET).await;
     write_data(&mut database, [PAGE_COUNT - 1], &[0; SECRET.len()]).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let _slow_steps = delay_compaction_steps(&a, &database);
     let (start_time, mut has_retention) = (Instant::now(), false);
     // The flushes are faster than compaction, which therefore always has another job.
     while start_time.elapsed() < Duration::from_secs(120 + 2 * 30 + 3 * 240) {
         write_data(&mut database, [0], &[2; 300]).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
         sleep(Duration::from_millis(200)).await;
         if start_time.elapsed() > Duration::from_secs(30) && !has_retention {
             assert!(has_secret(&cluster, &database));
-            database.attachment.set_retention(Some(30)).await.unwrap();
+            database.attachment.retention.set_retention(Some(30)).await.unwrap();
             has_retention = true;
         }
     }
@@ -202,7 +202,7 @@ async fn assert_commits_continue_during_compaction(initial_read_depth: usize) {
     while start_time.elapsed() < Duration::from_secs(120) {
         let attachment = database.attachment.clone();
         let commit = async {
-            attachment.wait_for_ingest_rate().await;
+            attachment.backpressure.wait_for_ingest_rate().await;
             write_data(&mut database, 0..PAGE_COUNT, &[2; 400]).await;
             sleep(Duration::from_millis(10)).await;
         };

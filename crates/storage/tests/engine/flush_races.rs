@@ -41,7 +41,7 @@ async fn failing_flushes_back_off_leak_nothing_and_lose_nothing() {
     let failure = a.arm("flush.before_manifest", &database, FailpointAction::Fail);
     for _ in 0..3 {
         database.commit_additions(4).await;
-        assert_retryable(database.attachment.flush().await);
+        assert_retryable(database.attachment.flusher.flush().await);
     }
     wait_for_background_work().await;
     assert!((10..40).contains(&failure.get_hit_count()), "{}", failure.get_hit_count());
@@ -140,7 +140,7 @@ async fn a_writer_epoch_survives_flushes_log_trimming_and_a_crash() {
     let flush = database.start_flush();
     pause.wait_until_reached().await;
     // The manifest will cover this entry's LSN, but not its epoch.
-    database.epoch = database.attachment.open_writer(WriterToken(2)).await.unwrap().0;
+    database.epoch = database.attachment.writer.open_writer(WriterToken(2)).await.unwrap().0;
     pause.release();
     flush.await.unwrap().unwrap();
     wait_for_background_work().await;
@@ -188,8 +188,8 @@ async fn a_commit_that_exceeds_the_memory_budget_throttles_only_large_commits() 
     let (mut small_commit_count, mut flush_pauses) = (0, Vec::new());
     loop {
         let mut small = cluster.create_database(&a).await;
-        assert!(!small.attachment.has_ingest_capacity(2 << 20));
-        if !small.attachment.has_ingest_capacity(0) {
+        assert!(!small.attachment.backpressure.has_ingest_capacity(2 << 20));
+        if !small.attachment.backpressure.has_ingest_capacity(0) {
             break;
         }
         flush_pauses.push(a.pause_at("flush.before_upload", &small));

@@ -19,26 +19,26 @@ fn create_token(generation: u64, signing_key_id: u32) -> Option<TokenValidity> {
 /// The database has the versions 0 to 3, and a retention of 4 s.
 async fn start_with_history() -> (Cluster, Server, Server, Database) {
     let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
-    database.attachment.set_retention(Some(4)).await.unwrap();
+    database.attachment.retention.set_retention(Some(4)).await.unwrap();
     database.create_deltas(3).await;
     (cluster, a, b, database)
 }
 
 /// Cancels the request before it has reached the manifest.
 async fn send_pending_hold(database: &Database, id: u64, lsn: u64, token: Option<TokenValidity>) {
-    let hold = database.attachment.hold_version(id, Lsn(lsn), HOLD_DURATION, token);
+    let hold = database.attachment.retention.hold_version(id, Lsn(lsn), HOLD_DURATION, token);
     assert!(timeout(Duration::ZERO, hold).await.is_err());
 }
 
 async fn compute_oldest_lsn(database: &Database) -> u64 {
-    database.attachment.compact().await.unwrap();
-    database.attachment.get_status().await.unwrap().oldest_lsn.0
+    database.attachment.maintenance.compact().await.unwrap();
+    database.attachment.versions.get_status().await.unwrap().oldest_lsn.0
 }
 
 /// Requests a hold at LSN 1 in a store outage that is longer than the retention.
 async fn request_hold_in_outage(cluster: &Cluster, server: &Server, database: &Database) {
     cluster.store.set_disconnected(&server.client_name, true);
-    let hold = database.attachment.hold_version(1, Lsn(1), HOLD_DURATION, None);
+    let hold = database.attachment.retention.hold_version(1, Lsn(1), HOLD_DURATION, None);
     assert!(!matches!(timeout(SECOND, hold).await, Ok(Ok(()))));
     sleep(7 * SECOND).await;
 }
@@ -71,10 +71,15 @@ async fn a_hold_that_waits_in_an_outage_can_be_resent_after_a_restart_or_a_failo
         let compaction = database.start_compaction();
         sleep(8 * SECOND).await;
         if is_resent {
-            database.attachment.hold_version(1, Lsn(1), HOLD_DURATION, None).await.unwrap();
+            database
+                .attachment
+                .retention
+                .hold_version(1, Lsn(1), HOLD_DURATION, None)
+                .await
+                .unwrap();
         }
         compaction.await.unwrap().unwrap();
-        let oldest_lsn = database.attachment.get_status().await.unwrap().oldest_lsn;
+        let oldest_lsn = database.attachment.versions.get_status().await.unwrap().oldest_lsn;
         assert_eq!(oldest_lsn.0, if is_resent { 1 } else { 3 });
     }
 }
@@ -95,12 +100,17 @@ async fn a_move_does_not_end_the_period_for_resending_a_hold() {
         assert_eq!(Vec::from_iter(manifest.version_holds.iter().map(|hold| hold.lsn)), [Lsn(0)]);
         let compaction = database.start_compaction();
         sleep(SECOND).await;
-        assert_eq!(database.attachment.get_status().await.unwrap().oldest_lsn, Lsn(0));
+        assert_eq!(database.attachment.versions.get_status().await.unwrap().oldest_lsn, Lsn(0));
         if is_resent {
-            database.attachment.hold_version(1, Lsn(1), HOLD_DURATION, None).await.unwrap();
+            database
+                .attachment
+                .retention
+                .hold_version(1, Lsn(1), HOLD_DURATION, None)
+                .await
+                .unwrap();
         }
         timeout(4 * SECOND, compaction).await.unwrap().unwrap().unwrap();
-        let oldest_lsn = database.attachment.get_status().await.unwrap().oldest_lsn;
+        let oldest_lsn = database.attachment.versions.get_status().await.unwrap().oldest_lsn;
         assert_eq!(oldest_lsn.0, if is_resent { 1 } else { 3 });
     }
 }
@@ -108,7 +118,7 @@ async fn a_move_does_not_end_the_period_for_resending_a_hold() {
 #[tokio::test(start_paused = true)]
 async fn a_pending_hold_weakens_no_stored_one_in_a_move() {
     let (_cluster, a, b, mut database) = start_with_history().await;
-    database.attachment.hold_version(1, Lsn(1), 2 * HOLD_DURATION, None).await.unwrap();
+    database.attachment.retention.hold_version(1, Lsn(1), 2 * HOLD_DURATION, None).await.unwrap();
     send_pending_hold(&database, 1, 2, None).await;
     database.move_between(&a, &b).await;
     sleep(HOLD_DURATION + 10 * SECOND).await;
@@ -122,7 +132,8 @@ async fn a_refused_request_neither_ends_nor_adds_a_pending_hold() {
             let (_cluster, a, b, mut database) = start_with_history().await;
             send_pending_hold(&database, 1, 2, None).await;
             let (lsn, refuse) = (Lsn(3 - hold_id), || Err(refusal));
-            let hold = database.attachment.hold_version_if(hold_id, lsn, duration, None, refuse);
+            let hold =
+                database.attachment.retention.hold_version_if(hold_id, lsn, duration, None, refuse);
             hold.await.unwrap_err();
             sleep(10 * SECOND).await;
             assert_eq!(compute_oldest_lsn(&database).await, 2);
@@ -140,7 +151,7 @@ async fn pending_holds_of_ended_tokens_do_not_count_toward_the_limit() {
             send_pending_hold(&database, id, 1, create_token(0, 1)).await;
         }
         match is_revoked {
-            true => database.attachment.raise_token_generation(1).await.unwrap(),
+            true => database.attachment.revocations.raise_token_generation(1).await.unwrap(),
             false => cluster.removed_key_id.set(1).unwrap(),
         }
         send_pending_hold(&database, 64, 2, create_token(1, 2)).await;
@@ -155,7 +166,7 @@ async fn the_removal_of_a_signing_key_ends_only_the_holds_of_its_tokens() {
         let (cluster, a, b, mut database) = start_with_history().await;
         let attachment = database.attachment.clone();
         let hold = |id, lsn, key_id| {
-            attachment.hold_version(id, Lsn(lsn), HOLD_DURATION, create_token(0, key_id))
+            attachment.retention.hold_version(id, Lsn(lsn), HOLD_DURATION, create_token(0, key_id))
         };
         for id in 0..64 {
             hold(id, 1, 1).await.unwrap();
@@ -184,10 +195,10 @@ async fn a_pending_hold_refuses_expire_versions_above_it_until_its_release() {
     cluster.fail_over(&mut database, &a, &b).await;
     send_pending_hold(&database, 1, 1, None).await;
     let attachment = &database.attachment;
-    attachment.expire_versions(Lsn(1)).await.unwrap();
-    let error = attachment.expire_versions(Lsn(2)).await.unwrap_err();
+    attachment.retention.expire_versions(Lsn(1)).await.unwrap();
+    let error = attachment.retention.expire_versions(Lsn(2)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::InvalidArgument);
     attachment.view.read_page(0, Lsn(1)).await.unwrap();
-    attachment.hold_version(1, Lsn(1), Duration::ZERO, None).await.unwrap();
-    attachment.expire_versions(Lsn(2)).await.unwrap();
+    attachment.retention.hold_version(1, Lsn(1), Duration::ZERO, None).await.unwrap();
+    attachment.retention.expire_versions(Lsn(2)).await.unwrap();
 }

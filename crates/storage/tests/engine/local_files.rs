@@ -14,9 +14,9 @@ async fn evicting_a_replaced_layer_leaves_its_replacement() {
     database.create_deltas(3).await;
     let pause = a.pause_at("eviction.after_selection", &database);
     let attachment = database.attachment.clone();
-    let eviction = tokio::spawn(async move { attachment.evict().await });
+    let eviction = tokio::spawn(async move { attachment.maintenance.evict().await });
     pause.wait_until_reached().await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     pause.release();
     expect_prompt(eviction).await.unwrap().unwrap();
     wait_for_background_work().await;
@@ -34,7 +34,7 @@ async fn a_late_unlink_leaves_the_next_copy_of_the_layer() {
     for is_reattached in [false, true] {
         let pause = a.pause_at("local_file.before_unlink", &database);
         let attachment = database.attachment.clone();
-        tokio::spawn(async move { attachment.evict().await });
+        tokio::spawn(async move { attachment.maintenance.evict().await });
         pause.wait_until_reached().await;
         if is_reattached {
             database.move_between(&a, &b).await;
@@ -72,7 +72,7 @@ async fn a_full_or_failing_disk_stops_no_read_flush_or_compaction() {
     assert!(a.engine.get_statistics().evicted_layers > 0);
     a.disk.set_failing(true);
     database.create_deltas(3).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     database.verify(&[0]).await;
 }
 
@@ -88,7 +88,7 @@ async fn no_flipped_bit_or_truncation_of_a_local_file_changes_a_page() {
             _ => a.disk.truncate_file(path, offset as usize).unwrap(),
         }
         database.verify(&[0, 1, 2, 3]).await;
-        database.attachment.evict().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
         database.verify(&[0]).await;
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
@@ -107,7 +107,7 @@ async fn a_corrupt_truncated_or_missing_object_is_an_error_and_never_a_page() {
         &|| cluster.store.remove_object(&key),
     ];
     for damage in damages {
-        database.attachment.evict().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
         damage();
         let error = database.attachment.view.read_page(0, Lsn(1)).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::DataCorrupt, "{error}");
@@ -121,10 +121,10 @@ async fn a_corrupt_truncated_or_missing_object_is_an_error_and_never_a_page() {
 async fn a_restart_reuses_an_old_copy_of_the_disk_where_it_is_still_valid() {
     let (mut cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
     database.create_deltas(2).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     database.create_deltas(2).await;
     let old_disk = a.disk.create_snapshot();
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     a.engine.shut_down().await;
     let restarted = cluster.start_server("a", old_disk).await;
     database.attach(&restarted).await;
@@ -181,9 +181,9 @@ async fn a_database_that_left_before_a_restart_returns_to_its_local_files() {
 async fn concurrent_remote_reads_of_neighboring_pages_share_requests() {
     let (cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
     database.commit_additions(40_000).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     wait_for_background_work().await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     let latency = Duration::from_millis(10);
     cluster.store.set_faults(MemoryFaults { latency: latency..=latency, ..Default::default() });
     cluster.store.take_requests();
@@ -202,11 +202,11 @@ async fn a_full_disk_takes_only_layers_that_are_read_more_often_than_the_evicted
     let (cluster, a, _, mut cold) = start_cluster(config).await;
     let mut busy = cluster.create_database(&a).await;
     cold.commit_additions(12_000).await;
-    cold.attachment.flush().await.unwrap();
-    cold.attachment.evict().await.unwrap();
+    cold.attachment.flusher.flush().await.unwrap();
+    cold.attachment.maintenance.evict().await.unwrap();
     for second in 1..=50 {
         busy.commit_additions(12_000).await;
-        busy.attachment.flush().await.unwrap();
+        busy.attachment.flusher.flush().await.unwrap();
         tokio::time::sleep(Duration::from_secs(1)).await;
         if second % 10 == 0 {
             cold.check_read(0, 1, cold.start_read(0, 1).await.unwrap());
@@ -227,7 +227,7 @@ async fn a_backlog_of_remote_reads_does_not_delay_another_database() {
     let mut other_database = cluster.create_database(&a).await;
     for (database, delta_count) in [(&mut busy_database, 512), (&mut other_database, 1)] {
         database.create_deltas(delta_count).await;
-        database.attachment.evict().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
     }
     // Together these request every layer at once, which takes 16 rounds of 32 requests.
     let backlog: Vec<_> = (1..=8).map(|index| busy_database.start_read(0, 64 * index)).collect();

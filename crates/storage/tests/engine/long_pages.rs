@@ -20,7 +20,7 @@ async fn a_read_of_a_long_page_stops_at_an_image_in_the_memory_layer() {
     // Nothing is cached, so a read that reaches the delta file needs I/O.
     let needs_io = |database: &Database| {
         let lsn = Lsn(database.history.get_last_lsn());
-        database.attachment.try_read_page(1, lsn).unwrap().is_none()
+        database.attachment.view.try_read_page(1, lsn).unwrap().is_none()
     };
     append_to_page(&mut database, 2).await;
     assert!(needs_io(&database));
@@ -42,7 +42,7 @@ async fn an_image_in_the_memory_layer_does_not_survive_a_shrink() {
     }
     append_to_page(&mut database, 1).await;
     database.verify(&[0, 1]).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     database.verify(&[0, 1]).await;
 }
 
@@ -52,7 +52,7 @@ async fn a_read_of_a_page_with_very_many_records_in_one_commit_yields_its_thread
     let (_cluster, server, _, mut database) = start_cluster(config).await;
     let _flush = server.pause_at("flush.before_upload", &database);
     database.commit(create_additions(1, 1, vec![0; 300_000])).await;
-    assert_eq!(database.attachment.try_read_page(0, Lsn(1)), Ok(None));
+    assert_eq!(database.attachment.view.try_read_page(0, Lsn(1)), Ok(None));
     database.verify(&[0]).await;
 }
 
@@ -81,7 +81,7 @@ async fn a_read_of_many_copy_records_in_a_file_without_images_yields_its_thread(
     database.verify(&[0]).await;
 
     // Every block is cached now, so the read is pending only where it yields.
-    assert_eq!(database.attachment.try_read_page(0, Lsn(2)), Ok(None));
+    assert_eq!(database.attachment.view.try_read_page(0, Lsn(2)), Ok(None));
     let (mut read, mut poll_count) = (Box::pin(database.attachment.view.read_page(0, Lsn(2))), 0);
     let outcome = std::future::poll_fn(|context| {
         poll_count += 1;
@@ -114,7 +114,7 @@ async fn a_flush_on_a_slow_disk_omits_the_images_that_it_cannot_read_in_time() {
         commit
     };
     database.commit(create_writes(1, 1)).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     wait_for_background_work().await;
     a.engine.shut_down().await;
     let restarted = cluster.crash_and_restart(&a, true).await;
@@ -124,9 +124,9 @@ async fn a_flush_on_a_slow_disk_omits_the_images_that_it_cannot_read_in_time() {
     restarted.disk.set_latency(Duration::from_millis(500));
     database.commit(create_writes(2, 20)).await;
     let start_time = tokio::time::Instant::now();
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let duration = start_time.elapsed();
     assert!((1..5).contains(&duration.as_secs()), "the flush took {duration:?}");
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     database.verify(&[0, PAGE_COUNT - 1]).await;
 }

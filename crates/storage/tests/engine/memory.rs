@@ -55,7 +55,7 @@ async fn a_commit_whose_index_would_exceed_the_memory_is_refused() {
     let record_count = config.max_commit_bytes / 16;
     let (_cluster, _server, _, database) = start_cluster(config).await;
     let commit = encode_commit(0, &create_additions(1, record_count, 0..record_count));
-    let error = database.attachment.submit_commit(database.epoch, commit).unwrap_err();
+    let error = database.attachment.writer.submit_commit(database.epoch, commit).unwrap_err();
     assert!(error.code == ErrorCode::TooLarge && error.message.contains("of memory"), "{error}");
 }
 
@@ -109,7 +109,7 @@ async fn a_commit_that_is_recovered_in_slices_keeps_the_order_of_its_records() {
     let commit = reference::Commit { lsn: 2, page_count: 200, records };
     let mut encoded = encode_commit(1, &commit);
     encoded.batches = commit.records.chunks(50).flat_map(reference::encode_records).collect();
-    database.attachment.submit_commit(database.epoch, encoded).unwrap().await.unwrap();
+    database.attachment.writer.submit_commit(database.epoch, encoded).unwrap().await.unwrap();
     database.history.append_commit(commit);
     database.commit_additions(300).await;
 

@@ -34,7 +34,7 @@ async fn commit_random_records(database: &mut Database, random: &mut SmallRng, s
     let records = (0..20).map(generate_record).collect();
     database.commit(Commit { lsn: database.history.get_last_lsn() + 1, page_count, records }).await;
     if random.random_ratio(1, 8) {
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
     }
 }
 
@@ -53,7 +53,8 @@ async fn verify_listings(database: &Database, lsn: u64, context: &str) {
     let expected_pages: BTreeSet<_> = (0..PAGE_COUNT).filter(has_content).collect();
     // A listing continues at any page.
     for first_page in expected_pages.iter().flat_map(|&page| [page, page + 1]).chain([0]) {
-        let written = database.attachment.list_written_pages(first_page, Lsn(lsn)).await.unwrap();
+        let written =
+            database.attachment.listings.list_written_pages(first_page, Lsn(lsn)).await.unwrap();
         assert!(written.end_page > first_page, "{context}, lsn {lsn}: {written:?}");
         for page in expected_pages.range(first_page..written.end_page) {
             assert!(
@@ -66,7 +67,7 @@ async fn verify_listings(database: &Database, lsn: u64, context: &str) {
 
 async fn verify_changes(database: &Database, after_lsn: u64, context: &str) {
     let query = ChangeQuery { after_lsn: Lsn(after_lsn), ..ChangeQuery::default() };
-    let changes = database.attachment.read_changes(query).await.unwrap();
+    let changes = database.attachment.versions.read_changes(query).await.unwrap();
     let Some(pages) = changes.pages else { return };
     for page in (0..changes.min_page_count).filter(|page| !pages.contains(page)) {
         let [before, after] =
@@ -94,7 +95,7 @@ async fn listings_and_changes_of_branches_at_every_lsn_match_the_reference() {
             for _ in 0..3 {
                 commit_random_records(&mut branch, &mut random, stride).await;
             }
-            branch.attachment.flush().await.unwrap();
+            branch.attachment.flusher.flush().await.unwrap();
             let child = branch.create_branch(lsn + 1, &a).await.unwrap();
             verify_listings(&child, lsn + 1, &context).await;
             verify_listings(&branch, lsn + 2, &context).await;
@@ -114,11 +115,12 @@ async fn the_listing_of_a_branch_names_no_page_of_a_later_commit_of_its_parent()
         let (_cluster, a, _, mut parent) = start_cluster(config).await;
         parent.commit(create_additions(1, 1000, [0, 700])).await;
         parent.commit(create_additions(2, 1000, (1..900).step_by(stride))).await;
-        parent.attachment.flush().await.unwrap();
+        parent.attachment.flusher.flush().await.unwrap();
         let branch = parent.create_branch(1, &a).await.unwrap();
         let (mut first_page, mut pages) = (0, Vec::new());
         while first_page < u64::MAX {
-            let written = branch.attachment.list_written_pages(first_page, Lsn(1)).await.unwrap();
+            let written =
+                branch.attachment.listings.list_written_pages(first_page, Lsn(1)).await.unwrap();
             assert!([1, 701, u64::MAX].contains(&written.end_page), "{written:?}");
             pages.extend(written.ranges.into_iter().flatten());
             first_page = written.end_page;
@@ -132,13 +134,20 @@ async fn changes_name_no_page_of_hidden_history() {
     let read_pages = async |database: &Database, after_lsn, hidden_lsn| {
         let (after_lsn, hidden_lsn) = (Lsn(after_lsn), Lsn(hidden_lsn));
         let query = ChangeQuery { after_lsn, hidden_lsn, ..ChangeQuery::default() };
-        database.attachment.read_changes(query).await.unwrap().pages.map(BTreeSet::from_iter)
+        database
+            .attachment
+            .versions
+            .read_changes(query)
+            .await
+            .unwrap()
+            .pages
+            .map(BTreeSet::from_iter)
     };
     let (_cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
     for (lsn, page) in [(1, 5), (2, 9), (3, 11)] {
         database.commit(create_additions(lsn, 16, [page])).await;
         if lsn > 1 {
-            database.attachment.flush().await.unwrap();
+            database.attachment.flusher.flush().await.unwrap();
         }
     }
     assert_eq!(read_pages(&database, 1, 1).await, None);
@@ -154,7 +163,7 @@ async fn the_listing_of_a_branch_omits_a_page_that_was_discarded_before_it() {
     let records = vec![Record { page: 700, operation: Operation::Discard }];
     parent.commit(Commit { lsn: 2, page_count: 1000, records }).await;
     let branch = parent.create_branch(2, &a).await.unwrap();
-    let written = branch.attachment.list_written_pages(0, Lsn(2)).await.unwrap();
+    let written = branch.attachment.listings.list_written_pages(0, Lsn(2)).await.unwrap();
     assert!(written.ranges.is_empty(), "the listing names a page of the earlier history");
 }
 
@@ -164,7 +173,8 @@ async fn list_responses(database: &Database, hidden_lsn: u64) -> Vec<WrittenPage
     while let first_page = responses.last().map_or(0, |it| it.end_page)
         && first_page < u64::MAX
     {
-        let listing = database.attachment.list_readable_pages(first_page, lsn, Lsn(hidden_lsn));
+        let listing =
+            database.attachment.listings.list_readable_pages(first_page, lsn, Lsn(hidden_lsn));
         responses.push(listing.await.unwrap());
         assert!(responses[responses.len() - 1].end_page > first_page);
     }
@@ -205,9 +215,9 @@ async fn a_slow_listing_without_history_progresses_and_names_damaged_pages() {
     database.commit(create_additions(1, 1 << 20, pages)).await;
     let records = discarded_pages.map(|page| Record { page, operation: Operation::Discard });
     database.commit(Commit { lsn: 2, page_count: 1 << 20, records: records.collect() }).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(400)));
     let responses = list_responses(&database, 2).await;
     assert!(

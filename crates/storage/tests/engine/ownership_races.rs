@@ -33,18 +33,18 @@ async fn a_former_owner_reports_no_durable_lsn_however_long_it_was_paused() {
         let former = database.attachment.clone();
         cluster.fail_over(&mut database, &a, &b).await;
         database.create_deltas(2).await;
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
         wait_for_background_work().await;
         assert!(former.is_active(), "it has had no reason to notice");
         let submit = |previous_lsn| {
             let commit = encode_commit(previous_lsn, &create_additions(previous_lsn + 1, 4, [0]));
-            former.submit_commit(database.epoch, commit).unwrap()
+            former.writer.submit_commit(database.epoch, commit).unwrap()
         };
         assert_retryable(match request_index {
             0 => submit(2).await.map(drop),
             1 => submit(1).await.map(drop),
-            2 => former.get_status().await.map(drop),
-            _ => former.open_writer(WriterToken(1)).await.map(drop),
+            2 => former.versions.get_status().await.map(drop),
+            _ => former.writer.open_writer(WriterToken(1)).await.map(drop),
         });
         cluster.verify_after_crash(&b, &mut database).await;
     }
@@ -54,10 +54,10 @@ async fn a_former_owner_reports_no_durable_lsn_however_long_it_was_paused() {
 async fn a_former_owner_does_not_mistake_collected_layers_for_corruption() {
     let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
     database.create_deltas(2).await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     let former = database.attachment.clone();
     cluster.fail_over(&mut database, &a, &b).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     wait_for_background_work().await;
     assert_retryable(former.view.read_page(0, Lsn(2)).await);
 }
@@ -111,7 +111,7 @@ async fn a_takeover_finishes_while_the_former_owner_keeps_writing_its_manifest()
     let former = database.attachment.clone();
     let updates = tokio::spawn(async move {
         let mut update_count = 0;
-        while former.set_retention(Some(1000 + update_count)).await.is_ok() {
+        while former.retention.set_retention(Some(1000 + update_count)).await.is_ok() {
             update_count += 1;
         }
         update_count
@@ -208,7 +208,7 @@ async fn a_cold_read_takes_at_most_five_round_trips() {
         start_cluster(StorageConfig { layer_list_length: 256, ..config }).await;
     for _ in 0..2 {
         database.commit_additions(20_000).await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
     }
     a.start_release(&database, &b).await.unwrap().unwrap();
     assert!(
@@ -359,7 +359,7 @@ async fn an_attach_that_has_lost_its_generation_does_not_report_its_swept_layers
     expect_timely(pause.wait_until_reached()).await;
     let temporary_keys = cluster.list_layer_keys(&database);
     cluster.fail_over(&mut database, &a, &b).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     assert!(cluster.store.get_object(&temporary_keys[0]).is_none());
     pause.release();
     assert_eq!(attach.await.unwrap().err().unwrap().code, ErrorCode::Unavailable);

@@ -36,16 +36,16 @@ async fn read_latest_pages(database: &Database) {
 async fn a_version_does_not_survive_a_shrink_that_has_been_collected() {
     let (_cluster, _, _, mut database) = start_cluster(create_config()).await;
     commit_images(&mut database).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     wait_for_background_work().await;
     read_latest_pages(&database).await;
 
     database.commit(create_additions(2, 1, [0])).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     database.commit(create_additions(3, PAGE_COUNT, [0])).await;
-    database.attachment.flush().await.unwrap();
-    database.attachment.expire_versions(Lsn(3)).await.unwrap();
-    database.attachment.compact().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(3)).await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     read_latest_pages(&database).await;
 }
 
@@ -53,15 +53,15 @@ async fn a_version_does_not_survive_a_shrink_that_has_been_collected() {
 async fn a_version_from_a_pruned_delta_is_out_of_range_before_the_regrowth() {
     let (cluster, _a, _, mut database) = start_cluster(create_config()).await;
     database.commit(create_additions(1, 6, [0])).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     for (lsn, page_count, page) in [(2, 6, 5), (3, 2, 1), (4, 2, 1)] {
         database.commit(create_additions(lsn, page_count, [page])).await;
     }
-    database.attachment.expire_versions(Lsn(4)).await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(4)).await.unwrap();
     // Pruning replaces the record of page 5 by an image of zeros at LSN 4, where `page_count` is 2.
-    database.attachment.compact().await.unwrap_err();
+    database.attachment.maintenance.compact().await.unwrap_err();
     database.commit(create_additions(5, 2, [1])).await;
     database.commit(create_additions(6, 6, [1])).await;
     for lsn in [6, 5, 4] {
@@ -78,7 +78,7 @@ async fn a_database_that_overwrites_itself_keeps_its_latest_pages_cached() {
             for _ in 0..20 {
                 database.commit_additions(PAGE_COUNT).await;
             }
-            database.attachment.flush().await.unwrap();
+            database.attachment.flusher.flush().await.unwrap();
             sleep(Duration::from_millis(200)).await;
         }
     }
@@ -91,7 +91,7 @@ async fn a_database_that_overwrites_itself_keeps_its_latest_pages_cached() {
     }
     let lsn = database.history.get_last_lsn();
     for page in 0..PAGE_COUNT {
-        let content = database.attachment.try_read_page(page, Lsn(lsn)).transpose();
+        let content = database.attachment.view.try_read_page(page, Lsn(lsn)).transpose();
         database.check_read(page, lsn, content.expect("the page is cached"));
     }
     database.verify(&[0, PAGE_COUNT - 1]).await;

@@ -16,7 +16,7 @@ async fn expect_new_attachment(server: &Server, database: &mut Database, panic: 
     database.attachment = server.engine.get_attachment(database.id).unwrap();
     database.verify(&[0, 3]).await;
     database.create_deltas(1).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     database.verify(&[0, 3]).await;
 }
 
@@ -62,7 +62,7 @@ async fn a_panic_in_a_requested_flush_attaches_the_database_again() {
     let (_cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
     database.commit_additions(4).await;
     let panic = a.arm("manifest.before_publish", &database, FailpointAction::Panic);
-    assert_retryable(database.attachment.flush().await);
+    assert_retryable(database.attachment.flusher.flush().await);
     expect_new_attachment(&a, &mut database, panic).await;
 }
 

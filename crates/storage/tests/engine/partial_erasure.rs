@@ -29,8 +29,8 @@ async fn compaction_erases_expired_data_from_a_file_that_has_retained_commits() 
     for data in [SECRET, &[0; SECRET.len()], b"row"] {
         write_data(&mut database, [0], data).await;
     }
-    database.attachment.expire_versions(Lsn(2)).await.unwrap();
-    database.attachment.compact().await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(2)).await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     sleep(Duration::from_secs(3600)).await;
     assert!(!has_secret(&cluster, &database), "the expired data is still stored");
 }
@@ -40,13 +40,13 @@ async fn a_damaged_page_does_not_keep_the_expired_data_of_other_pages() {
     let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
     let (cluster, _a, _, mut database) = start_cluster(config).await;
     write_data(&mut database, [0], b"row").await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     write_data(&mut database, [1], SECRET).await;
     write_data(&mut database, [1], &[0; SECRET.len()]).await;
-    database.attachment.flush().await.unwrap();
-    database.attachment.set_retention(Some(1)).await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
+    database.attachment.retention.set_retention(Some(1)).await.unwrap();
     sleep(Duration::from_secs(3600)).await;
     let error = database.attachment.view.read_page(0, Lsn(3)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::DataCorrupt);
@@ -57,14 +57,17 @@ async fn a_damaged_page_does_not_keep_the_expired_data_of_other_pages() {
 async fn a_requested_compaction_reports_damage_after_it_has_erased_the_other_pages() {
     let (cluster, _a, _, mut database) = start_cluster(create_manual_config()).await;
     write_data(&mut database, [0], b"row").await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     for lsn in [3, 5] {
         write_data(&mut database, [1], SECRET).await;
         write_data(&mut database, [1], &[0; SECRET.len()]).await;
-        database.attachment.expire_versions(Lsn(lsn)).await.unwrap();
-        assert_eq!(database.attachment.compact().await.unwrap_err().code, ErrorCode::DataCorrupt);
+        database.attachment.retention.expire_versions(Lsn(lsn)).await.unwrap();
+        assert_eq!(
+            database.attachment.maintenance.compact().await.unwrap_err().code,
+            ErrorCode::DataCorrupt
+        );
         assert!(!has_secret(&cluster, &database));
         database.verify(&[1]).await;
     }
@@ -75,17 +78,17 @@ async fn pruning_removes_an_image_that_a_shrink_in_the_same_file_has_dropped() {
     let config = StorageConfig { is_compression_enabled: false, ..create_manual_config() };
     let (cluster, _a, _, mut database) = start_cluster(config).await;
     write_data(&mut database, [0], b"row").await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     let data = [SECRET, &[0; PAGE_BYTES - SECRET.len()]].concat();
     let records = vec![Record { page: 5, operation: Operation::Image { data } }];
     database.commit(Commit { lsn: 2, page_count: 6, records }).await;
     database.commit(create_additions(3, 2, [])).await;
     database.commit(create_additions(4, 6, [1])).await;
-    database.attachment.expire_versions(Lsn(4)).await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(4)).await.unwrap();
     assert!(has_secret(&cluster, &database));
-    database.attachment.compact().await.unwrap_err();
+    database.attachment.maintenance.compact().await.unwrap_err();
     assert!(!has_secret(&cluster, &database));
     database.verify(&[1, 5]).await;
 }
@@ -116,10 +119,10 @@ async fn commit_markers(database: &mut Database, random: &mut SmallRng, commit_c
         }
         database.commit(Commit { lsn, page_count, records }).await;
         if random.random_ratio(1, 4) {
-            database.attachment.flush().await.unwrap();
+            database.attachment.flusher.flush().await.unwrap();
         }
     }
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
 }
 
 /// Returns the markers in the objects of `database` that no retained version or commit has.
@@ -171,14 +174,15 @@ async fn erasure_within_files_takes_all_expired_data_and_no_other() {
             lsn = random.random_range(lsn + 1..=database.history.get_last_lsn());
             let attachment = database.attachment.clone();
             if seed % 2 == 0 {
-                attachment.expire_versions(Lsn(lsn)).await.unwrap();
-                attachment.compact().await.unwrap();
+                attachment.retention.expire_versions(Lsn(lsn)).await.unwrap();
+                attachment.maintenance.compact().await.unwrap();
             } else {
                 attachment
+                    .retention
                     .hold_version(1, Lsn(lsn), Duration::from_secs(10_000), None)
                     .await
                     .unwrap();
-                attachment.set_retention(Some(1)).await.unwrap();
+                attachment.retention.set_retention(Some(1)).await.unwrap();
                 wait_for_erasure(&server, &mut clock_offset_ms).await;
             }
             database.verify(&pages).await;
@@ -205,7 +209,7 @@ async fn erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repa
         let (mut cluster, server, mut database, mut random) = start_seeded_cluster(seed).await;
         commit_markers(&mut database, &mut random, 20).await;
         if seed % 4 == 0 {
-            database.attachment.compact().await.unwrap();
+            database.attachment.maintenance.compact().await.unwrap();
             commit_markers(&mut database, &mut random, 2).await;
         }
         sleep(Duration::from_secs(2)).await;
@@ -216,17 +220,17 @@ async fn erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repa
             true => cluster.store.remove_object(key),
             false => cluster.store.corrupt_object(key, 0),
         }
-        database.attachment.evict().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
         cluster.format_level = FormatLevel::LATEST;
         server.bucket.raise_format_level(cluster.format_level);
-        database.attachment.set_retention(Some(1)).await.unwrap();
+        database.attachment.retention.set_retention(Some(1)).await.unwrap();
         let mut clock_offset_ms = 0;
         for _ in 0..2 {
             commit_markers(&mut database, &mut random, 6).await;
             // No page has its last record in the damaged file.
             let lsn = database.history.get_last_lsn() + 1;
             database.commit(create_additions(lsn, PAGE_COUNT, 0..PAGE_COUNT)).await;
-            database.attachment.flush().await.unwrap();
+            database.attachment.flusher.flush().await.unwrap();
             wait_for_erasure(&server, &mut clock_offset_ms).await;
             let mut expired_markers = list_expired_markers(&cluster, &database, key);
             for page in 0..PAGE_COUNT {
@@ -244,7 +248,7 @@ async fn erasure_around_damage_spares_only_unreadable_pages_which_a_restore_repa
         database.verify(&pages).await;
         let server = cluster.verify_after_crash(&server, &mut database).await;
         database.verify(&pages).await;
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
         assert_eq!(list_expired_markers(&cluster, &database, ""), [0u32; 0], "seed {seed}");
         cluster.verify_after_crash(&server, &mut database).await;
         database.verify(&pages).await;
@@ -260,7 +264,7 @@ async fn a_damaged_file_does_not_prevent_the_split_of_the_others_in_its_run() {
     write_data(&mut database, [0], SECRET).await;
     write_data(&mut database, [0, 199], &[0; SECRET.len()]).await;
     write_data(&mut database, [0, 199], b"row").await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let is_damage_target = |key: &String| {
         let content = cluster.store.get_object(key).unwrap();
         !earlier_keys.contains(key) && !content.windows(SECRET.len()).any(|it| it == SECRET)
@@ -268,9 +272,14 @@ async fn a_damaged_file_does_not_prevent_the_split_of_the_others_in_its_run() {
     let key = cluster.list_layer_keys(&database).into_iter().find(is_damage_target).unwrap();
     let content = cluster.store.get_object(&key).unwrap();
     cluster.store.corrupt_object(&key, 0);
-    database.attachment.evict().await.unwrap();
-    database.attachment.hold_version(1, Lsn(3), Duration::from_secs(3600), None).await.unwrap();
-    database.attachment.set_retention(Some(1)).await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
+    database
+        .attachment
+        .retention
+        .hold_version(1, Lsn(3), Duration::from_secs(3600), None)
+        .await
+        .unwrap();
+    database.attachment.retention.set_retention(Some(1)).await.unwrap();
     wait_for_erasure(&server, &mut 0).await;
     assert!(!has_secret(&cluster, &database));
     cluster.store.set_object(&key, content);
@@ -291,16 +300,21 @@ async fn erasure_at_a_hold_beside_damage_changes_no_retained_version() {
                 cluster.store.corrupt_object(&key, 0);
             }
         }
-        database.attachment.evict().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
         let lsn = Lsn(random.random_range(1..database.history.get_last_lsn()));
-        database.attachment.hold_version(1, lsn, Duration::from_secs(3600), None).await.unwrap();
-        database.attachment.set_retention(Some(1)).await.unwrap();
+        database
+            .attachment
+            .retention
+            .hold_version(1, lsn, Duration::from_secs(3600), None)
+            .await
+            .unwrap();
+        database.attachment.retention.set_retention(Some(1)).await.unwrap();
         wait_for_erasure(&server, &mut 0).await;
         objects.into_iter().for_each(|(content, key)| cluster.store.set_object(&key, content));
         let pages = Vec::from_iter(0..PAGE_COUNT);
         database.verify(&pages).await;
         cluster.verify_after_crash(&server, &mut database).await;
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
         database.verify(&pages).await;
         assert!(database.attachment.describe().status.oldest_lsn <= lsn, "seed {seed}");
     }
@@ -311,14 +325,14 @@ async fn a_page_whose_last_change_is_in_a_damaged_file_loses_its_earlier_records
     let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
     let (cluster, server, _, mut database) = start_cluster(config).await;
     write_data(&mut database, [1], SECRET).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let earlier_keys = cluster.list_layer_keys(&database);
     write_data(&mut database, [0, 1], &[0; SECRET.len()]).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let mut keys = cluster.list_layer_keys(&database).into_iter();
     cluster.store.corrupt_object(&keys.find(|key| !earlier_keys.contains(key)).unwrap(), 0);
-    database.attachment.evict().await.unwrap();
-    database.attachment.set_retention(Some(1)).await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
+    database.attachment.retention.set_retention(Some(1)).await.unwrap();
     wait_for_erasure(&server, &mut 0).await;
     database.verify(&[1]).await;
     assert!(!has_secret(&cluster, &database), "the expired data is still stored");
@@ -330,12 +344,12 @@ async fn is_secret_kept_in_recent_deltas(is_other_file_damaged: bool) -> bool {
     create_partitions(&mut database).await;
     // This flush would make many small files, so it and the next one become recent deltas.
     write_data(&mut database, (1..200).step_by(40), b"row").await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let earlier_keys = cluster.list_layer_keys(&database);
     write_data(&mut database, [0], SECRET).await;
     write_data(&mut database, [0], &[0; SECRET.len()]).await;
     write_data(&mut database, 1..200, &[2; 40]).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let is_damage_target = |key: &String| {
         let content = cluster.store.get_object(key).unwrap();
         !earlier_keys.contains(key) && !content.windows(SECRET.len()).any(|it| it == SECRET)
@@ -344,9 +358,14 @@ async fn is_secret_kept_in_recent_deltas(is_other_file_damaged: bool) -> bool {
     if is_other_file_damaged {
         cluster.store.corrupt_object(&key, 0);
     }
-    database.attachment.evict().await.unwrap();
-    database.attachment.hold_version(1, Lsn(4), Duration::from_secs(3600), None).await.unwrap();
-    database.attachment.set_retention(Some(1)).await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
+    database
+        .attachment
+        .retention
+        .hold_version(1, Lsn(4), Duration::from_secs(3600), None)
+        .await
+        .unwrap();
+    database.attachment.retention.set_retention(Some(1)).await.unwrap();
     wait_for_erasure(&server, &mut 0).await;
     assert_eq!(database.attachment.describe().status.oldest_lsn, Lsn(4));
     database.verify(&[0]).await;
@@ -367,10 +386,10 @@ async fn a_damaged_file_loses_the_expired_data_of_its_readable_pages() {
     write_data(&mut database, [0], b"row").await;
     write_data(&mut database, [1], SECRET).await;
     write_data(&mut database, [1], &[0; SECRET.len()]).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
-    database.attachment.evict().await.unwrap();
-    database.attachment.set_retention(Some(1)).await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
+    database.attachment.retention.set_retention(Some(1)).await.unwrap();
     wait_for_erasure(&server, &mut 0).await;
     database.verify(&[1]).await;
     assert!(!has_secret(&cluster, &database), "the expired data is still stored");
@@ -393,7 +412,7 @@ async fn flush_overlapping_records(database: &mut Database, random: &mut SmallRn
         let lsn = database.history.get_last_lsn() + 1;
         database.commit(Commit { lsn, page_count, records }).await;
     }
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -406,7 +425,7 @@ async fn pruning_below_and_beside_damage_changes_no_version_of_a_database_or_its
         create_partitions(&mut database).await;
         // This flush makes the later ones recent deltas.
         write_data(&mut database, (1..200).step_by(40), b"row").await;
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
         let mut objects = Vec::new();
         for flush_index in 0..2 {
             let earlier_keys = cluster.list_layer_keys(&database);
@@ -417,14 +436,14 @@ async fn pruning_below_and_beside_damage_changes_no_version_of_a_database_or_its
                     cluster.store.corrupt_object(&key, 0);
                 }
             }
-            database.attachment.evict().await.unwrap();
+            database.attachment.maintenance.evict().await.unwrap();
         }
         let branch = database.create_branch(random.random_range(3..8), &server).await.unwrap();
         let mut clock_offset_ms = 0;
         for lsn in [random.random_range(3..7), random.random_range(7..=10)] {
             let (attachment, duration) = (&database.attachment, Duration::from_secs(10_000));
-            attachment.hold_version(1, Lsn(lsn), duration, None).await.unwrap();
-            attachment.set_retention(Some(1)).await.unwrap();
+            attachment.retention.hold_version(1, Lsn(lsn), duration, None).await.unwrap();
+            attachment.retention.set_retention(Some(1)).await.unwrap();
             wait_for_erasure(&server, &mut clock_offset_ms).await;
         }
         let layers = cluster.list_layer_keys(&database);
@@ -436,7 +455,7 @@ async fn pruning_below_and_beside_damage_changes_no_version_of_a_database_or_its
         branch.verify(&pages).await;
         cluster.verify_after_crash(&server, &mut database).await;
         database.verify(&pages).await;
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
         database.verify(&pages).await;
     }
 }
@@ -446,22 +465,22 @@ async fn a_pruned_image_keeps_its_sparse_encoding() {
     let config = StorageConfig { is_compression_enabled: false, ..create_manual_config() };
     let (cluster, _a, _, mut database) = start_cluster(config).await;
     write_data(&mut database, 0..100, &[SECRET, b"row"].concat()).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     let earlier_keys = cluster.list_layer_keys(&database);
     write_data(&mut database, 0..100, &[0; SECRET.len()]).await;
-    database.attachment.expire_versions(Lsn(2)).await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(2)).await.unwrap();
     let mut keys = cluster.list_layer_keys(&database).into_iter();
     cluster.store.corrupt_object(&keys.find(|key| !earlier_keys.contains(key)).unwrap(), 0);
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     let mut images = Vec::new();
     for _ in 0..3 {
         let mut keys = cluster.list_layer_keys(&database).into_iter();
         let key = keys.find(|key| key.ends_with(".image")).unwrap();
         images.push((cluster.store.get_object(&key).unwrap().len(), key));
-        database.attachment.compact().await.unwrap_err();
+        database.attachment.maintenance.compact().await.unwrap_err();
     }
     assert!(images[1].0 < images[0].0 && images[2] == images[1], "{images:?}");
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     database.verify(&[1, 99]).await;
 }
 
@@ -511,11 +530,15 @@ async fn check_random_damage_and_erasure(seed: u64) {
                             originals.entry(key).or_insert(content);
                         }
                     }
-                    attachment.evict().await.unwrap();
+                    attachment.maintenance.evict().await.unwrap();
                 }
                 6..11 => {
-                    attachment.expire_versions(Lsn(lsn)).await.unwrap_or_else(accept_damage);
-                    attachment.compact().await.unwrap_or_else(accept_damage);
+                    attachment
+                        .retention
+                        .expire_versions(Lsn(lsn))
+                        .await
+                        .unwrap_or_else(accept_damage);
+                    attachment.maintenance.compact().await.unwrap_or_else(accept_damage);
                 }
                 11 => {
                     let branch = database.create_branch(lsn, &server).await;
@@ -538,8 +561,8 @@ async fn check_random_damage_and_erasure(seed: u64) {
     for database in &mut databases {
         database.attach(&server).await;
         database.verify(&pages).await;
-        database.attachment.compact().await.unwrap();
-        database.attachment.evict().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
         database.verify(&pages).await;
     }
 }
@@ -566,16 +589,19 @@ async fn compact_above_damage(format_level: FormatLevel) -> (Cluster, Server, Da
     create_partitions(&mut database).await;
     let earlier_keys = cluster.list_layer_keys(&database);
     write_data(&mut database, (1..200).step_by(40), b"row").await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let mut keys = cluster.list_layer_keys(&database).into_iter();
     let key = keys.find(|key| !earlier_keys.contains(key)).unwrap();
     let content = cluster.store.get_object(&key).unwrap();
     cluster.store.corrupt_object(&key, 0);
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     write_data(&mut database, [2], SECRET).await;
     write_data(&mut database, [2], &[0; SECRET.len()]).await;
-    database.attachment.expire_versions(Lsn(4)).await.unwrap();
-    assert_eq!(database.attachment.compact().await.unwrap_err().code, ErrorCode::DataCorrupt);
+    database.attachment.retention.expire_versions(Lsn(4)).await.unwrap();
+    assert_eq!(
+        database.attachment.maintenance.compact().await.unwrap_err().code,
+        ErrorCode::DataCorrupt
+    );
     cluster.store.set_object(&key, content);
     (cluster, server, database)
 }

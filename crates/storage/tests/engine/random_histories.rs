@@ -123,6 +123,7 @@ async fn verify_changes(database: &Database) {
     for lsn in (0..=history.get_last_lsn()).rev().step_by(5) {
         let changes = database
             .attachment
+            .versions
             .read_changes(ChangeQuery { after_lsn: Lsn(lsn), ..ChangeQuery::default() });
         let changes = changes.await.unwrap();
         assert_eq!(changes.lsn.0, history.get_last_lsn());
@@ -145,10 +146,11 @@ async fn verify_written_pages(database: &Database) {
     let oldest_lsn = database.attachment.describe().status.oldest_lsn;
     for lsn in (oldest_lsn.0..=database.history.get_last_lsn()).rev().step_by(5) {
         for first_page in [0, 9, 1 << 40] {
-            let written = match database.attachment.list_written_pages(first_page, Lsn(lsn)).await {
-                Ok(written) => written,
-                Err(error) => return database.check_read(0, lsn, Err(error)),
-            };
+            let written =
+                match database.attachment.listings.list_written_pages(first_page, Lsn(lsn)).await {
+                    Ok(written) => written,
+                    Err(error) => return database.check_read(0, lsn, Err(error)),
+                };
             assert!(written.end_page > first_page);
             for page in list_pages()
                 .into_iter()
@@ -179,17 +181,17 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: b
                     false => database.commit(commit).await,
                 }
             }
-            Step::Flush => database.attachment.flush().await.unwrap(),
-            Step::Compact => database.attachment.compact().await.unwrap(),
-            Step::Evict => database.attachment.evict().await.unwrap(),
+            Step::Flush => database.attachment.flusher.flush().await.unwrap(),
+            Step::Compact => database.attachment.maintenance.compact().await.unwrap(),
+            Step::Evict => database.attachment.maintenance.evict().await.unwrap(),
             Step::SetRetention(retention_s) => {
                 min_retention_s = min_retention_s.into_iter().chain(retention_s).min();
-                database.attachment.set_retention(retention_s).await.unwrap();
+                database.attachment.retention.set_retention(retention_s).await.unwrap();
             }
             Step::Sleep { seconds } => sleep(Duration::from_secs(seconds)).await,
             Step::OpenWriter => {
                 let token = WriterToken(100 + step_index as u128);
-                database.epoch = database.attachment.open_writer(token).await.unwrap().0;
+                database.epoch = database.attachment.writer.open_writer(token).await.unwrap().0;
             }
             Step::Branch { lsn_offset } => {
                 let lsn = database.history.get_last_lsn().saturating_sub(lsn_offset);
@@ -242,15 +244,15 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: b
     verify_changes(&database).await;
     verify_written_pages(&database).await;
     for (idle, ..) in idle_databases {
-        idle.attachment.evict().await.unwrap();
+        idle.attachment.maintenance.evict().await.unwrap();
         idle.verify(&list_pages()).await;
         owner.engine.delete(idle.id).await.unwrap();
     }
 
     // With all history expired, one image of the written pages is all that stays.
-    database.attachment.set_retention(Some(0)).await.unwrap();
+    database.attachment.retention.set_retention(Some(0)).await.unwrap();
     sleep(Duration::from_secs(600)).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     let diagnostics = database.attachment.describe();
     assert!(diagnostics.layers.iter().all(|layer| layer.kind == "image"), "{diagnostics:#?}");
     let keys = cluster.list_layer_keys(&database);

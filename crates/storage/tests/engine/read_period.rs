@@ -13,7 +13,7 @@ use crate::support::*;
 async fn start_read_period() -> (Cluster, Server, Server, Database) {
     let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
     database.create_deltas(2).await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     database.commit_additions(4).await;
     expect_prompt(a.engine.begin_release(database.id, b.address.clone())).await.unwrap();
     (cluster, a, b, database)
@@ -29,10 +29,10 @@ async fn the_source_serves_only_old_pages_while_the_destination_commits() {
     for lsn in 1..=3 {
         database.check_read(0, lsn, source.view.read_page(0, Lsn(lsn)).await);
     }
-    assert_retryable(source.wait_for_lsn(&[0], Lsn(4), None, Duration::MAX).await);
-    assert_retryable(source.get_status().await);
-    assert_retryable(source.open_writer(WriterToken(9)).await);
-    assert_retryable(source.flush().await);
+    assert_retryable(source.view.wait_for_lsn(&[0], Lsn(4), None, Duration::MAX).await);
+    assert_retryable(source.versions.get_status().await);
+    assert_retryable(source.writer.open_writer(WriterToken(9)).await);
+    assert_retryable(source.flusher.flush().await);
 
     expect_prompt(a.engine.finish_release(database.id)).await;
     assert_retryable(source.view.read_page(0, Lsn(1)).await);
@@ -46,10 +46,10 @@ async fn a_layer_that_the_destination_has_deleted_is_a_retryable_refusal() {
     let source = database.attachment.clone();
     database.attach(&b).await;
     let released_keys = cluster.list_layer_keys(&database);
-    database.attachment.set_retention(Some(0)).await.unwrap();
-    database.attachment.compact().await.unwrap();
+    database.attachment.retention.set_retention(Some(0)).await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     assert!(cluster.list_layer_keys(&database).iter().all(|key| !released_keys.contains(key)));
-    assert!(source.is_readable());
+    assert!(source.view.is_readable());
     assert_retryable(source.view.read_page(0, Lsn(2)).await);
     assert_eq!(a.engine.get_statistics().corrupt_objects, 0);
 }

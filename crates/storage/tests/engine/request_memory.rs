@@ -52,14 +52,17 @@ async fn holds_do_not_delay_a_flush_or_a_change_of_settings() {
     database.commit_additions(4).await;
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(5)));
     let attachment = &database.attachment;
-    let hold =
-        |duration_s| attachment.hold_version(1, Lsn(1), Duration::from_secs(duration_s), None);
+    let hold = |duration_s| {
+        attachment.retention.hold_version(1, Lsn(1), Duration::from_secs(duration_s), None)
+    };
     _ = timeout(Duration::from_millis(100), join_all((1..1000).map(hold))).await;
-    expect_prompt(attachment.flush()).await.unwrap();
+    expect_prompt(attachment.flusher.flush()).await.unwrap();
 
     let (outcomes, ()) = tokio::join!(join_all((1..1000).map(hold)), async {
         sleep(Duration::from_millis(100)).await;
-        expect_prompt(attachment.change_settings(|it| it.token_generation += 1)).await.unwrap();
+        expect_prompt(attachment.settings.change_settings(|it| it.token_generation += 1))
+            .await
+            .unwrap();
     });
     assert!(outcomes.iter().all(Result::is_ok));
 }
@@ -83,7 +86,7 @@ async fn cancelled_resends_retain_no_memory() {
     let failpoint = server.pause_at("ingest.before_apply", &database);
     let (_, ticket) = database.submit_next();
     let commit = encode_commit(0, &database.history.get_commits()[0]);
-    let resend = || database.attachment.submit_commit(database.epoch, commit.clone());
+    let resend = || database.attachment.writer.submit_commit(database.epoch, commit.clone());
     assert_cancellation_frees_memory(|| resend().unwrap()).await;
 
     // A writer's whole pipeline is accepted, but not any number of resends.
@@ -100,9 +103,9 @@ async fn cancelled_flushes_retain_no_memory() {
     let (_cluster, server, _, mut database) = start_cluster(create_manual_config()).await;
     database.commit_additions(4).await;
     let failpoint = server.pause_at("flush.before_upload", &database);
-    assert_cancellation_frees_memory(|| database.attachment.flush()).await;
+    assert_cancellation_frees_memory(|| database.attachment.flusher.flush()).await;
     drop(failpoint);
-    expect_prompt(database.attachment.flush()).await.unwrap();
+    expect_prompt(database.attachment.flusher.flush()).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -113,11 +116,12 @@ async fn a_listing_of_unflushed_pages_needs_eight_bytes_for_each() {
     database.commit(create_additions(1, PAGE_COUNT, pages)).await;
     let (mut ranges, mut first_page) = (Vec::new(), 0);
     while first_page != u64::MAX {
-        let listing = database.attachment.list_written_pages(first_page, Lsn(1)).map(|listing| {
-            let listing = listing.unwrap();
-            first_page = listing.end_page;
-            ranges.extend(listing.ranges);
-        });
+        let listing =
+            database.attachment.listings.list_written_pages(first_page, Lsn(1)).map(|listing| {
+                let listing = listing.unwrap();
+                first_page = listing.end_page;
+                ranges.extend(listing.ranges);
+            });
         let peak_bytes = measure_peak_bytes(listing).await;
         assert!(peak_bytes < 10 * PAGE_COUNT as i64, "{peak_bytes} bytes");
     }
@@ -144,8 +148,8 @@ async fn a_stalled_read_of_megabytes_does_not_delay_an_ordinary_cold_read() {
     let (cluster, server, database) = create_page_without_image(false, 8000).await;
     let mut other = cluster.create_database(&server).await;
     other.create_deltas(6).await;
-    other.attachment.evict().await.unwrap();
-    database.attachment.evict().await.unwrap();
+    other.attachment.maintenance.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(10)));
     let attachment = database.attachment.clone();
     let large_read = tokio::spawn(async move { attachment.view.read_page(0, Lsn(2)).await });
@@ -188,11 +192,11 @@ async fn create_page_without_image(
         (0, is_compression_enabled);
     let (mut cluster, server, _, mut database) = start_cluster(config).await;
     database.commit_additions(1).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let operation = Operation::Write { offset: 12, data: vec![1; 500] };
     let records = vec![Record { page: 0, operation }; record_count];
     let commit = reference::Commit { lsn: 2, page_count: 1, records };
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     let failpoint = server.pause_at("download.before_request", &database);
     database.commit(commit).await;
     // The flush of a recovery has no image of the page, because it does not wait for the base.
@@ -234,8 +238,8 @@ async fn cancelled_reads_of_a_stalled_store_retain_a_bounded_amount_of_memory() 
         let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
         let records = (0..page_count).map(|page| Record { page, operation: operation.clone() });
         database.commit(reference::Commit { lsn: 1, page_count, records: records.collect() }).await;
-        database.attachment.flush().await.unwrap();
-        database.attachment.evict().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
         let stall = cluster.intercept(&server, RequestKind::Get, "/layers/", Interception::Stall);
         let peak_bytes = measure_peak_bytes(async {
             for _ in 0..1000 {
@@ -258,15 +262,15 @@ async fn a_cancelled_read_caches_the_blocks_that_it_has_requested() {
     let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
     let records = (0..4000).map(|page| Record { page, operation: operation.clone() }).collect();
     database.commit(reference::Commit { lsn: 1, page_count: 4000, records }).await;
-    database.attachment.flush().await.unwrap();
-    database.attachment.evict().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(10)));
     // Each attempt is cancelled before the store answers, as when another page of its read is refused.
     for _ in 0..3 {
         _ = timeout(Duration::from_millis(1), database.attachment.view.read_page(0, Lsn(1))).await;
         sleep(Duration::from_millis(100)).await;
     }
-    assert!(database.attachment.try_read_page(0, Lsn(1)).unwrap().is_some());
+    assert!(database.attachment.view.try_read_page(0, Lsn(1)).unwrap().is_some());
 }
 
 #[tokio::test(start_paused = true)]
@@ -277,12 +281,12 @@ async fn an_image_of_very_many_pages_lists_them_in_parts() {
     let (cluster, _server, _, mut database) = start_cluster(config).await;
     // The last page comes first, so that one partition gets all pages.
     database.commit(create_additions(1, PAGE_COUNT, [PAGE_COUNT - 1])).await;
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     for (lsn, step) in [(2, 2), (3, 3)] {
         let pages = (0..PAGE_COUNT).step_by(step);
         database.commit_as_stream(create_additions(lsn, PAGE_COUNT, pages)).await;
     }
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     database.verify(&Vec::from_iter(0..PAGE_COUNT)).await;
     let manifest = cluster.read_manifest(&database).await;
     let catalog = LayerCatalog::load(&cluster.store.connect(), &manifest).await.unwrap();
@@ -298,9 +302,10 @@ async fn cancelled_changes_of_settings_do_not_delay_a_flush() {
     database.commit_additions(4).await;
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(5)));
     let attachment = &database.attachment;
-    let changes = (0..1000).map(|_| attachment.change_settings(|it| it.token_generation += 1));
+    let changes =
+        (0..1000).map(|_| attachment.settings.change_settings(|it| it.token_generation += 1));
     _ = timeout(Duration::from_millis(100), join_all(changes)).await;
-    expect_prompt(attachment.flush()).await.unwrap();
+    expect_prompt(attachment.flusher.flush()).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -308,10 +313,11 @@ async fn queued_changes_of_limits_do_not_delay_a_revocation() {
     let (cluster, _server, _, database) = start_cluster(create_manual_config()).await;
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(5)));
     let attachment = &database.attachment;
-    let change_limit =
-        |rate| attachment.change_settings(move |it| it.limits.max_reads_per_s = Some(rate));
+    let change_limit = |rate| {
+        attachment.settings.change_settings(move |it| it.limits.max_reads_per_s = Some(rate))
+    };
     tokio::join!(join_all((1..1000).map(change_limit)), async {
         sleep(Duration::from_millis(100)).await;
-        expect_prompt(attachment.raise_token_generation(1)).await.unwrap();
+        expect_prompt(attachment.revocations.raise_token_generation(1)).await.unwrap();
     });
 }

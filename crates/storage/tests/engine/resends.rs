@@ -22,7 +22,7 @@ async fn start_at_level(format_level: FormatLevel) -> (Cluster, Server, Server, 
 async fn resend(database: &Database, previous_lsn: u64, commit: &Commit) -> Result<u64, ErrorCode> {
     let commit = encode_commit(previous_lsn, commit);
     let stream_outcome = database.resend_as_stream(&commit).await;
-    let outcome = database.attachment.submit_commit(database.epoch, commit).unwrap().await;
+    let outcome = database.attachment.writer.submit_commit(database.epoch, commit).unwrap().await;
     let [outcome, stream_outcome] =
         [outcome, stream_outcome].map(|it| it.map(|lsn| lsn.0).map_err(|error| error.code));
     assert_eq!(outcome, stream_outcome);
@@ -69,12 +69,12 @@ async fn only_the_stored_records_are_acknowledged_after_flushes_moves_and_crashe
                     database.move_between(&a, &b).await;
                     std::mem::swap(&mut a, &mut b);
                 }
-                "compaction" => database.attachment.compact().await.unwrap(),
+                "compaction" => database.attachment.maintenance.compact().await.unwrap(),
                 "many commits" => {
                     for _ in 0..300 {
                         database.commit_additions(1).await;
                     }
-                    database.attachment.flush().await.unwrap();
+                    database.attachment.flusher.flush().await.unwrap();
                 }
                 _ => {}
             }
@@ -102,8 +102,8 @@ async fn the_latest_commit_can_be_resent_after_the_version_before_it_has_expired
     let (mut cluster, a, mut b, mut database) = start_at_level(FormatLevel::V3).await;
     database.commit(create_commit(10, 1)).await;
     database.commit(create_commit(20, 1)).await;
-    database.attachment.expire_versions(Lsn(20)).await.unwrap();
-    database.attachment.compact().await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(20)).await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     for step in ["nothing", "move", "crash"] {
         match step {
             "move" => database.move_between(&a, &b).await,
@@ -127,7 +127,7 @@ async fn without_a_digest_and_the_previous_version_no_resend_is_acknowledged() {
     };
     database.commit_additions(4).await;
     database.commit(create_write(1, 4)).await;
-    database.attachment.expire_versions(Lsn(2)).await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(2)).await.unwrap();
     database.move_between(&a, &b).await;
     cluster.downgrade_database(&b, &mut database, FormatLevel::V2).await;
     // Nothing tells the stored commit from a part of it.
@@ -147,7 +147,7 @@ async fn a_commit_that_is_not_durable_yet_is_compared_too() {
     let (_cluster, _a, _, database) = start_at_level(FormatLevel::LATEST).await;
     let submit = |value| {
         let commit = encode_commit(0, &create_commit(1, value));
-        database.attachment.submit_commit(database.epoch, commit).unwrap()
+        database.attachment.writer.submit_commit(database.epoch, commit).unwrap()
     };
     let (first, same, other) = tokio::join!(submit(1), submit(1), submit(2));
     assert_eq!((first, same), (Ok(Lsn(1)), Ok(Lsn(1))));
@@ -160,9 +160,9 @@ async fn a_part_of_an_old_commit_is_not_taken_for_its_resend() {
     for _ in 0..300 {
         database.commit_additions(2).await;
     }
-    database.attachment.flush().await.unwrap();
+    database.attachment.flusher.flush().await.unwrap();
     let commit = encode_commit(0, &create_additions(1, 2, [0]));
-    let outcome = database.attachment.submit_commit(database.epoch, commit).unwrap().await;
+    let outcome = database.attachment.writer.submit_commit(database.epoch, commit).unwrap().await;
     assert!(outcome.is_err(), "a part of the stored commit is acknowledged");
 }
 
@@ -171,10 +171,11 @@ async fn resend_by_effect(database: &Database, commit: &Commit) -> Result<(), Er
     let (attachment, id) = (&database.attachment, StreamId(rand::random()));
     let encoded = encode_commit(commit.lsn - 1, commit);
     let (header, part_count) = (encoded.get_header(), encoded.batches.len() as u64);
-    let begin = attachment.begin_stream_with_digest(id, database.epoch, header, None, false, None);
+    let begin =
+        attachment.streams.begin_stream_with_digest(id, database.epoch, header, None, false, None);
     assert_eq!(begin.await, Ok(StreamState::Open));
     for (index, batch) in (0..).zip(encoded.batches) {
-        attachment.add_stream_part(id, index, batch).await.unwrap();
+        attachment.streams.add_stream_part(id, index, batch).await.unwrap();
     }
     let state = database.start_stream_commit((id, part_count)).await.unwrap();
     assert!(matches!(state.map_err(|error| error.code)?, StreamState::Committed { .. }));
@@ -186,7 +187,7 @@ async fn a_resend_of_the_same_effect_must_change_every_page_that_the_stored_comm
     const PAGE_COUNT: u64 = 64;
     let (_cluster, _a, _, mut database) = start_cluster(create_small_config()).await;
     database.commit_additions(PAGE_COUNT).await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     for lsn in 2..30 {
         let pages = [0, 20, 40].map(|offset| (lsn * 3 + offset) % PAGE_COUNT);
         let mut commit = create_additions(lsn, PAGE_COUNT, pages);
@@ -201,7 +202,7 @@ async fn a_resend_of_the_same_effect_must_change_every_page_that_the_stored_comm
     for step in ["nothing", "merges", "compaction"] {
         match step {
             "merges" => wait_for_background_work().await,
-            "compaction" => database.attachment.compact().await.unwrap(),
+            "compaction" => database.attachment.maintenance.compact().await.unwrap(),
             _ => {}
         }
         for stored in database.history.get_commits()[1..].iter().rev() {
@@ -231,7 +232,7 @@ async fn an_exact_resend_in_several_parts_gets_no_conflict_after_its_previous_ve
     let records = operations.map(|operation| Record { page: 0, operation }).into();
     let commit = Commit { lsn: 2, page_count: 4, records };
     database.commit(commit.clone()).await;
-    database.attachment.expire_versions(Lsn(2)).await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(2)).await.unwrap();
     database.move_between(&a, &b).await;
     cluster.downgrade_database(&b, &mut database, FormatLevel::V2).await;
     assert_eq!(resend(&database, 1, &commit).await, Err(ErrorCode::LsnExpired));

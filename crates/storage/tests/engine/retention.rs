@@ -40,7 +40,7 @@ async fn overwritten_data_is_erased_whether_or_not_commits_continue() {
     for (retention_s, is_idle, limit_s) in [(5, true, 380), (5, false, 380), (3600, false, 12_720)]
     {
         let (cluster, _server, _, mut database) = start_cluster(create_default_config()).await;
-        database.attachment.set_retention(Some(retention_s)).await.unwrap();
+        database.attachment.retention.set_retention(Some(retention_s)).await.unwrap();
         write_data(&mut database, 1, SECRET).await;
         write_data(&mut database, 1, &[0; SECRET.len()]).await;
         let is_secret_stored = || {
@@ -63,7 +63,7 @@ async fn overwritten_data_is_erased_whether_or_not_commits_continue() {
 #[tokio::test(start_paused = true)]
 async fn a_clock_that_is_ahead_misdates_no_commit_and_expires_nothing() {
     let (cluster, a, b, mut database) = start_cluster(create_default_config()).await;
-    database.attachment.set_retention(Some(300)).await.unwrap();
+    database.attachment.retention.set_retention(Some(300)).await.unwrap();
     database.create_deltas(2).await;
     shift_clock(&a, 600);
     database.commit_additions(4).await;
@@ -71,21 +71,29 @@ async fn a_clock_that_is_ahead_misdates_no_commit_and_expires_nothing() {
     cluster.fail_over(&mut database, &a, &b).await;
     database.commit_additions(4).await;
     let now = VersionQuery::Time(b.environment.get_wall_time());
-    assert_eq!(database.attachment.find_version(now).await.unwrap().lsn, Lsn(4));
-    assert_eq!(database.attachment.get_status().await.unwrap().oldest_lsn, Lsn(0));
+    assert_eq!(database.attachment.versions.find_version(now).await.unwrap().lsn, Lsn(4));
+    assert_eq!(database.attachment.versions.get_status().await.unwrap().oldest_lsn, Lsn(0));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_clock_that_is_behind_shortens_no_retention_or_hold() {
     let (_cluster, a, b, mut database) = start_cluster(create_default_config()).await;
     shift_clock(&a, -600);
-    database.attachment.set_retention(Some(100)).await.unwrap();
+    database.attachment.retention.set_retention(Some(100)).await.unwrap();
     database.create_deltas(3).await;
-    database.attachment.hold_version(1, Lsn(2), Duration::from_secs(300), None).await.unwrap();
+    database
+        .attachment
+        .retention
+        .hold_version(1, Lsn(2), Duration::from_secs(300), None)
+        .await
+        .unwrap();
     database.move_between(&a, &b).await;
     for oldest_lsn in [0, 2] {
         wait_for_background_work().await;
-        assert_eq!(database.attachment.get_status().await.unwrap().oldest_lsn, Lsn(oldest_lsn));
+        assert_eq!(
+            database.attachment.versions.get_status().await.unwrap().oldest_lsn,
+            Lsn(oldest_lsn)
+        );
     }
 }
 
@@ -100,13 +108,13 @@ async fn the_holds_of_a_token_end_with_it_and_leave_room_for_the_admin() {
         expiration_time: server.environment.get_wall_time().saturating_add(Duration::from_secs(3)),
     });
     for hold_id in 0..64 {
-        attachment.hold_version(hold_id, Lsn(1), day, token).await.unwrap();
+        attachment.retention.hold_version(hold_id, Lsn(1), day, token).await.unwrap();
     }
-    let outcome = attachment.hold_version(64, Lsn(1), day, token).await;
+    let outcome = attachment.retention.hold_version(64, Lsn(1), day, token).await;
     assert_eq!(outcome.unwrap_err().code, ErrorCode::Throttled);
-    attachment.hold_version(64, Lsn(2), day, None).await.unwrap();
+    attachment.retention.hold_version(64, Lsn(2), day, None).await.unwrap();
     sleep(Duration::from_secs(3)).await;
-    attachment.expire_versions(Lsn(2)).await.unwrap();
+    attachment.retention.expire_versions(Lsn(2)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -161,7 +169,8 @@ async fn a_clock_that_is_two_seconds_ahead_misdates_a_commit_by_at_most_one() {
     a.environment.failpoints.shift_clock(2000);
     database.commit_additions(1).await;
     let max_time = b.environment.get_wall_time().saturating_add(Duration::from_secs(1));
-    let version = database.attachment.find_version(VersionQuery::Lsn(Lsn(1))).await.unwrap();
+    let version =
+        database.attachment.versions.find_version(VersionQuery::Lsn(Lsn(1))).await.unwrap();
     assert!(version.time <= max_time, "the commit is misdated by more than a second");
 }
 
@@ -169,14 +178,15 @@ async fn a_clock_that_is_two_seconds_ahead_misdates_a_commit_by_at_most_one() {
 async fn a_hold_protects_its_version_from_its_arrival_in_an_outage() {
     for ending in ["retry", "release", "expiration"] {
         let (cluster, server, _, mut database) = start_cluster(create_manual_config()).await;
-        database.attachment.set_retention(Some(4)).await.unwrap();
+        database.attachment.retention.set_retention(Some(4)).await.unwrap();
         database.create_deltas(2).await;
         let attachment = &database.attachment;
-        let hold =
-            |duration_s| attachment.hold_version(1, Lsn(1), Duration::from_secs(duration_s), None);
+        let hold = |duration_s| {
+            attachment.retention.hold_version(1, Lsn(1), Duration::from_secs(duration_s), None)
+        };
         let compute_oldest_lsn = async || {
-            attachment.compact().await.unwrap();
-            attachment.get_status().await.unwrap().oldest_lsn.0
+            attachment.maintenance.compact().await.unwrap();
+            attachment.versions.get_status().await.unwrap().oldest_lsn.0
         };
         cluster.store.set_disconnected(&server.client_name, true);
         assert!(!matches!(timeout(Duration::from_secs(1), hold(60)).await, Ok(Ok(()))));
@@ -205,7 +215,7 @@ async fn an_attach_that_overlaps_the_finalization_does_not_lower_the_retention_v
         sender.send(version).unwrap();
         Ok(())
     };
-    database.attachment.set_retention_if(None, report_version.clone()).await.unwrap();
+    database.attachment.retention.set_retention_if(None, report_version.clone()).await.unwrap();
     server.start_release(&database, &server).await.unwrap().unwrap();
     let pause = server.pause_at("attach.before_manifest", &database);
     tokio::join!(database.attach(&server), async {
@@ -213,7 +223,7 @@ async fn an_attach_that_overlaps_the_finalization_does_not_lower_the_retention_v
         server.bucket.raise_format_level(FormatLevel::V4);
         pause.release();
     });
-    database.attachment.set_retention_if(None, report_version).await.unwrap();
+    database.attachment.retention.set_retention_if(None, report_version).await.unwrap();
     let versions = Vec::from_iter(receiver.try_iter());
     assert!(versions[0] < versions[1], "{versions:?}");
 }

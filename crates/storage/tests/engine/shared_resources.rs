@@ -157,7 +157,7 @@ async fn the_size_limit_applies_to_commits_in_progress() {
     let set_limit = async |database: &Database| {
         let change =
             |it: &mut DatabaseSettings| it.limits.max_size_bytes = Some(10 * PAGE_BYTES as u64);
-        database.attachment.change_settings(change).await.unwrap();
+        database.attachment.settings.change_settings(change).await.unwrap();
     };
     let (_cluster, _a, _, mut database) = start_cluster(create_small_config()).await;
     database.commit_additions(100).await;
@@ -170,7 +170,7 @@ async fn the_size_limit_applies_to_commits_in_progress() {
     database.commit_as_stream(create_additions(2, 100, [0])).await;
     let submit = |lsn, page_count| {
         let commit = encode_commit(lsn - 1, &create_additions(lsn, page_count, [0]));
-        database.attachment.submit_commit(database.epoch, commit).map_err(|error| error.code)
+        database.attachment.writer.submit_commit(database.epoch, commit).map_err(|error| error.code)
     };
     let _tickets = [submit(3, 100).unwrap(), submit(4, 5).unwrap()];
     assert_eq!(submit(5, 100).err(), Some(ErrorCode::TooLarge));
@@ -204,7 +204,7 @@ async fn a_failed_unlink_is_repeated_and_its_file_stays_counted() {
     let used_bytes = a.engine.get_statistics().local_disk_bytes;
     assert_eq!(a.disk.list_files().len(), 3);
     a.disk.set_failing(true);
-    expect_timely(database.attachment.evict()).await.unwrap();
+    expect_timely(database.attachment.maintenance.evict()).await.unwrap();
     wait_for_background_work().await;
     assert_eq!(a.engine.get_statistics().local_disk_bytes, used_bytes);
     a.disk.set_failing(false);
@@ -218,10 +218,10 @@ async fn a_manifest_copy_whose_upload_a_move_has_cancelled_is_swept() {
     wait_for_background_work().await;
     let upload = cluster.intercept(&a, RequestKind::Put, ".manifest", Interception::StallThenApply);
     let attachment = database.attachment.clone();
-    tokio::spawn(async move { attachment.raise_name_version(1).await });
+    tokio::spawn(async move { attachment.settings.raise_name_version(1).await });
     upload.wait_until_reached().await;
     database.move_between(&a, &b).await;
-    database.attachment.raise_name_version(2).await.unwrap();
+    database.attachment.settings.raise_name_version(2).await.unwrap();
     drop(upload);
     sleep(Duration::from_secs(600)).await;
     let keys = cluster.store.list_keys(&format!("databases/{}/layers/", database.id));

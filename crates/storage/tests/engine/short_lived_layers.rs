@@ -20,7 +20,7 @@ async fn rewrite_database(database: &mut Database, rewrite_count: usize) {
         for _ in 0..8 {
             database.commit_additions(2).await;
         }
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
         sleep(Duration::from_secs(1)).await;
     }
 }

@@ -54,29 +54,31 @@ async fn every_request_during_shutdown_gets_a_retryable_refusal() {
     let (_cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
     database.commit_additions(4).await;
     let attachment = database.attachment.clone();
-    let waiter =
-        tokio::spawn(
-            async move { attachment.wait_for_lsn(&[0], Lsn(9), None, Duration::MAX).await },
-        );
+    let waiter = tokio::spawn(async move {
+        attachment.view.wait_for_lsn(&[0], Lsn(9), None, Duration::MAX).await
+    });
     let final_flush = a.pause_at("shutdown.before_final_flush", &database);
     let release = a.start_release(&database, &b);
     final_flush.wait_until_reached().await;
     assert_retryable(expect_prompt(waiter).await.unwrap());
     let attachment = &database.attachment;
     let check_requests = async || {
-        assert_retryable(attachment.try_read_page(0, Lsn(1)));
+        assert_retryable(attachment.view.try_read_page(0, Lsn(1)));
         assert_retryable(attachment.view.read_page(0, Lsn(1)).await);
-        assert_retryable(attachment.get_status().await);
-        assert_retryable(attachment.find_version(VersionQuery::Lsn(Lsn(1))).await);
+        assert_retryable(attachment.versions.get_status().await);
+        assert_retryable(attachment.versions.find_version(VersionQuery::Lsn(Lsn(1))).await);
         assert_retryable(
-            attachment.read_changes(ChangeQuery { may_lag: true, ..ChangeQuery::default() }).await,
+            attachment
+                .versions
+                .read_changes(ChangeQuery { may_lag: true, ..ChangeQuery::default() })
+                .await,
         );
-        assert_retryable(attachment.open_writer(WriterToken(9)).await);
+        assert_retryable(attachment.writer.open_writer(WriterToken(9)).await);
         assert_retryable(database.submit_next().1);
-        assert_retryable(attachment.flush().await);
-        assert_retryable(attachment.compact().await);
-        assert_retryable(attachment.evict().await);
-        assert_retryable(attachment.set_retention(Some(1)).await);
+        assert_retryable(attachment.flusher.flush().await);
+        assert_retryable(attachment.maintenance.compact().await);
+        assert_retryable(attachment.maintenance.evict().await);
+        assert_retryable(attachment.retention.set_retention(Some(1)).await);
         assert_retryable(a.engine.attach(database.id, AttachMode::OnDemand).await);
     };
     expect_prompt(check_requests()).await;
@@ -91,7 +93,7 @@ async fn every_request_during_shutdown_gets_a_retryable_refusal() {
 async fn a_stalled_download_does_not_delay_shutdown() {
     let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
     database.create_deltas(2).await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     // This chain is long enough for a regular flush to fetch its base.
     database.commit(create_additions(3, 4, std::iter::repeat_n(0, 2000))).await;
     let download = cluster.intercept(&a, RequestKind::Get, "/layers/", Interception::Stall);
@@ -107,7 +109,7 @@ async fn a_stalled_download_does_not_delay_shutdown() {
 async fn a_read_that_resumes_after_a_move_starts_nothing_and_returns_no_wrong_page() {
     let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
     database.create_deltas(2).await;
-    database.attachment.evict().await.unwrap();
+    database.attachment.maintenance.evict().await.unwrap();
     let pause = a.pause_at("read.after_map_load", &database);
     let read = database.start_read(0, 2);
     pause.wait_until_reached().await;
@@ -137,13 +139,13 @@ async fn a_queued_compaction_does_not_delay_a_deletion() {
 async fn a_throttled_sender_is_refused_when_shutdown_begins() {
     let (_cluster, a, b, mut database) = start_cluster(create_small_config()).await;
     let flush = a.pause_at("flush.before_upload", &database);
-    while database.attachment.has_ingest_capacity(0) {
+    while database.attachment.backpressure.has_ingest_capacity(0) {
         database.commit_additions(4).await;
     }
     flush.wait_until_reached().await;
     assert_eq!(database.submit_next().1.unwrap_err().code, ErrorCode::Throttled);
     let release = a.start_release(&database, &b);
-    expect_prompt(database.attachment.wait_for_ingest_capacity(0)).await;
+    expect_prompt(database.attachment.backpressure.wait_for_ingest_capacity(0)).await;
     assert_eq!(database.submit_next().1.unwrap_err().code, ErrorCode::Unavailable);
     expect_prompt(release).await.unwrap().unwrap();
     assert_eq!(a.engine.get_statistics().unflushed_bytes, 0);
@@ -181,12 +183,12 @@ async fn no_paused_task_delays_a_move_or_acts_after_it() {
         let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
         database.create_deltas(3).await;
         database.commit_additions(4).await;
-        database.attachment.set_retention(Some(0)).await.unwrap();
+        database.attachment.retention.set_retention(Some(0)).await.unwrap();
         let pause = a.pause_at(failpoint, &database);
         let attachment = database.attachment.clone();
         tokio::spawn(async move {
-            attachment.evict().await?;
-            attachment.compact().await
+            attachment.maintenance.evict().await?;
+            attachment.maintenance.compact().await
         });
         expect_timely(pause.wait_until_reached()).await;
         expect_prompt(database.move_between(&a, &b)).await;

@@ -31,9 +31,9 @@ async fn steady_streams_take_turns_with_one_that_waits_for_memory() {
     let send_stream = async |part_count| {
         let (database, id) = (cluster.create_database(&a).await, StreamId(1));
         let header = CommitHeader { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1000 };
-        database.attachment.begin_stream(id, database.epoch, header).await.unwrap();
+        database.attachment.streams.begin_stream(id, database.epoch, header).await.unwrap();
         for index in 0..part_count {
-            let add_part = || database.attachment.add_stream_part(id, index, part.clone());
+            let add_part = || database.attachment.streams.add_stream_part(id, index, part.clone());
             while add_part().await.is_err() {
                 sleep(Duration::from_millis(100)).await;
             }
@@ -62,9 +62,15 @@ async fn streams_that_have_memory_finish_while_many_others_wait() {
         sleep(Duration::from_millis(750) * start_index).await;
         let (database, id) = (cluster.create_database(&a).await, StreamId(1));
         let header = CommitHeader { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1000 };
-        database.attachment.begin_stream(id, database.epoch, header).await.unwrap();
+        database.attachment.streams.begin_stream(id, database.epoch, header).await.unwrap();
         for index in 0..PART_COUNT {
-            while database.attachment.add_stream_part(id, index, part.clone()).await.is_err() {
+            while database
+                .attachment
+                .streams
+                .add_stream_part(id, index, part.clone())
+                .await
+                .is_err()
+            {
                 sleep(Duration::from_millis(100)).await;
             }
             sleep(Duration::from_millis(500)).await;
@@ -89,9 +95,15 @@ async fn steady_streams_do_not_starve_a_short_one_in_a_long_queue() {
     let send_stream = async |part_count| {
         let (database, id) = (cluster.create_database(&a).await, StreamId(1));
         let header = CommitHeader { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1000 };
-        database.attachment.begin_stream(id, database.epoch, header).await.unwrap();
+        database.attachment.streams.begin_stream(id, database.epoch, header).await.unwrap();
         for index in 0..part_count {
-            while database.attachment.add_stream_part(id, index, part.clone()).await.is_err() {
+            while database
+                .attachment
+                .streams
+                .add_stream_part(id, index, part.clone())
+                .await
+                .is_err()
+            {
                 sleep(Duration::from_millis(100)).await;
             }
             sleep(Duration::from_millis(500)).await;
@@ -125,10 +137,16 @@ async fn send_parts(
     let (part, id) = (encode_records(&records).remove(0), StreamId(1));
     drop(records);
     let header = CommitHeader { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 480 };
-    database.attachment.begin_stream(id, database.epoch, header).await.unwrap();
+    database.attachment.streams.begin_stream(id, database.epoch, header).await.unwrap();
     for index in 0..part_count {
         let add_part = async {
-            while database.attachment.add_stream_part(id, index, part.clone()).await.is_err() {
+            while database
+                .attachment
+                .streams
+                .add_stream_part(id, index, part.clone())
+                .await
+                .is_err()
+            {
                 sleep(Duration::from_millis(100)).await;
             }
         };
@@ -190,14 +208,16 @@ async fn a_stream_reports_the_progress_of_the_merges_that_it_waits_for() {
     cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(100)));
     let finish_stream = async |(database, (id, part_count)): (&Database, _)| {
         let (mut progress, mut progress_time) = (None, Instant::now());
-        while database.attachment.finish_stream(id, part_count).await == Ok(StreamState::Open) {
-            let new_progress = database.attachment.get_merge_queue_progress(id);
+        while database.attachment.streams.finish_stream(id, part_count).await
+            == Ok(StreamState::Open)
+        {
+            let new_progress = database.attachment.streams.get_merge_queue_progress(id);
             if new_progress != progress {
                 (progress, progress_time) = (new_progress, Instant::now());
             }
             assert!(progress_time.elapsed() < Duration::from_secs(15), "no progress is reported");
         }
-        assert_eq!(database.attachment.get_durable_lsn(), Lsn(1));
+        assert_eq!(database.attachment.view.get_durable_lsn(), Lsn(1));
     };
     let start_time = Instant::now();
     join_all(databases.iter().zip(streams).map(finish_stream)).await;
@@ -210,6 +230,6 @@ async fn a_part_behind_a_missing_one_is_refused_promptly() {
     let (id, part_count) = send_parts(&database, 1, Duration::ZERO, Duration::from_secs(1)).await;
     let part = encode_records(&create_additions(1, 1, [0]).records).remove(0);
     let outcome =
-        expect_prompt(database.attachment.add_stream_part(id, part_count + 1, part)).await;
+        expect_prompt(database.attachment.streams.add_stream_part(id, part_count + 1, part)).await;
     assert_eq!(outcome.unwrap_err().code, ErrorCode::Throttled);
 }

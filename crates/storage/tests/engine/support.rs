@@ -281,7 +281,7 @@ impl Cluster {
         let manifest = Manifest::new(id, page_size, None, Some(server.address.clone()));
         create_manifest(&self.store.connect(), manifest).await.unwrap();
         let attachment = server.engine.attach(id, AttachMode::OnDemand).await.unwrap();
-        let (epoch, _) = attachment.open_writer(WriterToken(1)).await.unwrap();
+        let (epoch, _) = attachment.writer.open_writer(WriterToken(1)).await.unwrap();
         Database { id, attachment, epoch, history: reference::History::new(page_size.as_usize()) }
     }
 }
@@ -321,7 +321,7 @@ impl Database {
         let (id, query) =
             (DatabaseId(server.environment.generate_u128()), VersionQuery::Lsn(Lsn(lsn)));
         if let Err(error) =
-            self.attachment.create_branch(id, Some(query), server.address.clone()).await
+            self.attachment.branches.create_branch(id, Some(query), server.address.clone()).await
         {
             // The controller ends an abandoned creation with a tombstone.
             server.engine.delete(id).await.unwrap();
@@ -332,7 +332,7 @@ impl Database {
 
     pub async fn open_branch(&self, id: DatabaseId, lsn: u64, server: &Server) -> Database {
         let attachment = server.engine.attach(id, AttachMode::OnDemand).await.unwrap();
-        let (epoch, _) = attachment.open_writer(WriterToken(1)).await.unwrap();
+        let (epoch, _) = attachment.writer.open_writer(WriterToken(1)).await.unwrap();
         let mut history = reference::History::new(PAGE_BYTES);
         for commit in self.history.get_commits().iter().filter(|commit| commit.lsn <= lsn) {
             history.append_commit(commit.clone());
@@ -347,8 +347,11 @@ impl Database {
 
     pub async fn commit(&mut self, commit: reference::Commit) {
         let encoded = encode_commit(self.history.get_last_lsn(), &commit);
-        self.attachment.wait_for_ingest_capacity(encoded.get_byte_count() as u64).await;
-        let ticket = self.attachment.submit_commit(self.epoch, encoded).unwrap();
+        self.attachment
+            .backpressure
+            .wait_for_ingest_capacity(encoded.get_byte_count() as u64)
+            .await;
+        let ticket = self.attachment.writer.submit_commit(self.epoch, encoded).unwrap();
         assert_eq!(ticket.await, Ok(Lsn(commit.lsn)));
         self.history.append_commit(commit);
     }
@@ -359,11 +362,11 @@ impl Database {
         let header = CommitHeader { previous_lsn, lsn, page_count: commit.page_count };
         let (id, mut part_count) = (StreamId(rand::random()), 0);
         assert_eq!(
-            self.attachment.begin_stream(id, self.epoch, header).await,
+            self.attachment.streams.begin_stream(id, self.epoch, header).await,
             Ok(StreamState::Open)
         );
         for batch in commit.records.chunks(2).flat_map(reference::encode_records) {
-            let state = self.attachment.add_stream_part(id, part_count, batch).await;
+            let state = self.attachment.streams.add_stream_part(id, part_count, batch).await;
             assert_eq!(state, Ok(StreamState::Open));
             part_count += 1;
         }
@@ -377,7 +380,7 @@ impl Database {
         let attachment = self.attachment.clone();
         tokio::spawn(async move {
             loop {
-                match attachment.finish_stream(id, part_count).await {
+                match attachment.streams.finish_stream(id, part_count).await {
                     Ok(StreamState::Open) => {}
                     outcome => return outcome,
                 }
@@ -390,13 +393,13 @@ impl Database {
         let &Commit { previous_lsn, lsn, page_count, .. } = commit;
         let (id, header) = (StreamId(1), CommitHeader { previous_lsn, lsn, page_count });
         let (mut state, mut part_count) =
-            (self.attachment.begin_stream(id, self.epoch, header).await?, 0);
+            (self.attachment.streams.begin_stream(id, self.epoch, header).await?, 0);
         for record in commit.batches.iter().flat_map(RecordBatch::iter).flatten() {
             let mut builder = RecordBatchBuilder::default();
             builder.push(record.page, record.operation);
             if state == StreamState::Open {
                 let batch = builder.finish().remove(0);
-                state = self.attachment.add_stream_part(id, part_count, batch).await?;
+                state = self.attachment.streams.add_stream_part(id, part_count, batch).await?;
                 part_count += 1;
             }
         }
@@ -423,7 +426,7 @@ impl Database {
     pub async fn create_deltas(&mut self, count: usize) {
         for _ in 0..count {
             self.commit_additions(4).await;
-            self.attachment.flush().await.unwrap();
+            self.attachment.flusher.flush().await.unwrap();
         }
     }
 
@@ -431,7 +434,8 @@ impl Database {
     pub fn submit_next(&self) -> (reference::Commit, Result<CommitTicket, ApiError>) {
         let last_lsn = self.history.get_last_lsn();
         let commit = create_additions(last_lsn + 1, 4, 0..4);
-        let ticket = self.attachment.submit_commit(self.epoch, encode_commit(last_lsn, &commit));
+        let ticket =
+            self.attachment.writer.submit_commit(self.epoch, encode_commit(last_lsn, &commit));
         (commit, ticket)
     }
 
@@ -442,12 +446,12 @@ impl Database {
 
     pub fn start_flush(&self) -> JoinHandle<Result<(), ApiError>> {
         let attachment = self.attachment.clone();
-        tokio::spawn(async move { attachment.flush().await })
+        tokio::spawn(async move { attachment.flusher.flush().await })
     }
 
     pub fn start_compaction(&self) -> JoinHandle<Result<(), ApiError>> {
         let attachment = self.attachment.clone();
-        tokio::spawn(async move { attachment.compact().await })
+        tokio::spawn(async move { attachment.maintenance.compact().await })
     }
 
     /// Compares the outcome of a read with the reference. An expired LSN must be reported as such.
@@ -466,7 +470,7 @@ impl Database {
 
     /// Checks the status, and `pages` and the version at every LSN.
     pub async fn verify(&self, pages: &[u64]) {
-        let status = self.attachment.get_status().await.unwrap();
+        let status = self.attachment.versions.get_status().await.unwrap();
         assert_eq!(
             (status.durable_lsn.0, status.writer_epoch),
             (self.history.get_last_lsn(), self.epoch)
@@ -475,13 +479,14 @@ impl Database {
             for &page in pages {
                 self.check_read(page, lsn, self.attachment.view.read_page(page, Lsn(lsn)).await);
             }
-            match self.attachment.find_version(VersionQuery::Lsn(Lsn(lsn))).await {
+            match self.attachment.versions.find_version(VersionQuery::Lsn(Lsn(lsn))).await {
                 Ok(version) => {
                     let commit =
                         self.history.get_commits().iter().rfind(|commit| commit.lsn <= lsn);
                     assert_eq!(version.lsn.0, commit.map_or(0, |commit| commit.lsn));
                     assert_eq!(version.page_count, self.history.get_page_count(lsn));
-                    let by_time = self.attachment.find_version(VersionQuery::Time(version.time));
+                    let by_time =
+                        self.attachment.versions.find_version(VersionQuery::Time(version.time));
                     match by_time.await {
                         Ok(commit) => assert_eq!(commit.time, version.time),
                         Err(error) => self.check_read(0, version.lsn.0, Err(error)),

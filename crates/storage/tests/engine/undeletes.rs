@@ -34,15 +34,15 @@ async fn delete_and_undelete(
 }
 
 async fn compute_oldest_lsn(database: &Database) -> u64 {
-    database.attachment.compact().await.unwrap();
-    database.attachment.get_status().await.unwrap().oldest_lsn.0
+    database.attachment.maintenance.compact().await.unwrap();
+    database.attachment.versions.get_status().await.unwrap().oldest_lsn.0
 }
 
 #[tokio::test(start_paused = true)]
 async fn history_expires_one_retention_after_an_undelete_unless_the_operator_ends_it() {
     for ending in ["retention", "lower retention", "expire_versions"] {
         let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
-        database.attachment.set_retention(Some(RETENTION_S)).await.unwrap();
+        database.attachment.retention.set_retention(Some(RETENTION_S)).await.unwrap();
         database.create_deltas(3).await;
         for _ in 0..2 {
             delete_and_undelete(&cluster, &a, &mut database, 2 * RETENTION_S).await;
@@ -51,15 +51,18 @@ async fn history_expires_one_retention_after_an_undelete_unless_the_operator_end
         }
         // No caller can end that hold by its id.
         let hold_id = cluster.read_manifest(&database).await.get_undelete_hold_id();
-        let hold = database.attachment.hold_version(hold_id, Lsn(0), Duration::ZERO, None);
+        let hold =
+            database.attachment.retention.hold_version(hold_id, Lsn(0), Duration::ZERO, None);
         assert_eq!(hold.await.unwrap_err().code, ErrorCode::InvalidArgument);
-        database.attachment.set_retention(Some(RETENTION_S + 1)).await.unwrap();
+        database.attachment.retention.set_retention(Some(RETENTION_S + 1)).await.unwrap();
         assert_eq!(compute_oldest_lsn(&database).await, 0);
         database.verify(&[0, 3]).await;
         match ending {
             "retention" => sleep(Duration::from_secs(RETENTION_S)).await,
-            "lower retention" => database.attachment.set_retention(Some(0)).await.unwrap(),
-            _ => database.attachment.expire_versions(Lsn(3)).await.unwrap(),
+            "lower retention" => {
+                database.attachment.retention.set_retention(Some(0)).await.unwrap()
+            }
+            _ => database.attachment.retention.expire_versions(Lsn(3)).await.unwrap(),
         }
         assert_eq!(compute_oldest_lsn(&database).await, 3, "{ending}");
     }
@@ -68,8 +71,13 @@ async fn history_expires_one_retention_after_an_undelete_unless_the_operator_end
 #[tokio::test(start_paused = true)]
 async fn an_undeleted_database_keeps_its_version_holds() {
     let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
-    database.attachment.set_retention(Some(1)).await.unwrap();
-    database.attachment.hold_version(7, Lsn(1), Duration::from_secs(3600), None).await.unwrap();
+    database.attachment.retention.set_retention(Some(1)).await.unwrap();
+    database
+        .attachment
+        .retention
+        .hold_version(7, Lsn(1), Duration::from_secs(3600), None)
+        .await
+        .unwrap();
     database.create_deltas(3).await;
     delete_and_undelete(&cluster, &a, &mut database, 0).await;
     sleep(Duration::from_secs(3000)).await;
@@ -81,17 +89,17 @@ async fn an_undeleted_database_keeps_its_version_holds() {
 #[tokio::test(start_paused = true)]
 async fn an_undelete_ends_the_holds_of_database_tokens() {
     let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
-    database.attachment.set_retention(Some(1)).await.unwrap();
+    database.attachment.retention.set_retention(Some(1)).await.unwrap();
     let duration = Duration::from_secs(3600);
     let expiration_time = a.environment.get_wall_time().saturating_add(duration);
     let token = Some(TokenValidity { generation: 0, expiration_time, signing_key_id: None });
     for hold_id in 0..63 {
-        database.attachment.hold_version(hold_id, Lsn(1), duration, token).await.unwrap();
+        database.attachment.retention.hold_version(hold_id, Lsn(1), duration, token).await.unwrap();
     }
-    database.attachment.hold_version(63, Lsn(2), duration, None).await.unwrap();
+    database.attachment.retention.hold_version(63, Lsn(2), duration, None).await.unwrap();
     database.create_deltas(3).await;
     delete_and_undelete(&cluster, &a, &mut database, 0).await;
-    database.attachment.hold_version(64, Lsn(3), duration, token).await.unwrap();
+    database.attachment.retention.hold_version(64, Lsn(3), duration, token).await.unwrap();
     sleep(Duration::from_secs(1000)).await;
     assert_eq!(compute_oldest_lsn(&database).await, 2);
 }
@@ -120,13 +128,13 @@ async fn expected_epoch_0_opens_only_the_first_writer_of_a_branch() {
     let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
     parent.create_deltas(1).await;
     let id = DatabaseId(7);
-    parent.attachment.create_branch(id, None, a.address.clone()).await.unwrap();
+    parent.attachment.branches.create_branch(id, None, a.address.clone()).await.unwrap();
     let branch = a.engine.attach(id, AttachMode::OnDemand).await.unwrap();
-    assert_eq!(branch.open_writer_if(WriterToken(2), condition).await.unwrap().1, Lsn(1));
+    assert_eq!(branch.writer.open_writer_if(WriterToken(2), condition).await.unwrap().1, Lsn(1));
 
     delete_and_undelete(&cluster, &a, &mut parent, 0).await;
     for attachment in [&branch, &parent.attachment] {
-        let error = attachment.open_writer_if(WriterToken(3), condition).await.unwrap_err();
+        let error = attachment.writer.open_writer_if(WriterToken(3), condition).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::WriterFenced);
     }
 }
@@ -137,7 +145,7 @@ async fn a_compacted_branch_keeps_its_stored_bytes_through_two_undeletes() {
     let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
     parent.create_deltas(2).await;
     let mut branch = parent.create_branch(2, &a).await.unwrap();
-    branch.attachment.compact().await.unwrap();
+    branch.attachment.maintenance.compact().await.unwrap();
     let expected_bytes = get_stored_bytes(&branch);
     delete_and_undelete(&cluster, &a, &mut branch, 0).await;
     assert_eq!(get_stored_bytes(&branch), expected_bytes);
@@ -154,7 +162,7 @@ async fn an_undeleted_branch_is_charged_for_its_own_images_and_not_for_those_of_
     let (cluster, a, _, mut parent) = start_cluster(create_manual_config()).await;
     parent.create_deltas(2).await;
     let mut branch = parent.create_branch(2, &a).await.unwrap();
-    branch.attachment.compact().await.unwrap();
+    branch.attachment.maintenance.compact().await.unwrap();
     let expected_bytes = get_stored_bytes(&branch);
     for _ in 0..4 {
         delete_and_undelete(&cluster, &a, &mut branch, 0).await;
@@ -170,10 +178,10 @@ async fn an_undeleted_branch_is_charged_for_its_own_images_and_not_for_those_of_
 #[tokio::test(start_paused = true)]
 async fn a_higher_retention_does_not_shorten_the_minute_after_an_undelete() {
     let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
-    database.attachment.set_retention(Some(5)).await.unwrap();
+    database.attachment.retention.set_retention(Some(5)).await.unwrap();
     database.create_deltas(3).await;
     delete_and_undelete(&cluster, &a, &mut database, 0).await;
-    database.attachment.set_retention(Some(10)).await.unwrap();
+    database.attachment.retention.set_retention(Some(10)).await.unwrap();
     for expected_lsn in [0, 3] {
         sleep(Duration::from_secs(50)).await;
         assert_eq!(compute_oldest_lsn(&database).await, expected_lsn);
@@ -183,11 +191,11 @@ async fn a_higher_retention_does_not_shorten_the_minute_after_an_undelete() {
 #[tokio::test(start_paused = true)]
 async fn a_higher_retention_extends_the_period_after_an_undelete() {
     let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
-    database.attachment.set_retention(Some(70)).await.unwrap();
+    database.attachment.retention.set_retention(Some(70)).await.unwrap();
     database.create_deltas(3).await;
     delete_and_undelete(&cluster, &a, &mut database, 200).await;
     for expected_lsn in [0, 3] {
-        database.attachment.set_retention(Some(140)).await.unwrap();
+        database.attachment.retention.set_retention(Some(140)).await.unwrap();
         sleep(Duration::from_secs(100)).await;
         assert_eq!(compute_oldest_lsn(&database).await, expected_lsn);
     }
@@ -207,11 +215,11 @@ async fn no_sequence_of_retentions_shortens_the_minute_after_an_undelete() {
         sequences.into_iter().flat_map(|it| [(it, Some(8)), (it, None)])
     {
         let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
-        database.attachment.set_retention(first_retention_s).await.unwrap();
+        database.attachment.retention.set_retention(first_retention_s).await.unwrap();
         database.create_deltas(3).await;
         delete_and_undelete(&cluster, &a, &mut database, 10).await;
         for &retention_s in sequence {
-            database.attachment.set_retention(retention_s).await.unwrap();
+            database.attachment.retention.set_retention(retention_s).await.unwrap();
         }
         for (delay_s, expected_lsn) in [(58, 0), (5, 3)] {
             sleep(Duration::from_secs(delay_s)).await;

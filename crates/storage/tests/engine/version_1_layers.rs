@@ -38,12 +38,12 @@ async fn swapped_pages_are_detected_after_a_compaction() {
     database
         .commit(Commit { lsn: 1, page_count: 2, records: [0, 1].map(create_record).into() })
         .await;
-    database.attachment.compact().await.unwrap();
+    database.attachment.maintenance.compact().await.unwrap();
     cluster.downgrade_database(&server, &mut database, FormatLevel::V1).await;
     let server = cluster.verify_after_crash(&server, &mut database).await;
     let branch = database.create_branch(1, &server).await.unwrap();
     for database in [&branch, &database] {
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
     }
     for database in [&branch, &database] {
         for key in cluster.list_layer_keys(database) {
@@ -53,7 +53,7 @@ async fn swapped_pages_are_detected_after_a_compaction() {
         }
     }
     for database in [&branch, &database] {
-        database.attachment.evict().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
         let outcome = database.attachment.view.read_page(0, Lsn(1)).await;
         assert_eq!(outcome.map(drop).map_err(|error| error.code), Err(ErrorCode::DataCorrupt));
     }
@@ -70,15 +70,15 @@ async fn every_layer_is_rewritten_once_in_the_background_and_keeps_its_history()
             let pages = Vec::from_iter((0..page_count).filter(|_| random.random_ratio(share, 4)));
             database.commit(create_additions(lsn, page_count, pages)).await;
             match random.random_range(0..12) {
-                0 if lsn < 30 => database.attachment.compact().await.unwrap(),
+                0 if lsn < 30 => database.attachment.maintenance.compact().await.unwrap(),
                 1 if seed % 2 == 0 => {
-                    database.attachment.expire_versions(Lsn(lsn / 2)).await.unwrap()
+                    database.attachment.retention.expire_versions(Lsn(lsn / 2)).await.unwrap()
                 }
-                ..8 => database.attachment.flush().await.unwrap(),
+                ..8 => database.attachment.flusher.flush().await.unwrap(),
                 _ => {}
             }
         }
-        database.attachment.flush().await.unwrap();
+        database.attachment.flusher.flush().await.unwrap();
         wait_for_background_work().await;
         cluster.downgrade_database(&server, &mut database, FormatLevel::V1).await;
         assert_eq!(
@@ -96,9 +96,9 @@ async fn every_layer_is_rewritten_once_in_the_background_and_keeps_its_history()
         let _server = cluster.verify_after_crash(&server, &mut database).await;
         for _ in 0..5 {
             database.commit_additions(40).await;
-            database.attachment.flush().await.unwrap();
+            database.attachment.flusher.flush().await.unwrap();
         }
-        database.attachment.compact().await.unwrap();
+        database.attachment.maintenance.compact().await.unwrap();
         database.verify(&pages).await;
     }
 }

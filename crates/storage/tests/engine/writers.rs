@@ -17,7 +17,7 @@ async fn submit(
     lsn: u64,
 ) -> Result<Lsn, ApiError> {
     let commit = encode_commit(previous_lsn, &create_additions(lsn, 1, [0]));
-    database.attachment.submit_commit(epoch, commit)?.await
+    database.attachment.writer.submit_commit(epoch, commit)?.await
 }
 
 #[tokio::test(start_paused = true)]
@@ -47,7 +47,7 @@ async fn a_fenced_writer_is_told_its_final_lsn_after_a_crash() {
     database.commit_additions(1).await;
     let first_epoch = database.epoch;
     assert_eq!(
-        database.attachment.open_writer(WriterToken(2)).await,
+        database.attachment.writer.open_writer(WriterToken(2)).await,
         Ok((first_epoch.next(), Lsn(1)))
     );
     database.epoch = first_epoch.next();
@@ -65,10 +65,10 @@ async fn a_fenced_writer_is_told_its_final_lsn_after_a_crash() {
     let error = submit(&database, database.epoch.next(), 2, 3).await.unwrap_err();
     assert_eq!((error.code, error.final_lsn), (ErrorCode::WriterFenced, None));
     assert_eq!(
-        database.attachment.open_writer(WriterToken(2)).await,
+        database.attachment.writer.open_writer(WriterToken(2)).await,
         Ok((first_epoch.next(), Lsn(2)))
     );
-    let error = database.attachment.open_writer(WriterToken(1)).await.unwrap_err();
+    let error = database.attachment.writer.open_writer(WriterToken(1)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::WriterFenced);
     database.verify(&[0]).await;
 }
@@ -82,7 +82,7 @@ async fn an_invalid_commit_changes_nothing() {
         encode_commit(2, &create_additions(2, 2, [0])),
         encode_commit(1, &create_additions(1 << 63, 2, [0])),
     ] {
-        let error = database.attachment.submit_commit(database.epoch, commit);
+        let error = database.attachment.writer.submit_commit(database.epoch, commit);
         assert_eq!(error.unwrap_err().code, ErrorCode::InvalidArgument);
     }
     database.commit_additions(2).await;
@@ -97,7 +97,7 @@ async fn a_commit_into_expired_history_is_never_acknowledged() {
     for lsn in [10, 20, 30] {
         database.commit(create_additions(lsn, 1, [0])).await;
     }
-    database.attachment.expire_versions(Lsn(30)).await.unwrap();
+    database.attachment.retention.expire_versions(Lsn(30)).await.unwrap();
     // Level 2 has stored no digests, which would still identify the commits.
     cluster.downgrade_database(&server, &mut database, FormatLevel::V2).await;
     for (previous_lsn, lsn) in [(10, 15), (10, 20), (15, 30)] {
@@ -115,6 +115,7 @@ async fn a_conditional_open_fences_nobody_unless_its_condition_holds() {
             WriterCondition { expected_epoch: Some(epoch), expected_lsn: Some(Lsn(lsn)) };
         database
             .attachment
+            .writer
             .open_writer_if(WriterToken(2), condition)
             .await
             .map_err(|error| error.code)
@@ -141,10 +142,10 @@ async fn changes_after_a_version_outside_the_history_have_no_page_list() {
             may_lag: true,
             ..ChangeQuery::default()
         };
-        attachment.read_changes(query).await.unwrap()
+        attachment.versions.read_changes(query).await.unwrap()
     };
     let (changes, writer) =
-        tokio::join!(read_changes(1, first_epoch), attachment.open_writer(WriterToken(2)));
+        tokio::join!(read_changes(1, first_epoch), attachment.writer.open_writer(WriterToken(2)));
     database.epoch = writer.unwrap().0;
     assert_eq!((changes.pages, changes.writer_epoch), (Some(vec![]), database.epoch));
 
@@ -161,8 +162,11 @@ async fn a_hinted_read_waits_for_the_commit_that_adds_its_page() {
     let (_cluster, _server, _, mut database) = start_cluster(create_small_config()).await;
     database.commit_additions(1).await;
     let (attachment, max_wait) = (database.attachment.clone(), Duration::from_secs(1));
-    assert_eq!(attachment.wait_for_lsn(&[0], Lsn(2), Some(Lsn(1)), max_wait).await, Ok(Lsn(1)));
-    let wait = attachment.wait_for_lsn(&[0, 5], Lsn(2), Some(Lsn(1)), max_wait);
+    assert_eq!(
+        attachment.view.wait_for_lsn(&[0], Lsn(2), Some(Lsn(1)), max_wait).await,
+        Ok(Lsn(1))
+    );
+    let wait = attachment.view.wait_for_lsn(&[0, 5], Lsn(2), Some(Lsn(1)), max_wait);
     assert_eq!(tokio::join!(wait, database.commit(create_additions(2, 6, [1]))).0, Ok(Lsn(2)));
 }
 
@@ -177,10 +181,11 @@ async fn a_commit_with_epoch_zero_is_invalid() {
 async fn a_commit_starts_the_epoch_of_the_next_writer_unless_it_has_stopped_waiting() {
     let (mut cluster, server, _, mut database) = start_cluster(create_small_config()).await;
     let (attachment, first_epoch) = (database.attachment.clone(), database.epoch);
-    let wait_for_admission = |lsn| attachment.wait_for_admission(Lsn(lsn), Some(WriterToken(77)));
+    let wait_for_admission =
+        |lsn| attachment.writer.wait_for_admission(Lsn(lsn), Some(WriterToken(77)));
     tokio::time::timeout(Duration::from_secs(1), wait_for_admission(0)).await.unwrap_err();
     database.commit_additions(1).await;
-    assert_eq!(attachment.get_admitted_epoch(), first_epoch);
+    assert_eq!(attachment.writer.get_admitted_epoch(), first_epoch);
 
     let (pending, ()) = tokio::join!(biased; wait_for_admission(1), database.commit_additions(1));
     let pending = pending.unwrap().unwrap();
@@ -202,7 +207,8 @@ async fn commits_are_applied_in_order_whichever_tickets_are_polled_or_dropped() 
             let previous_lsn = database.history.get_last_lsn();
             let commit = create_additions(previous_lsn + 1, 1, [0]);
             let encoded = encode_commit(previous_lsn, &commit);
-            tickets.push(database.attachment.submit_commit(database.epoch, encoded).unwrap());
+            tickets
+                .push(database.attachment.writer.submit_commit(database.epoch, encoded).unwrap());
             database.history.append_commit(commit);
         }
         let last_lsn = database.history.get_last_lsn();
@@ -213,7 +219,7 @@ async fn commits_are_applied_in_order_whichever_tickets_are_polled_or_dropped() 
         for (ticket, lsn) in tickets.into_iter().rev().zip((0..=last_lsn).rev()) {
             assert_eq!(ticket.await, Ok(Lsn(lsn)));
         }
-        assert_eq!(database.attachment.get_durable_lsn(), Lsn(last_lsn));
+        assert_eq!(database.attachment.view.get_durable_lsn(), Lsn(last_lsn));
     }
     database.verify(&[0]).await;
 }

@@ -78,9 +78,10 @@ pub(super) async fn wait_until_durable(
         }
     };
     request.lsn = attachment
+        .view
         .wait_for_lsn(&request.pages, request.lsn, request.not_modified_since, timeout)
         .await?;
-    attachment.charge_reads(request.pages.len())?;
+    attachment.limits.charge_reads(request.pages.len())?;
     Ok(DurableRead {
         request_id,
         arrival_time,

@@ -117,8 +117,8 @@ impl Connection {
             && self.reads.count_lookups() == 0
             && self.has_quantum_left();
         let source = match self.attachments.get_readable(&self.server.engine, request.database_id) {
-            Some(attachment) if request.lsn <= attachment.get_durable_lsn() => {
-                attachment.charge_reads(request.pages.len())?;
+            Some(attachment) if request.lsn <= attachment.view.get_durable_lsn() => {
+                attachment.limits.charge_reads(request.pages.len())?;
                 if !is_immediate {
                     let read = DurableRead {
                         request_id,
@@ -135,7 +135,7 @@ impl Connection {
                     let page_size = attachment.get_page_size();
                     self.output.push_pages(request_id, request.lsn, page_size, &pages);
                     self.turn.response_cost_bytes += pages.len() * page_size.as_usize();
-                    attachment.count_served_pages(pages.len());
+                    attachment.view.count_served_pages(pages.len());
                     self.reads.cached_read_count += 1;
                 } else {
                     let read = DurableRead {
@@ -191,7 +191,7 @@ impl Connection {
         if let Err(error) = self.authorize_read(read) {
             return self.send_error(read.request_id, &error);
         }
-        read.attachment.count_served_pages(pages.len());
+        read.attachment.view.count_served_pages(pages.len());
         let page_size = read.attachment.get_page_size();
         self.output.push_pages(read.request_id, read.request.lsn, page_size, pages);
     }
@@ -245,5 +245,5 @@ fn read_cached_pages(
     attachment: &Attachment,
     request: &ReadRequest,
 ) -> Result<Option<PageList>, ApiError> {
-    request.pages.iter().map(|&page| attachment.try_read_page(page, request.lsn)).collect()
+    request.pages.iter().map(|&page| attachment.view.try_read_page(page, request.lsn)).collect()
 }
