@@ -148,6 +148,18 @@ impl Bucket {
         });
         join_all(probes).await;
     }
+
+    /// Updates [`Self::has_versioning`] with a write to each third-party store.
+    pub async fn probe_versioning(&self, environment: &Environment) -> Result<(), BucketError> {
+        let stores = self.split_into_stores().filter(|(_, it)| it.get_store_state().needs_check());
+        let probes = stores.map(|(_, store)| async move {
+            let prefix = generate_prefix(PROBE_PREFIX, environment);
+            let key = format!("{prefix}versioning{KEY_SUFFIX}");
+            store.put(&key, "versioning").await?;
+            store.delete(&[key]).await
+        });
+        join_all(probes).await.into_iter().collect()
+    }
 }
 
 fn get_time_s(environment: &Environment) -> u64 {

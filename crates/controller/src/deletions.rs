@@ -171,6 +171,10 @@ impl Leader {
     /// Makes the tombstone unrecoverable, and returns the names of the branches that have its data.
     async fn finish_purge(&self, id: DatabaseId) -> Result<Vec<DatabaseName>, ApiError> {
         let tombstone = self.term.end_grace_period(id).await?;
+        // The write of the catalog has shown the versioning of only its own store.
+        if self.bucket.split_into_stores().count() > 1 {
+            self.bucket.probe_versioning(&self.term.environment).await?;
+        }
         self.ensure_erasable(id)?;
         let mut ids = tombstone.branch_ids.clone();
         ids.extend(self.find_descendants(tombstone).await.map_err(|error| {
