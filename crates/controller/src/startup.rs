@@ -81,7 +81,7 @@ impl Startup {
         };
         self.identity.confirm_store(cluster_id, authenticator, peers.boxed().shared()).await?;
         let marker =
-            ProcessMarker::create(bucket.clone(), environment, cluster_id, *process_id).await;
+            ProcessMarker::create(bucket.clone(), environment, cluster_id, *process_id).await?;
         _ = self.marker.set(marker.clone());
         Ok(marker)
     }

@@ -27,6 +27,7 @@ mod write;
 
 pub use cache::VersionEntry;
 pub use config::{MAX_STREAM_BYTES, StorageConfig};
+pub use disk_cache::prepare_cache_directory;
 pub use layer::{FileMap, Layer};
 pub use memory_pool::MemoryPool;
 pub use process::{Priority, Process};

@@ -9,7 +9,7 @@ use pagestore_node::{
 };
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, ConnectionLimits, ControllerLink};
-use pagestore_store_identity::{StoreIdentity, wait_for_cluster};
+use pagestore_store_identity::{StoreIdentity, VerificationError, wait_for_cluster};
 use pagestore_types::{DiskId, Incarnation, LogMember, ProcessId};
 use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Notify, task::JoinSet, time::timeout};
@@ -87,7 +87,8 @@ impl LogServer {
             cluster_id,
             ProcessId(incarnation.0),
         )
-        .await;
+        .await
+        .map_err(VerificationError::from)?;
         let link = ControllerLink::new(
             environment.clone(),
             authenticator.clone().with_store_binding(marker.clone()),

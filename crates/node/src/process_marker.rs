@@ -46,22 +46,25 @@ pub(crate) fn get_marker_key(process_id: ProcessId) -> String {
 }
 
 impl ProcessMarker {
-    /// Stores the marker of `process_id`, and retries for as long as that fails.
+    /// Stores the marker of `process_id`, and retries for as long as the store is unavailable.
     pub async fn create(
         bucket: Bucket,
         environment: &Environment,
         cluster_id: ClusterId,
         process_id: ProcessId,
-    ) -> Arc<Self> {
+    ) -> Result<Arc<Self>, BucketError> {
         let (runtime, verifications) = (Handle::current(), Arc::default());
         let marker = Self { bucket, runtime, cluster_id, process_id, verifications };
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));
         while let Err(error) = marker.store_marker().await {
+            if matches!(error, BucketError::Rejected { .. }) {
+                return Err(error);
+            }
             tracing::warn!(%error, "cannot store the process marker");
             backoff.sleep().await;
         }
-        Arc::new(marker)
+        Ok(Arc::new(marker))
     }
 
     /// Stores the marker of this process. A repeated call replaces a lost marker.
@@ -121,7 +124,7 @@ mod tests {
     async fn create_marker(stores: &[MemoryStore], log_id: LogId) -> Arc<ProcessMarker> {
         let environment = Environment::simulated(&SimulatedNetwork::new(0), "node");
         let bucket = MemoryStore::connect_to_all(stores);
-        ProcessMarker::create(bucket, &environment, ClusterId(1), log_id.into()).await
+        ProcessMarker::create(bucket, &environment, ClusterId(1), log_id.into()).await.unwrap()
     }
 
     #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::{future::ready, sync::Arc, time::Duration};
 
+use pagestore_bucket::BucketError;
 use pagestore_commit_log::{
     CommitLog, IoRuntime, LogError, LogRecovery, LogRuntimes, ReplicationServices,
 };
@@ -13,7 +14,7 @@ use pagestore_platform::{Backoff, Environment, Executor};
 use pagestore_protocol::{
     Authenticator, ChangeSequencer, ConnectionLimits, ControllerLink, FrameWriter,
 };
-use pagestore_storage::{StorageEngine, StorageServices};
+use pagestore_storage::{StorageEngine, StorageServices, prepare_cache_directory};
 use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{LogId, ServerAddress};
 use tokio::{
@@ -386,6 +387,12 @@ async fn start_storage(
     identity.write_files(None, SENTINEL_FILE_TIMEOUT).await;
     let mut backoff =
         Backoff::new(&environment, Duration::from_millis(100), Duration::from_secs(1));
+    // The header of a log stays for good, so a start that fails repeatedly must not create one.
+    prepare_cache_directory(&*disk)
+        .await
+        .map_err(ServerError::wrap_system("read the local cache directory"))?;
+    let is_retried =
+        |error: &BucketError| settings.is_restart || !matches!(error, BucketError::Rejected { .. });
     let log = loop {
         let create_log = CommitLog::create_with_runtimes(
             bucket.clone(),
@@ -401,13 +408,23 @@ async fn start_storage(
             },
         );
         match create_log.await {
-            Err(LogError::Bucket(error)) => tracing::warn!(%error, "cannot create the commit log"),
+            Err(LogError::Bucket(error)) if is_retried(&error) => {
+                tracing::warn!(%error, "cannot create the commit log")
+            }
             result => break result?,
         }
         backoff.sleep().await;
     };
-    let marker =
-        ProcessMarker::create(bucket.clone(), &environment, cluster_id, log.get_id().into()).await;
+    let marker = loop {
+        let process_id = log.get_id().into();
+        match ProcessMarker::create(bucket.clone(), &environment, cluster_id, process_id).await {
+            Err(error) if is_retried(&error) => {
+                tracing::warn!(%error, "cannot store the process marker")
+            }
+            result => break result.map_err(|error| ServerError::Verification(error.into()))?,
+        }
+        backoff.sleep().await;
+    };
     let services = StorageServices {
         recovery: LogRecovery::new(bucket.clone(), environment.clone())
             .with_token(authenticator.get_admin_token().clone()),

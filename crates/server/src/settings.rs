@@ -69,6 +69,8 @@ pub struct ServerSettings {
     pub primary_reactor_count: Option<Arc<AtomicUsize>>,
     /// Whether an administrator may arm failpoints through control messages.
     pub enable_failpoints: bool,
+    /// Whether the server has already run with these settings, so that a rejection by the store can pass.
+    pub is_restart: bool,
     pub storage: StorageConfig,
     pub log: LogConfig,
 }
@@ -96,6 +98,7 @@ impl ServerSettings {
             balance_threshold: None,
             primary_reactor_count: None,
             enable_failpoints: false,
+            is_restart: false,
             log: LogConfig {
                 // A commit takes slightly more memory in the tail than in its layer.
                 max_tail_bytes: storage.get_max_outage_bytes() / 5 * 3,

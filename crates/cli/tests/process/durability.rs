@@ -133,6 +133,9 @@ async fn restart_of_a_fenced_server_outlasts_a_failure_of_its_cache_disk() {
     .await;
     std::fs::remove_file(&cache_directory).unwrap();
     wait_for_state("active").await;
+    let objects = crate::formats::connect_to_bucket(&cluster).list("logs/").await.unwrap();
+    let log_count = objects.iter().filter(|object| object.key.ends_with("/header")).count();
+    assert_eq!(log_count, 3, "a failed restart has created a log");
     cluster.create_database("a", "server-0").await;
     cluster.increment_counter("a", 1).await;
 }

@@ -1,15 +1,19 @@
 //! Faults of the object store: outages, full disks or gateways, and damage that delays a trim.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pagestore_bucket::{Interception, InterceptionHandle, RequestFilter, RequestKind};
 use pagestore_client::{Commit, Lsn, Operation, RecordBatchBuilder, WriterToken};
 use pagestore_manifest::get_manifest_key;
-use pagestore_platform::Environment;
-use pagestore_protocol::control::ServerState;
-use pagestore_server::ServerSettings;
-use tokio::time::{sleep, timeout};
+use pagestore_platform::{Environment, MemoryDisk};
+use pagestore_protocol::{Authenticator, control::ServerState};
+use pagestore_server::{Server, ServerServices, ServerSettings, StorageResources};
+use pagestore_store_identity::StoreIdentity;
+use tokio::{
+    runtime::Handle,
+    time::{sleep, timeout},
+};
 
 use crate::{drain::start_log_server, harness::*};
 
@@ -386,13 +390,49 @@ async fn store_that_lets_a_fraction_of_all_log_writes_time_out_causes_no_failove
     }
 }
 
-/// A known issue: the start-up probes write below `probes/`, and the later steps repeat a rejected write.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the start has not ended")]
-async fn start_ends_on_a_store_that_rejects_only_process_markers() {
+async fn start_of_a_controller_ends_on_a_store_that_rejects_only_process_markers() {
     let mut cluster = Cluster::start(0).await;
     let filter = RequestFilter::new(RequestKind::Put, "processes/");
     let _rejection = cluster.store.intercept_requests(filter, Interception::Reject);
     let start = timeout(Duration::from_secs(60), cluster.try_start_controller(STANDBY)).await;
-    start.expect("the start has not ended").unwrap_err();
+    let error = match start.expect("the start has not ended") {
+        Ok(()) => cluster.wait_for_controller_failure(STANDBY).await,
+        Err(error) => error,
+    };
+    assert!(error.to_string().contains("processes/"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn rejected_write_ends_the_first_start_of_a_server_but_not_its_restart() {
+    for (prefix, is_restart) in
+        [("logs/", false), ("logs/", true), ("processes/", false), ("processes/", true)]
+    {
+        let cluster = Cluster::start(0).await;
+        let filter = RequestFilter::new(RequestKind::Put, prefix).with_max_match_count(5);
+        let _rejection = cluster.store.intercept_requests(filter, Interception::Reject);
+        let environment = Environment::simulated(&cluster.network, "server-0");
+        let (bucket, runtime) = (cluster.store.connect(), Handle::current());
+        let services = ServerServices {
+            identity: StoreIdentity::create_trusted(&bucket, &environment),
+            listener: environment.network.listen("server-0:1").await.unwrap(),
+            environment,
+            authenticator: Authenticator::parse(ADMIN_TOKEN).unwrap(),
+            reactors: vec![runtime.clone()],
+            storage: StorageResources {
+                log_runtime: runtime.clone(),
+                log_bucket: bucket.clone(),
+                background_bucket: bucket.clone(),
+                bucket,
+                disk: Arc::new(MemoryDisk::default()),
+                foreground: runtime.clone().into(),
+                background: runtime.into(),
+            },
+        };
+        let settings = ServerSettings::new(get_server_id(0), 256 << 20, 1 << 30);
+        match Server::start(ServerSettings { is_restart, ..settings }, services).await {
+            Ok(_) => assert!(is_restart, "the first start has repeated a write below {prefix}"),
+            Err(error) => assert!(!is_restart && error.to_string().contains(prefix), "{error}"),
+        }
+    }
 }

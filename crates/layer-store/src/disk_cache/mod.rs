@@ -88,6 +88,13 @@ pub struct DiskCache {
     is_estimate_in_use: AtomicBool,
 }
 
+/// Creates the root directory of the cache unless it exists, and returns its entries.
+pub async fn prepare_cache_directory(disk: &dyn Disk) -> std::io::Result<Vec<DirectoryEntry>> {
+    let root = Path::new(ROOT_DIRECTORY);
+    disk.create_directory(root, Box::new(())).await?;
+    disk.list_directory(root).await
+}
+
 impl DiskCache {
     pub fn new(config: &StorageConfig, disk: Arc<dyn Disk>) -> Self {
         let file_count = config.max_open_file_count;
@@ -255,8 +262,7 @@ impl DiskCache {
     /// Turns the directories of earlier processes into spare directories.
     pub async fn scan_directories(&self) -> std::io::Result<()> {
         let root = Path::new(ROOT_DIRECTORY);
-        self.disk.create_directory(root, Box::new(())).await?;
-        for entry in self.disk.list_directory(root).await? {
+        for entry in prepare_cache_directory(&*self.disk).await? {
             let path = root.join(&entry.name);
             match entry.name.split('-').next().and_then(|id| id.parse().ok()) {
                 Some(database_id) => self.add_spare_directory(database_id, path).await,

@@ -176,6 +176,7 @@ async fn start_server(
     tracing::info!(options = ?disk.get_options(), "opened the local cache");
     let mut settings = config.resolve_settings(&*environment.network, descriptor_limit)?;
     settings.store_location = Some(config.bucket.describe_location());
+    settings.is_restart = is_restart();
     if settings.balance_threshold.is_some() {
         settings.primary_reactor_count = runtimes.get_primary_reactor_count();
     }

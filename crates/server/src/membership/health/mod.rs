@@ -218,8 +218,9 @@ mod tests {
         let (id, config) = ("server".parse().unwrap(), LogConfig::default());
         let log = CommitLog::create(bucket.clone(), environment.clone(), id, config).await.unwrap();
         let process_id = log.get_id().into();
-        let marker =
-            ProcessMarker::create(bucket.clone(), &environment, ClusterId(1), process_id).await;
+        let marker = ProcessMarker::create(bucket.clone(), &environment, ClusterId(1), process_id)
+            .await
+            .unwrap();
         (HealthMonitor::new(log, bucket, write_start_time), marker)
     }
 
