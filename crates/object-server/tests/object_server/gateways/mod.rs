@@ -178,6 +178,29 @@ async fn corrected_endpoint_does_not_start_an_empty_cluster() {
 }
 
 #[tokio::test]
+async fn probe_finds_the_versioning_of_a_store_that_gets_no_other_write() {
+    let servers = [TestServer::start().await, TestServer::start().await];
+    let log_config = start_gateway(&servers[1], async |exchange: Exchange| {
+        let mut response = forward_with_header(exchange, "x-amz-version-id", "1").await;
+        response.headers_mut().remove(pagestore_bucket::WRITE_SEQUENCE_HEADER);
+        response
+    })
+    .await;
+    let config = BucketConfig {
+        s3_log_bucket: Some(log_config.s3_bucket),
+        s3_log_endpoints: log_config.s3_endpoints,
+        ..start_gateway(&servers[0], Exchange::forward_request).await
+    };
+    let bucket = Bucket::connect(&config).unwrap();
+    bucket.get("logs/key").await.unwrap();
+    bucket.put("key", "content").await.unwrap();
+    assert!(!bucket.has_versioning());
+    bucket.probe_versioning(&Environment::system()).await.unwrap();
+    assert!(bucket.has_versioning());
+    assert_eq!(servers[1].connect().list("").await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn bucket_with_enabled_or_suspended_versioning_is_refused() {
     let server = TestServer::start().await;
     for (name, value) in
