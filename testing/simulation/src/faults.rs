@@ -142,6 +142,10 @@ pub(crate) async fn inject_faults(context: &Rc<Context>, cluster: &Rc<Cluster>, 
         let (context, cluster) = (context.clone(), cluster.clone());
         let fault = random.choose_one(&scenario.faults);
         tasks.spawn_local(async move { inject_fault(&context, &cluster, fault).await });
+        // A second one could partition the other controller, and then nothing would be deleted.
+        if fault == Fault::LongPartition {
+            break;
+        }
     }
     while tasks.join_next().await.is_some() {}
 }
@@ -160,7 +164,7 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
         // Longer than the failure timeout.
         Fault::SplitBrain => 3000..=MAX_DURATION_MS,
         // Longer than a failover and the lease of a server together.
-        Fault::LongPartition => 50_000..=70_000,
+        Fault::LongPartition => 60_000..=70_000,
         // Longer than a shutdown may take.
         Fault::StuckTasks if random.generate_bool(0.15) => 35_000..=40_000,
         Fault::LateUploads => MAX_DURATION_MS..=MAX_UPLOAD_DELAY_MS,
@@ -302,6 +306,8 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
 
 async fn partition_nodes(context: &Context, cluster: &Cluster, duration: Duration) {
     let Context { random, network, store, recorder, .. } = context;
+    // The servers have no databases at the start of a run.
+    random.sleep_for(3000..=6000).await;
     let server = random.choose_one(&cluster.servers);
     let controller = random.choose_one(&cluster.controllers);
     let (hosts, peers): (Vec<_>, Vec<_>) = cluster.iter_hosts().partition(|host| match host.role {
