@@ -96,3 +96,8 @@ which is a rollback and not a misplaced write. A damaged object is now never the
 
 Store damage is a profile of its own, because its checker has to accept some errors. In the other profiles every error still needs an
 explanation, including after lost and misdirected writes to the cache disk.
+
+## The lease of a partitioned server
+
+No partition outlasted the lease of 30 s, so the profile `partition` adds one. Its first version checked too little: with overlapping partitions, and operators that also moved and flushed,
+none of 8 seeds noticed a lease of 60 s. With one partition, only deletions and a request timeout of 3 s, 20 of 40 seeds notice it. With the real lease, 300 seeds pass.

@@ -11,6 +11,8 @@ Three start-up checks took missing evidence for a pass. Each now needs a positiv
 - **Decision:** probe with the digests that uploads will carry: first the CRC-64 alone, then all three. An echo counts only after the first probe was refused with a digest error code.
 - **Cost:** one more round trip at a start on the object server. Commands and backups send no probe, since it would write to the backup bucket, so they compute all three digests on a third-party store.
   A gateway that reports a wrong digest with status 502 is now refused.
+- **Overlooked at first:** a server that restarts itself skips the probes. On MinIO, none of 20 segments carried an MD5 before a failover, and all 20 after it. Such a server now probes the CRC-64 in the background,
+  which adds nothing to its pause. Passing the result to the next process image was rejected, because an image of 0.3.0 has none.
 
 ## Versioning
 
@@ -24,6 +26,7 @@ Three start-up checks took missing evidence for a pass. Each now needs a positiv
   | enabled | a version id | `DeleteMarker` | `x-amz-delete-marker` |
   | suspended | nothing, although the code assumed `null` | `DeleteMarker` | `x-amz-delete-marker` |
 
-- **Decision:** the transport records any of the three, for the life of the process, since S3 has no way back to an unversioned bucket. The start-up probe and each purge check that flag. It costs no request.
+- **Decision:** the transport records any of the three, for the life of the process, since S3 has no way back to an unversioned bucket. The start-up probe and each purge check that flag. With one store that costs no request,
+  since the purge has just written the catalog there. With several, a purge succeeded directly after versioning was enabled on the log bucket of MinIO, so it now also writes and deletes one object in each third-party store.
 - **Rejected:** `GetBucketVersioning`, which needs a further permission. Deleting by version id, which needs two, and would have to cover every overwritten manifest. Keeping `s3_allow_versioning`, whose lifecycle rule no node can check.
 - **Limit:** a purge answers before it deletes the objects, so it cannot report versioning that is turned on in those seconds. The nodes log it.

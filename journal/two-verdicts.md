@@ -41,3 +41,4 @@ All four remaining failovers were in clusters of two servers. Three came within 
 stalled too, that looks like the fault of one server, which must be failed over within 5 s.
 
 The cost is a slower failover while the median server has stalls above 440 ms.
+In a simulated cluster of three, a commit on a server that lost the store 0, 11, 30 and 90 s after an outage took 12.8, 10.8, 8.0 and 3.8 s.

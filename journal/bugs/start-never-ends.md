@@ -6,5 +6,6 @@
 - **Fixes:** a retry repeats only what has failed: the read, or the remaining keys. After a failed check, the node sends three plain writes and reads without retries. If they succeed, there is no
   outage, and the third such failure ends the process with its cause.
 - **Rejected:** a time limit for the whole start, since nodes must outwait a store that boots after them. A hidden retry in the HTTP transport, since a failed connection is the sign of a restarted store.
-- **Remains:** a store that passes the check but fails the keys of a later step, such as the commit log or the process marker, counts as an outage. The node logs the cause at each attempt.
+- **Later steps:** a rejected write of the commit log or the process marker ends a first start too. A server that restarts itself repeats it, since its configuration has worked.
+- **Remains:** transient errors in a later step count as an outage, and so does a rejection during the confirmation of the store. The node logs the cause.
 - **Tests:** `failed_read_after_a_conflict_is_repeated_without_the_write`, `bulk_delete_repeats_only_the_keys_that_failed`, `probe_tells_a_failing_kind_of_request_from_an_outage`.
