@@ -148,6 +148,10 @@ impl Proxy {
 
 #[test]
 fn a_read_takes_one_round_trip_a_write_two_and_a_new_connection_one() {
+    // Other tests would evict pages from the cache of the process.
+    if run_in_child_process(&[]) {
+        return;
+    }
     let (cluster, proxy) = Proxy::start_cluster();
     let [uri, other_uri] = [3600, 3601].map(|ttl_s| {
         cluster.create_uri_with_token(
