@@ -40,6 +40,8 @@ cold start. It had no control run, but the threshold was raised to 500 µs as a 
 ## What remains
 
 59 seeds pass. Seed 43 delayed one commit by 30 ms, and had passed with 5 ms before. It was not profiled.
+That seed commits 8 MiB of incompressible images at a time, and delayed no read by more than 4 ms. The run had seeds 0 to 59, phases of 1.5 s, and three clusters at once on 8 CPUs each.
+Every seed stayed within the memory limit of 512 MiB, with at most 469 MiB.
 
 Two uses of memory are still not charged, although no seed exceeds the limit with them: the chunks that a read pins while it replays a very large
 commit to one page, and the free allowance of each connection.

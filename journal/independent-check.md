@@ -2,7 +2,7 @@
 
 The project's own fault tests share the reference model and the client library with the code under test. The independent check
 shares nothing: its client follows `docs/reference/protocol.md` and the HTTP API. [docs/internals/testing.md](../docs/internals/testing.md#independent-check)
-has the method and the current results.
+has the method.
 
 ## Earlier runs
 
