@@ -55,6 +55,31 @@ The same six runs with the fix, on other seeds and on another machine of that ki
 Where allocations waited, the charge stayed level within 10 MiB. The waits are the cost, and they can hit reactors. The workload missed its thresholds before and after.
 The holes remain, and with them up to 4 GiB of lost cache. Only a cache that does not share the general heap removes those.
 
-The kill at 2 GiB was not reproduced, so it is only likely to have this cause.
+The kill in `reference-disk` was not reproduced. But in three alternating runs of 30 s, the build without this change and [eviction](attachment-eviction.md) was killed in `capacity/many-databases`:
+
+| Figure | Before | After |
+|---|---|---|
+| `many-databases`, peak resident MiB of 2,048 | Killed; killed; killed | 1,922; 1,936; 1,975 |
+| `reference-disk`, CPU µs per operation | 45.7; 45.9; 45.0 | 45.5; 45.1; 44.8 |
+| `reference-disk`, read p99 in s; it is overloaded | 9.0; 25.1; 0.64 | 3.4; 15.3; 7.4 |
+| The same for only 1 s after its load, CPU µs per operation | 37.0; 39.3; 36.5 | 41.9; 43.0; 38.6 |
+
+The second run of `reference-disk` had 13,504 violations before and 195 after. Its latency reached the timeout of 30 s, but their kind was not recorded.
+With the page cache, `many-databases` still fills its cgroup. In a local run, the kernel held 55 MiB and the page cache 69 MiB.
 
 `an_allocation_at_the_limit_waits_for_the_purge_of_ranges_that_are_too_short` fragments a real heap, and allocates at its limit.
+
+## Small limits
+
+Three servers with 256 MiB ran 120 databases with large commits under random faults, as debug builds on a saturated host. In five runs each, the highest resident size was
+251, 226, 404, 254 and 247 MiB before the change above, and 222, 242, 247, 230 and 238 MiB after it. Nine runs of a lighter load had stayed below 220 MiB.
+
+The first guess was that this is the same fault, but at 404 MiB no page was free. The active heap had 368 MiB, and all accounts together about 95. It had followed one account:
+
+| `new_file_bytes`, MiB | 3 | 6 | 7 | 8 | 9 |
+|---|---|---|---|---|---|
+| Active heap, MiB | 204 | 253 | 283 | 311 | 370 |
+
+A downloaded layer waits in that account for the disk, and was charged its length. But a body that arrived in one chunk was a slice of the HTTP connection's receive buffer, and kept all of it
+allocated. Such a body is now copied (`a_short_body_does_not_retain_the_receive_buffer`), and each waiting file is charged an estimated 8 KiB for its task.
+This cause rests on the correlation and on the code. The runs above preceded its fix.

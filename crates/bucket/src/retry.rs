@@ -71,7 +71,9 @@ impl RetryPolicy {
                 }
                 content.extend_from_slice(&chunk);
             }
-            let content = if content.is_empty() { first_chunk } else { content.into() };
+            // A chunk keeps the connection's whole receive buffer allocated, however short it is.
+            let content =
+                Bytes::from(if content.is_empty() { first_chunk.to_vec() } else { content });
             if content.len() as u64 != byte_count {
                 let reason = format!("received {} bytes instead of {byte_count}", content.len());
                 return Err(RequestError::Transient(reason));
@@ -118,4 +120,20 @@ pub(crate) async fn apply_timeout<T>(
     tokio::time::timeout(timeout, request)
         .await
         .unwrap_or_else(|_| Err(RequestError::Transient(format!("timeout after {timeout:?}"))))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_short_body_does_not_retain_the_receive_buffer() {
+        let buffer = Bytes::from(vec![7; 400 << 10]);
+        let body = stream::iter([Ok(buffer.slice(..3))]).boxed();
+        let content = RetryPolicy::default().receive_body(3, body).await.unwrap();
+        assert!(buffer.is_unique());
+        assert_eq!(content[..], [7; 3]);
+    }
 }

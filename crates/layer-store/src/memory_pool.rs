@@ -9,6 +9,8 @@ use tokio::sync::Notify;
 
 use crate::StorageConfig;
 
+/// What a file that waits for the local disk occupies beyond its content, mainly for its task.
+pub(crate) const NEW_FILE_OVERHEAD_BYTES: u64 = 8 << 10;
 /// Each update returns one part in this many of the recent peak to the cache.
 const PEAK_DECAY_DIVISOR: u64 = 128;
 /// Without a cache, the read of each page would fetch the index blocks of all its layers again.

@@ -21,7 +21,7 @@ use pagestore_types::{ApiError, envelope::FormatError};
 use tokio::sync::oneshot;
 
 use super::{Layer, shared_window::WindowRole};
-use crate::{Result, cache::CachedLayer, process::Priority};
+use crate::{Result, cache::CachedLayer, memory_pool::NEW_FILE_OVERHEAD_BYTES, process::Priority};
 
 /// Reading this much from object storage costs about as much as reading one block.
 pub(super) const REQUEST_EQUIVALENT_BYTES: u64 = 256 * 1024;
@@ -201,7 +201,10 @@ impl Layer {
                 // On a full disk, only repeated reads earn a layer a local copy.
                 let consumer = self.store.get_consumer(Priority::Prefetch);
                 if store.disk_cache.has_room_for_download(byte_count)
-                    && let Some(memory) = store.memory.new_files.try_acquire(consumer, byte_count)
+                    && let Some(memory) = store
+                        .memory
+                        .new_files
+                        .try_acquire(consumer, byte_count + NEW_FILE_OVERHEAD_BYTES)
                 {
                     let layer = self.clone();
                     let write = async move {

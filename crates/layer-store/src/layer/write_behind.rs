@@ -12,7 +12,10 @@ use pagestore_layers::{Block, BlockAddress, FileContent};
 use pagestore_scheduler::Permit;
 
 use super::Layer;
-use crate::{cache::CachedLayer, disk_cache::evictable_layer::EvictableLayer, process::Priority};
+use crate::{
+    cache::CachedLayer, disk_cache::evictable_layer::EvictableLayer,
+    memory_pool::NEW_FILE_OVERHEAD_BYTES, process::Priority,
+};
 
 /// How long a job waits for earlier layers to be written. A disk that needs longer for one layer
 /// would limit ingest, so the job's layer gets no local copy.
@@ -28,8 +31,9 @@ impl Layer {
     pub(crate) async fn cache_content(self: &Arc<Self>, content: FileContent) {
         let (store, byte_count) = (&self.store, content.get_byte_count());
         let consumer = store.get_consumer(Priority::Flush);
+        let memory_bytes = byte_count + NEW_FILE_OVERHEAD_BYTES;
         let Ok(_memory) =
-            store.memory.new_files.acquire_within(consumer, byte_count, BUFFER_TIMEOUT).await
+            store.memory.new_files.acquire_within(consumer, memory_bytes, BUFFER_TIMEOUT).await
         else {
             return self.cache_new_blocks(&content);
         };
