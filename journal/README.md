@@ -25,6 +25,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [The index of a memory layer](memory-layer-index.md)
 - [How a layer proves its identity](layer-identity.md)
 - [Who may delete a shared layer](branches.md)
+- [Which database a shared layer counts for](usage-of-shared-layers.md)
 
 ## Commits
 
@@ -43,6 +44,8 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [One fair queue for every resource](scheduler.md)
 - [Isolation from floods and scans](isolation.md)
 - [Extreme inputs](extreme-inputs.md)
+- [The kernel killed a server during a purge](heap-limit.md)
+- [Evicting attachments](attachment-eviction.md)
 
 ## The controller and failover
 
@@ -55,6 +58,8 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Rebalancing](rebalancing.md)
 - [Time that one wrong clock cannot change](cluster-time.md)
 - [Revoking tokens and reloading credentials](token-revocation.md)
+- [Two verdicts, and faults that all servers share intermittently](two-verdicts.md)
+- [The read lease is renewed only by a proof of ownership](read-lease-needs-proof-of-ownership.md)
 
 ## Object storage, damage and recovery
 
@@ -68,6 +73,9 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [A copy of the manifest](manifest-copy.md)
 - [Catalog damage, recovery and finalization](catalog-damage-and-finalization.md)
 - [Backups](backups.md)
+- [A store is used only once it is confirmed](witnesses.md)
+- [What a node proves about its store](store-probes.md)
+- [Counters whose last value a recovery has lost](counters-after-a-recovery.md)
 
 ## Clients and interfaces
 
@@ -82,6 +90,14 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [A VFS that knows its connection](sqlite-connections.md)
 - [The SQLite write lock and its round trips](sqlite-write-lock.md)
 - [The latency of SQLite transactions](sqlite-latency.md)
+- [SQLite connections after a rename](sqlite-renamed-databases.md)
+- [Encrypted SQLite files](sqlite-encrypted-files.md)
+
+## Code structure and formats
+
+- [Splitting the attachment](attachment-components.md)
+- [One written format, with tagged fields](tagged-formats.md)
+- [Refusing the programs of releases 0.1.0 and 0.2.0](refusing-old-programs.md)
 
 ## Testing
 
@@ -93,6 +109,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Tests that had been weakened](weakened-tests.md)
 - [The soak test](soak.md)
 - [The workload runner](workload-runner.md)
+- [Two test harnesses](test-harnesses.md)
 
 ## Measurements of releases
 

@@ -1,4 +1,4 @@
-//! The tunables of a commit log. `docs/internals/commit-log.md` has the measurements behind the defaults.
+//! The tunables of a commit log. `docs/performance.md` has the measurements behind the defaults.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! The protocol between a log server and the owner or a sealer of a commit log.
-//! `docs/operations/log-servers.md` describes it.
+//! `docs/internals/log-replication.md` describes it.
 
 mod connection;
 mod messages;

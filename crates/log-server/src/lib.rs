@@ -1,5 +1,5 @@
 //! The log server: it syncs the segments of many commit logs to its disk, and keeps them until
-//! they are in object storage. `docs/operations/log-servers.md` describes the design.
+//! they are in object storage. `docs/internals/log-replication.md` describes the design.
 //!
 //! It never interprets a segment and never talks to another log server. The log header in its own
 //! object store is its only authority for fencing a log or deleting a segment.

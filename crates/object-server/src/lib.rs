@@ -2,7 +2,7 @@
 //!
 //! A request passes through `server` (connections), `service` (authentication and faults), `s3`
 //! (the protocol) and `store` (the files). Each connection has its own thread, so all of these
-//! make blocking system calls. See `docs/operations/object-storage.md`.
+//! make blocking system calls. See `docs/operations/object-server.md`.
 
 mod admin_client;
 mod bandwidth;

@@ -6,7 +6,7 @@
 //! - `object-server/` is an object server's data directory that holds the `cluster` object.
 //! - `answers.json` has the HTTP responses of the cluster that wrote it.
 //!
-//! A fixture is never edited. `docs/operations/upgrades.md` says how to add one.
+//! A fixture is never edited. `docs/internals/format-versions.md` says how to add one.
 
 use std::{
     collections::BTreeMap,

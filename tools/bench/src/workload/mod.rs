@@ -1,4 +1,4 @@
-//! The workload file format, version 1. `docs/operations/benchmarking.md` defines the meaning of each key.
+//! The workload file format, version 1. `docs/reference/workloads.md` defines the meaning of each key.
 
 mod validation;
 
