@@ -29,7 +29,7 @@ The reference load was shortened from 60 s to 25 s, so none of its runs counts a
 The SQLite cases ran in Python's `sqlite3` module, with the extension's default settings, the admin token and autocommit. The table `t(id INTEGER PRIMARY KEY, n, v)`
 had 20,000 rows, with 100 random bytes in `v`. Each case ran 2,000 times in sequence, with `id` = 7,919 × i mod 20,000: `SELECT n FROM t WHERE id = ?`, then
 `UPDATE t SET n = n + 1 WHERE id = ?`, then that `SELECT` on a new connection while the first stayed open. This is not `scripts/measure-sqlite`, so the figures
-are not comparable with those in [the manual](../docs/guides/sqlite.md#performance).
+are not comparable with those in [the manual](../docs/performance.md).
 
 ## Every run
 
