@@ -378,7 +378,7 @@ async fn a_damaged_recent_delta_does_not_keep_the_expired_part_of_its_flush() {
     assert!(!is_secret_kept_in_recent_deltas(true).await, "the expired data is still stored");
 }
 
-/// A known issue: the manifest has the checksums of the original object, so it cannot be rewritten in part.
+/// A limit of erasure: the manifest has the checksums of the original object, so it cannot be rewritten in part.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the expired data is still stored")]
 async fn a_damaged_file_loses_the_expired_data_of_its_readable_pages() {
