@@ -57,6 +57,14 @@ pub(super) struct Directory {
     lock_file: File,
 }
 
+impl Drop for Directory {
+    fn drop(&mut self) {
+        // Closing is not enough: a child process that another thread is starting shares the lock
+        // until its `exec`.
+        let _ = self.lock_file.unlock();
+    }
+}
+
 impl Directory {
     /// Creates `root` if necessary and locks it against other processes.
     pub fn open(root: &Path) -> io::Result<Self> {
