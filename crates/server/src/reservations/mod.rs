@@ -15,7 +15,7 @@
 mod queue;
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -29,7 +29,8 @@ use pagestore_protocol::{
     control::{ReservationReply, ReservationRequest, ServerRequest, TransactionStart},
 };
 use pagestore_storage::{
-    Attachment, ChangeQuery, PendingEpoch, StorageConfig, StorageEngine, WriterCondition,
+    AttachMode, Attachment, ChangeQuery, PendingEpoch, StorageConfig, StorageEngine,
+    WriterCondition,
 };
 use pagestore_types::{
     ApiError, ChangeSet, DatabaseId, ErrorCode, Lsn, ReservationOutcome, ServerAddress, WriterEpoch,
@@ -341,25 +342,27 @@ impl Reservations {
         }
     }
 
-    /// Grants no further reservation, and returns once those of all attached databases have ended or moved.
+    /// Grants no further reservation, and returns once all have ended or moved.
     pub async fn finish_reservations(&self, engine: &Arc<StorageEngine>) {
         self.is_closing.store(true, Relaxed);
-        let mut database_ids = Vec::from_iter(self.queues.lock().keys().copied());
-        loop {
-            database_ids.retain(|&id| {
-                engine.get_attachment(id).filter(|it| it.is_active()).is_some_and(|attachment| {
-                    self.update_queue(id, |queue| {
-                        let admitted_lsn = attachment.writer.get_admitted_lsn();
-                        queue.expire_holder(attachment.get_start_time(), admitted_lsn);
-                        queue.get_holder(admitted_lsn).is_some()
-                    })
-                })
-            });
-            if database_ids.is_empty() {
-                return;
+        let database_ids = BTreeSet::from_iter(self.queues.lock().keys().copied());
+        for database_id in database_ids {
+            while self.has_holder(engine, database_id).await {
+                sleep(HOLDER_POLL_INTERVAL).await;
             }
-            sleep(HOLDER_POLL_INTERVAL).await;
         }
+    }
+
+    /// It attaches an evicted database, since only its LSN tells whether a commit has ended the reservation.
+    async fn has_holder(&self, engine: &Arc<StorageEngine>, database_id: DatabaseId) -> bool {
+        self.update_queue(database_id, |queue| queue.get_holder(Lsn::ZERO).is_some())
+            && engine.attach(database_id, AttachMode::OnDemand).await.is_ok_and(|attachment| {
+                self.update_queue(database_id, |queue| {
+                    let admitted_lsn = attachment.writer.get_admitted_lsn();
+                    queue.expire_holder(attachment.get_start_time(), admitted_lsn);
+                    queue.get_holder(admitted_lsn).is_some()
+                })
+            })
     }
 
     /// Releases a database. Its reservation goes to `successor` first, so that a transaction in

@@ -1,9 +1,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagestore_protocol::{Request, control::ServerRequest};
+use pagestore_protocol::{
+    Request,
+    control::{ReservationRequest, ServerRequest},
+};
 use pagestore_types::{ErrorCode, Lsn, ServerAddress, VersionQuery};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::support::*;
 
@@ -141,5 +144,32 @@ async fn a_server_that_cannot_confirm_its_ownership_reports_no_durable_lsn() {
         let call = client.call(create_control(id, serde_json::from_str(message).unwrap()));
         let outcome = tokio::time::timeout(std::time::Duration::from_secs(10), call).await;
         assert!(!matches!(outcome, Ok(Ok(_))), "{message}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shutdown_waits_for_the_reservation_of_an_evicted_database_until_its_commit() {
+    for is_committed in [false, true] {
+        let node =
+            TestServer::start_simulated(|it| it.storage.max_attachment_bytes = 12 << 10).await;
+        let (id, mut client) = (node.create_database(1).await, node.connect().await);
+        let (previous_lsn, duration_ms) = (Lsn(1), 60_000);
+        let request =
+            ReservationRequest { holder_id: 1, previous_lsn, duration_ms, transaction: None };
+        client.call(create_control(id, ServerRequest::ReserveCommit(request))).await.unwrap();
+        if is_committed {
+            assert_eq!(client.call(create_commit(id, 2, 1)).await, create_acknowledgement(2));
+        }
+        sleep(Duration::from_secs(10)).await;
+        assert!(node.server.get_engine().get_attachment(id).is_none());
+
+        let shutdown = tokio::spawn(node.server.shut_down());
+        if !is_committed {
+            sleep(Duration::from_secs(1)).await;
+            assert!(!shutdown.is_finished());
+            assert_eq!(client.call(create_commit(id, 2, 1)).await, create_acknowledgement(2));
+        }
+        sleep(Duration::from_secs(1)).await;
+        assert!(shutdown.is_finished());
     }
 }

@@ -12,6 +12,8 @@ use super::Attachment;
 pub(crate) const ATTACHMENT_BASE_BYTES: u64 = 12 << 10;
 /// A layer's handle, its descriptors, its entries in the layer map and the record of its local file.
 const BYTES_PER_LAYER: u64 = 1 << 10;
+/// At least this many databases of any size can stay attached. The cache yields the rest of their memory.
+const MIN_ATTACHMENT_COUNT: u64 = 16;
 /// A parent looks for the layers that its branches have dropped within this many times `orphan_sweep_delay`.
 const SHARED_LAYER_DELAY_FACTOR: u32 = 8;
 
@@ -35,14 +37,17 @@ pub(crate) struct DeferredMaintenance {
 
 impl Attachment {
     /// Excludes unflushed commits and cached blocks, which have their own accounts.
-    pub(crate) fn estimate_memory_bytes(&self, layer_count: u64) -> u64 {
+    pub(crate) fn compute_charged_bytes(&self) -> u64 {
+        let layer_count = self.view.load_map().map_or(0, |map| map.iter_files().len() as u64);
         let manifest = &self.manifest.peek_committed().stored.manifest;
         let copied_bytes =
             size_of_val(&manifest.commit_digests[..]) + size_of_val(&manifest.writer_epochs[..]);
         let manifest_bytes = 3 * copied_bytes
             + size_of_val(&manifest.version_holds[..])
             + manifest.branch_ids.len() * size_of_val(&manifest.database_id);
-        ATTACHMENT_BASE_BYTES + layer_count * BYTES_PER_LAYER + manifest_bytes as u64
+        (ATTACHMENT_BASE_BYTES + layer_count * BYTES_PER_LAYER + manifest_bytes as u64)
+            .min(self.store.config.max_attachment_bytes / MIN_ATTACHMENT_COUNT)
+            .max(ATTACHMENT_BASE_BYTES)
     }
 
     pub(crate) fn get_pending_work(&self) -> PendingWork {
@@ -55,8 +60,8 @@ impl Attachment {
         } else if self.queue.has_queued_entries()
             || self.store.activity.has_request()
             || self.view.has_waiters()
-            // The next attachment would not know that the limit is used up.
-            || self.limits.check_ingest_rate().is_err()
+            // The next attachment would not know that a limit is used up.
+            || self.limits.has_exceeded_rate()
         {
             PendingWork::Requests
         } else {

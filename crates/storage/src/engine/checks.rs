@@ -8,7 +8,7 @@ use pagestore_types::{DatabaseId, DatabaseLoad};
 use tokio::{task::coop::consume_budget, time::Instant};
 
 use super::StorageEngine;
-use crate::attachment::{ATTACHMENT_BASE_BYTES, Attachment};
+use crate::attachment::Attachment;
 
 /// How often an attachment is checked unless it is idle.
 pub(super) const SCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,8 +16,6 @@ pub(super) const SCAN_INTERVAL: Duration = Duration::from_secs(1);
 const RATE_DECAY_DURATION: Duration = Duration::from_secs(30);
 /// Bounds how long a step of the cluster's time can delay the maintenance of an idle attachment.
 const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(60);
-/// At least this many databases of any size can stay attached. The cache yields the rest of their memory.
-const MIN_ATTACHMENT_COUNT: u64 = 16;
 
 /// The result of [`StorageEngine::sample_loads`].
 #[derive(Default)]
@@ -86,14 +84,13 @@ impl StorageEngine {
         };
         let Ok(map) = attachment.view.load_map() else { return 0 };
         let (layer_count, stored_bytes) = (map.iter_files().len() as u64, map.get_stored_bytes());
-        let max_bytes = self.files.config.max_attachment_bytes / MIN_ATTACHMENT_COUNT;
-        let byte_count = attachment.estimate_memory_bytes(layer_count).min(max_bytes);
+        let charged_bytes = attachment.compute_charged_bytes();
         self.registry.lock().update_entry(attachment.get_id(), |entry| {
             // A later attachment may have replaced it since the start of the check.
             if !Arc::ptr_eq(&entry.attachment, attachment) {
                 return;
             }
-            entry.permit.set_cost(byte_count.max(ATTACHMENT_BASE_BYTES));
+            entry.permit.set_cost(charged_bytes);
             (entry.layer_count, entry.stored_bytes) = (layer_count, stored_bytes);
             entry.last_request_time = had_request.then_some(now).or(entry.last_request_time);
             let is_idle = idle_duration > SCAN_INTERVAL

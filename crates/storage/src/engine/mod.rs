@@ -379,13 +379,14 @@ impl StorageEngine {
         if let Some(attachment) = slot.get_settled_attachment().await {
             return Ok(attachment);
         }
-        // A database with a waiting request goes before the rest of a failover.
-        let class = if mode != AttachMode::Ordered { WorkClass::Read } else { WorkClass::Prefetch };
-        let consumer = Consumer::new(class, database_id);
         self.remove_stopped_attachment(database_id);
         self.attach_signal.notify_one();
+        // Memory is granted in order of arrival. Its shortage can last, and clients wait for moves too.
+        let consumer = Consumer::new(WorkClass::Read, database_id);
         let memory = self.files.memory.attachments.acquire(consumer, ATTACHMENT_BASE_BYTES).await;
-        let _permit = self.attaches.acquire(consumer, 1).await;
+        // A database with a waiting request goes before the rest of a failover.
+        let class = if mode != AttachMode::Ordered { WorkClass::Read } else { WorkClass::Prefetch };
+        let _permit = self.attaches.acquire(Consumer::new(class, database_id), 1).await;
         let (priority, _foreground_permit) = self.attachments.select_handover_priority(database_id);
         let engine = self.clone();
         let attach = async move { engine.takeover.attach(database_id, mode, priority).await };

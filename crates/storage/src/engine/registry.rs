@@ -62,7 +62,8 @@ pub(super) struct Registry {
 
 impl Registry {
     /// Adds a new attachment, which takes over the deferred maintenance of its database.
-    pub fn add_attachment(&mut self, attachment: Arc<Attachment>, permit: Permit) {
+    pub fn add_attachment(&mut self, attachment: Arc<Attachment>, mut permit: Permit) {
+        permit.set_cost(attachment.compute_charged_bytes());
         if let Some(deferred) = self.take_deferred_maintenance(attachment.get_id()) {
             attachment.resume_maintenance(deferred);
         }

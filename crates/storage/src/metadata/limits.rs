@@ -139,6 +139,11 @@ impl LimitEnforcer {
         check_rate(ingest, "max_ingest_bytes_per_s", limits.max_ingest_bytes_per_s)
     }
 
+    /// Returns whether a read or a commit would have to wait for a rate limit.
+    pub(crate) fn has_exceeded_rate(&self) -> bool {
+        self.charge_reads(0).is_err() || self.check_ingest_rate().is_err()
+    }
+
     /// A commit is never split, so a large one is admitted whole and delays those after it.
     pub(crate) fn charge_ingest(&self, byte_count: u64) {
         let mut enforced = self.enforced.lock();

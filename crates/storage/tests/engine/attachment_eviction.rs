@@ -6,7 +6,10 @@ use pagestore_manifest::Ownership;
 use pagestore_platform::FailpointAction;
 use pagestore_storage::{AttachMode, StorageConfig};
 use pagestore_types::{DatabaseLimits, ErrorCode, Lsn, StreamState};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::JoinSet,
+    time::{sleep, timeout},
+};
 
 use crate::{
     erasure::{SECRET, create_partitioned_config, has_secret, write_data},
@@ -217,4 +220,49 @@ async fn deferred_maintenance_waits_for_the_maintenance_of_another_database() {
     flush.await.unwrap().unwrap();
     wait_for_background_work().await;
     assert!(!has_secret(&cluster, &first));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_stays_attached_until_it_has_met_its_average_read_rate() {
+    let (cluster, a, _, mut database) = start_cluster(create_config(1)).await;
+    a.engine.set_default_limits(DatabaseLimits { max_reads_per_s: Some(1), ..Default::default() });
+    sleep(Duration::from_secs(2)).await;
+    database.attachment.limits.charge_reads(100).unwrap();
+    sleep(Duration::from_secs(50)).await;
+    database.attach(&a).await;
+    let outcome = database.attachment.limits.charge_reads(1);
+    assert_eq!(outcome.map_err(|error| error.code), Err(ErrorCode::Throttled));
+    sleep(Duration::from_secs(50)).await;
+    wait_for_eviction(&cluster, &a, &database).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_attach_charges_the_layers_before_the_first_check() {
+    const LAYER_COUNT: u64 = 10;
+    let (_cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(LAYER_COUNT as usize).await;
+    database.move_between(&a, &b).await;
+    assert_eq!(b.engine.get_statistics().attachment_checks, 0);
+    let reports = b.engine.get_scheduler().list_reports();
+    let report = reports.iter().find(|report| report.name == "attachment_bytes").unwrap();
+    let charged_bytes: u64 = report.usage_by_class.iter().map(|(_, usage)| usage).sum();
+    assert!(charged_bytes >= ATTACHMENT_BYTES + (LAYER_COUNT << 10), "{charged_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_attaches_of_moves_get_memory_before_those_of_later_requests() {
+    let (cluster, a, _, _) = start_cluster(create_config(1)).await;
+    let mut ids = Vec::new();
+    for _ in 0..8 {
+        ids.push(cluster.create_database(&a).await.id);
+    }
+    cluster.create_database(&a).await;
+    let mut attaches = JoinSet::new();
+    for (index, &id) in ids.iter().enumerate() {
+        let engine = a.engine.clone();
+        let mode = if index < 4 { AttachMode::Ordered } else { AttachMode::OnDemand };
+        attaches.spawn(async move { engine.attach(id, mode).await.unwrap().get_id() });
+        sleep(Duration::from_millis(1)).await;
+    }
+    assert_eq!(attaches.join_all().await, ids);
 }
