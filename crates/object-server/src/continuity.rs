@@ -4,7 +4,7 @@
 //! directory is empty, is another cluster's or is an older copy, the node gets the errors of an
 //! outage. It therefore acknowledges nothing, and takes no missing object for a deleted one.
 //!
-//! When a process first serves a node, its sequence skips to the current time. Two directories with
+//! When a process first serves a request, its sequence skips to the current time. Two directories with
 //! a common origin therefore never use the same number, and each lacks the writes of the other.
 //!
 //! A starting node [asks](ContinuityCheck::answer_query) for the sequence in its sentinel file instead.
@@ -69,6 +69,11 @@ impl ContinuityCheck {
         bucket: &str,
         headers: &HeaderMap,
     ) -> Result<(), S3Error> {
+        // Unconfirmed nodes name no cluster, and their writes must not reuse the numbers of missing ones.
+        self.sequence_skip.call_once(|| {
+            let time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+            store.skip_sequences(time.as_micros() as u64);
+        });
         let Some(cluster_id) = parse_header(headers, CLUSTER_ID_HEADER) else { return Ok(()) };
         self.check_cluster_id(store, bucket, cluster_id)?;
         let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
@@ -77,10 +82,6 @@ impl ContinuityCheck {
             tokio::time::sleep_until(self.startup_end_time.into()).await;
             self.check_sequence(store, seen_sequence)?;
         }
-        self.sequence_skip.call_once(|| {
-            let time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-            store.skip_sequences(time.as_micros() as u64);
-        });
         Ok(())
     }
 

@@ -122,6 +122,23 @@ async fn stopped_cluster_refuses_an_older_copy_of_the_directory_at_any_path() {
 }
 
 #[tokio::test]
+async fn writes_of_unconfirmed_nodes_hide_no_missing_write_after_a_restart() {
+    let server = TestServer::start().await;
+    connect_node(&server).await;
+    // Like a snapshot, this copy is from the process that receives the later writes.
+    copy_directory(server.directory.path());
+    let files = create_sentinel_files(&server).await;
+    let server = switch_directory(server, "copy", |_| {}).await;
+    let unbound_bucket = server.connect();
+    for _ in 0..50 {
+        unbound_bucket.put("other", "content").await.unwrap();
+    }
+    let server = switch_directory(server, "copy", |_| {}).await;
+    let reason = find_wait_reason(&server, &files).await;
+    assert!(reason.contains("vetoes"), "{reason}");
+}
+
+#[tokio::test]
 async fn stopped_cluster_vetoes_no_current_copy_of_the_directory() {
     let (server, _) = start_with_copy().await;
     let files = create_sentinel_files(&server).await;
