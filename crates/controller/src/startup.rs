@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
-use pagestore_bucket::{Bucket, LOG_PREFIX};
+use pagestore_bucket::Bucket;
 use pagestore_node::{Health, ProcessMarker};
 use pagestore_platform::Environment;
 use pagestore_protocol::{
@@ -14,8 +14,8 @@ use pagestore_protocol::{
     control::{InitializationResult, StoreAcceptance},
 };
 use pagestore_store_identity::{
-    StoreIdentity, VerificationError, WitnessRecord, create_cluster, wait_for_cluster,
-    wait_for_store,
+    StoreIdentity, VerdictSummary, VerificationError, WitnessRecord, create_cluster,
+    wait_for_cluster, wait_for_store,
 };
 use pagestore_types::{ApiError, ClusterId, ProcessId};
 use tokio::{
@@ -93,13 +93,16 @@ impl Startup {
                 reason: VerificationError::NoCluster.to_string(),
             });
         }
-        self.get_wait_reason().map(|reason| Health::Unconfirmed { reason })
+        let VerdictSummary { waiting_node_count, has_objection } =
+            self.identity.get_verdict_summary();
+        let reason = self.get_wait_reason()?;
+        Some(Health::Unconfirmed { reason, waiting_node_count, has_objection })
     }
 
     /// Fails until the start-up has ended.
     pub fn get_marker(&self) -> Result<&ProcessMarker, ApiError> {
         self.marker.get().map(Arc::as_ref).ok_or_else(|| match self.describe_wait() {
-            Some(Health::Uninitialized { reason } | Health::Unconfirmed { reason }) => {
+            Some(Health::Uninitialized { reason } | Health::Unconfirmed { reason, .. }) => {
                 ApiError::unavailable(reason)
             }
             _ => ApiError::unavailable("this controller is starting"),
@@ -111,10 +114,8 @@ impl Startup {
         if is_created {
             _ = self.cluster_id.set(create_cluster(&self.bucket, &self.environment).await?);
         }
-        // Until a page server has created a log, the store has no witness, and a repetition resumes the command.
-        if !self.marker.initialized() && self.bucket.list_directories(LOG_PREFIX).await?.is_empty()
-        {
-            self.identity.confirm_new_store().await?;
+        // Until the store has data, a repetition resumes the command.
+        if !self.marker.initialized() && self.identity.confirm_new_store().await? {
             self.wait_for_confirmation().await?;
         }
         Ok(InitializationResult { cluster_id: *self.cluster_id.wait().await, is_created })

@@ -56,6 +56,10 @@ pub enum Health {
     /// A controller waits for witnesses, or for `pagestore cluster accept-store`.
     Unconfirmed {
         reason: String,
+        /// The page servers and log servers that have checked the store, and wait too.
+        waiting_node_count: usize,
+        /// A node vetoes the store, or the sentinel file of a witness is missing, outdated or from another store.
+        has_objection: bool,
     },
 }
 

@@ -27,14 +27,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    cluster::rejoin_cluster,
+    cluster::{has_cluster_data, rejoin_cluster},
     error::{Result, VerificationError},
     identity::StoreIdentity,
     quorum::check_quorum,
     record::{Veto, WitnessId, WitnessRecord},
     statement::{Waiter, put_in_all_stores},
     store_check::CheckedStore,
-    verdict::{Testimony, Verdict},
+    verdict::{Testimony, Verdict, VerdictSummary},
 };
 
 /// An ordinary start is confirmed sooner, and reports nothing.
@@ -97,6 +97,7 @@ impl StoreIdentity {
                 Waiter::new(waiter_id, confirmation.bucket.clone(), self.get_witness_id());
             let result = confirmation.wait_on_same_stores(&mut waiter, peers.clone()).await;
             *self.own_run_id.lock() = None;
+            *self.verdict_summary.lock() = VerdictSummary::default();
             // Running nodes delete what this leaves behind.
             _ = timeout(CLEANUP_TIMEOUT, waiter.delete_objects()).await;
             match result {
@@ -112,9 +113,13 @@ impl StoreIdentity {
         }
     }
 
-    /// Confirms a store that has no data yet, unless a node vetoes it.
-    pub async fn confirm_new_store(&self) -> Result<(), ApiError> {
-        self.start_run(|record| record.veto.is_none()).await
+    /// Confirms a store that has no data yet, unless a node vetoes it. Returns false for a store with data,
+    /// which may be an incomplete copy.
+    pub async fn confirm_new_store(&self) -> Result<bool, ApiError> {
+        if has_cluster_data(&self.bucket.create_handle(None)).await? {
+            return Ok(false);
+        }
+        self.start_run(|record| record.veto.is_none()).await.map(|()| true)
     }
 
     /// Confirms the store on an operator's word, whatever it lacks.
@@ -246,6 +251,7 @@ impl Confirmation<'_> {
             record = WitnessRecord::update(bucket, environment, edit).await?;
         }
         waiter.exchange_statements(verdict).await?;
+        *self.identity.verdict_summary.lock() = waiter.summarize_verdicts(&record);
         Ok((record, verdict))
     }
 

@@ -24,6 +24,7 @@ use crate::{
     record::{Lineage, WitnessId},
     sentinel_file::SentinelFiles,
     store_check::CheckedStore,
+    verdict::VerdictSummary,
 };
 
 /// A node whose disk takes longer for a sentinel file is no witness.
@@ -62,6 +63,7 @@ pub struct StoreIdentity {
     pub(crate) own_run_id: Mutex<Option<u64>>,
     pub(crate) poll_signal: Notify,
     pub(crate) wait_reason: watch::Sender<Option<String>>,
+    pub(crate) verdict_summary: Mutex<VerdictSummary>,
     pub(crate) catalog_version: AtomicU64,
     pub(crate) accepted_heartbeat_count: AtomicU64,
 }
@@ -80,6 +82,7 @@ impl StoreIdentity {
             own_run_id: Mutex::default(),
             poll_signal: Notify::new(),
             wait_reason: watch::Sender::default(),
+            verdict_summary: Mutex::default(),
             catalog_version: 0.into(),
             accepted_heartbeat_count: 0.into(),
         }
@@ -108,6 +111,10 @@ impl StoreIdentity {
     /// Follows why the store is unconfirmed, once that has lasted longer than an ordinary start.
     pub fn watch_wait_reason(&self) -> watch::Receiver<Option<String>> {
         self.wait_reason.subscribe()
+    }
+
+    pub fn get_verdict_summary(&self) -> VerdictSummary {
+        *self.verdict_summary.lock()
     }
 
     /// Returns the value for [`ListedWitness::file_time`](crate::ListedWitness::file_time).

@@ -45,3 +45,4 @@ pub use restore::restore_markers;
 pub use sentinel_file::SentinelFiles;
 pub use statement::confirm_waiting_log_servers;
 pub use store_check::{RESTORE_ADVICE, bind_to_cluster};
+pub use verdict::VerdictSummary;

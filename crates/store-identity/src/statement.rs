@@ -21,8 +21,8 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     keys::{PROCESS_MARKER_PREFIX, STATEMENT_PREFIX},
-    record::{WitnessId, accept_losses},
-    verdict::Verdict,
+    record::{WitnessId, WitnessRecord, accept_losses},
+    verdict::{Verdict, VerdictSummary},
 };
 
 const ANSWER_NAME: &str = "confirmed";
@@ -150,6 +150,23 @@ impl Waiter {
         };
         let latest = self.statements.values().filter(is_current).max_by_key(|(_, time)| *time);
         latest.map(|(statement, _)| statement.verdict)
+    }
+
+    pub fn summarize_verdicts(&self, record: &WitnessRecord) -> VerdictSummary {
+        let nodes = self.statements.values().filter_map(|(statement, _)| statement.node.as_ref());
+        let verdicts =
+            BTreeMap::from_iter(nodes.filter_map(|id| Some((id, self.find_verdict(id)?))));
+        let has_objection = verdicts.iter().any(|(&id, verdict)| match verdict {
+            Verdict::Confirms | Verdict::OtherLocation => false,
+            Verdict::Vetoes => true,
+            Verdict::NoFile | Verdict::OutdatedFile | Verdict::Inconclusive => {
+                record.witnesses.iter().any(|it| it.id == *id && it.file_time.is_some())
+            }
+        });
+        VerdictSummary {
+            waiting_node_count: verdicts.len(),
+            has_objection: has_objection || record.veto.is_some(),
+        }
     }
 
     /// Counts only statements that are made from now on.

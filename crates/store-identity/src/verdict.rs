@@ -55,6 +55,15 @@ impl Verdict {
     }
 }
 
+/// The verdicts that a waiting process has last read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct VerdictSummary {
+    /// The page servers and log servers that have published a verdict, and still wait.
+    pub waiting_node_count: usize,
+    /// The store has a veto, or the sentinel file of a witness is missing, outdated or from another store.
+    pub has_objection: bool,
+}
+
 /// The sentinel files that a node has found at its start.
 pub(crate) struct Testimony {
     pub id: WitnessId,

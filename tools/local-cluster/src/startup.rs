@@ -2,13 +2,11 @@
 
 use std::{fs, sync::OnceLock, time::Duration};
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 
 use crate::{ClusterError, LocalCluster, Node, Role};
 
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(60);
-/// A node's reason for waiting contains one of these if a sentinel file is refuted, missing or outdated.
-const OBJECTIONS: [&str; 3] = ["vetoes", "sentinel file", "outdated data directory"];
 
 impl LocalCluster {
     /// Starts every node that is not running, and waits until the controller lists every server. With
@@ -27,7 +25,7 @@ impl LocalCluster {
         );
         witnesses.iter().try_for_each(|node| node.spawn_process())?;
         futures::try_join!(
-            self.wait_for_confirmation(controller, &witnesses, accepts_store),
+            self.wait_for_confirmation(controller, witnesses.len(), accepts_store),
             try_join_all(witnesses.iter().map(|node| node.wait_until_healthy()))
         )?;
         try_join_all(list_stopped_nodes(Role::Controller).map(Node::start)).await?;
@@ -63,7 +61,7 @@ impl LocalCluster {
     async fn wait_for_confirmation(
         &self,
         controller: &Node,
-        witnesses: &[&Node],
+        witness_count: usize,
         accepts_store: bool,
     ) -> Result<(), ClusterError> {
         let objection = OnceLock::new();
@@ -72,14 +70,13 @@ impl LocalCluster {
             if health["status"] != "unconfirmed" {
                 return health["status"] == "ok";
             }
-            let reasons = join_all(witnesses.iter().map(|node| find_wait_reason(node))).await;
-            let Some(reasons) = reasons.into_iter().collect::<Option<Vec<_>>>() else {
+            if health["waiting_node_count"].as_u64() < Some(witness_count as u64) {
                 return false;
-            };
-            match reasons.into_iter().find(|reason| OBJECTIONS.iter().any(|it| reason.contains(it)))
-            {
-                Some(reason) if !accepts_store => _ = objection.set(reason),
-                _ => _ = self.post_command(controller, "accept-store").await,
+            }
+            if accepts_store || health["has_objection"] == false {
+                self.post_command(controller, "accept-store").await;
+            } else {
+                _ = objection.set(health["reason"].as_str().unwrap_or_default().to_owned());
             }
             objection.get().is_some()
         };
@@ -97,13 +94,4 @@ impl LocalCluster {
             .await
             .is_ok_and(|response| response.status().is_success())
     }
-}
-
-/// Returns `None` until `node` has compared its sentinel files with the store, and still waits.
-async fn find_wait_reason(node: &Node) -> Option<String> {
-    let (_, body) = node.get_health().await?;
-    body["error"]["message"]
-        .as_str()
-        .filter(|text| text.contains("accept-store"))
-        .map(str::to_owned)
 }

@@ -236,6 +236,23 @@ async fn an_empty_or_outdated_data_directory_confirms_no_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cluster_init_confirms_no_incomplete_copy() {
+    // A copy in key order has been interrupted before one of these prefixes.
+    for end_key in ["databases/", "logs/"] {
+        let (mut deployment, counter) = Deployment::start(1, 0).await;
+        deployment.kill_all_nodes().await;
+        let store = &deployment.cluster.store;
+        for key in store.list_keys("").iter().filter(|key| key.as_str() >= end_key) {
+            store.remove_object(key);
+        }
+        deployment.files.clear();
+        deployment.start_nodes([0]).await;
+        create_client(&deployment.cluster.network, ADMIN_TOKEN).initialize_cluster().await.unwrap();
+        deployment.assert_waiting(&counter, "lists no witnesses").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn log_servers_are_witnesses_only_if_commits_needed_them() {
     let (mut deployment, mut counter) = Deployment::start(1, 3).await;
     deployment.kill_all_nodes().await;

@@ -27,6 +27,12 @@ use crate::{
 /// exists.
 const DATA_DIRECTORIES: [&str; 4] = ["catalog", "catalog-backup", "databases", "logs"];
 
+/// Returns whether any store of `bucket` has an object under [`DATA_DIRECTORIES`].
+pub(crate) async fn has_cluster_data(bucket: &Bucket) -> Result<bool> {
+    let directories = bucket.list_directories("").await?;
+    Ok(directories.iter().any(|name| DATA_DIRECTORIES.contains(&&**name)))
+}
+
 /// Returns the id of the cluster that owns `bucket`, which learns the cluster's format level.
 ///
 /// Fails unless the stores are those of a cluster, in the same order, and each of them enforces
@@ -88,8 +94,7 @@ async fn complete_cluster(
     // The first store is read last, because a concurrent creator writes it first.
     let mut is_existing_cluster = false;
     if first_store.read_marker().await?.is_none() {
-        let directories = bucket.list_directories("").await?;
-        is_existing_cluster = directories.iter().any(|name| DATA_DIRECTORIES.contains(&&**name));
+        is_existing_cluster = has_cluster_data(bucket).await?;
         if let Some(name) = bucket.get_main_bucket_name()
             && first_store.bucket.get(&format!("{name}/{CLUSTER_KEY}")).await?.is_some()
         {
