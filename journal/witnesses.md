@@ -40,7 +40,7 @@ Invert the default. A node waits until a running node, the witnesses or an opera
 - **The new rule is not less code.** Without tests, the files of these checks had 1,442 lines and now have about 2,300. The checks of running nodes had to stay, and the list, the exchange of verdicts
   and the acceptance are new. What went is three of five HTTP headers, and every rule that depended on a period or a path.
 - **Recovery depended on log servers that start unconfirmed.** After the loss of the log bucket they veto the store, no controller may run, and they hold the last commits.
-  `cluster recover` now confirms the store for them.
+  `cluster recover --accept-store` confirms the store for them.
 - **Harnesses started one node after another, and waited for each to be healthy.** With two witnesses, the first never is. That is an upgrade step.
 - **`pagestore dev --port 0` changes the endpoints at every start.** A local cluster knows that no further node will start, so it accepts the store unless one of its nodes objects.
 - The model with three writes and two lost disks did not finish in several minutes in a debug build. Two writes and one disk find every mutation.

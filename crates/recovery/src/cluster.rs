@@ -8,7 +8,9 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_controller::{CatalogRecovery, CatalogRepair, ManifestSummary};
 use pagestore_manifest::{Manifest, Ownership, RESTORED_GENERATION, list_database_ids};
 use pagestore_platform::Environment;
-use pagestore_store_identity::{accept_losses, confirm_waiting_log_servers};
+use pagestore_store_identity::{
+    accept_losses, confirm_waiting_log_servers, find_waiting_log_server,
+};
 use pagestore_types::{ClusterId, DatabaseId, DatabaseName, Generation, LogId, Secret};
 
 use crate::{
@@ -71,6 +73,7 @@ pub struct ClusterRecovery {
     pub(crate) is_dry_run: bool,
     /// No server has had a smaller `target_layer_size`. Zero if that is unknown.
     pub(crate) min_target_layer_bytes: u64,
+    accepts_store: bool,
     /// Replaced objects are kept under this prefix.
     copy_prefix: String,
 }
@@ -96,6 +99,7 @@ impl ClusterRecovery {
             environment,
             is_dry_run,
             min_target_layer_bytes: 0,
+            accepts_store: false,
             copy_prefix,
         }
     }
@@ -104,6 +108,11 @@ impl ClusterRecovery {
     /// which proves that a smaller database has a single partition.
     pub fn with_min_target_layer_bytes(self, min_target_layer_bytes: u64) -> Self {
         Self { min_target_layer_bytes, ..self }
+    }
+
+    /// With `accepts_store`, waiting log servers use the store although it may be an older copy.
+    pub fn with_store_acceptance(self, accepts_store: bool) -> Self {
+        Self { accepts_store, ..self }
     }
 
     /// Returns no finding if the cluster is intact. Later runs repeat the findings until
@@ -124,7 +133,11 @@ impl ClusterRecovery {
         let mut catalog =
             CatalogRecovery::load(self.bucket.clone(), cluster_id, has_databases).await?;
         let counters = &LostCounters::load(&self.bucket, self.environment.get_wall_time()).await?;
-        confirm_waiting_log_servers(&self.bucket, &self.environment).await?;
+        if self.accepts_store {
+            confirm_waiting_log_servers(&self.bucket, &self.environment).await?;
+        } else if let Some(id) = find_waiting_log_server(&self.bucket).await? {
+            return Err(RecoveryError::UnconfirmedStore(id));
+        }
         let mut logs = self.seal_logs(catalog.list_logs()).await?;
         ids.extend(catalog.list_databases().into_iter().chain(logs.iter_database_ids()));
 

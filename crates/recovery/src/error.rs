@@ -6,7 +6,7 @@ use pagestore_bucket::BucketError;
 use pagestore_commit_log::LogError;
 use pagestore_controller::CatalogError;
 use pagestore_manifest::ManifestError;
-use pagestore_store_identity::VerificationError;
+use pagestore_store_identity::{VerificationError, WitnessId};
 use pagestore_types::{ClusterId, LogId};
 
 #[derive(Debug, thiserror::Error)]
@@ -29,6 +29,12 @@ pub enum RecoveryError {
         describe_cluster_ids(.0)
     )]
     UnknownClusterId(BTreeSet<ClusterId>),
+    #[error(
+        "the object store may be an older copy: {0} waits for a confirmation, and its /health has the \
+         reason. Put the current store back or, to lose the commits that this one lacks, run it again \
+         with --accept-store"
+    )]
+    UnconfirmedStore(WitnessId),
     #[error(transparent)]
     Bucket(#[from] BucketError),
     #[error(transparent)]

@@ -43,6 +43,6 @@ pub use record::{ListedWitness, WitnessId, WitnessRecord, accept_losses};
 pub use registry::WitnessRegistry;
 pub use restore::restore_markers;
 pub use sentinel_file::SentinelFiles;
-pub use statement::confirm_waiting_log_servers;
+pub use statement::{confirm_waiting_log_servers, find_waiting_log_server};
 pub use store_check::{RESTORE_ADVICE, bind_to_cluster};
 pub use verdict::VerdictSummary;

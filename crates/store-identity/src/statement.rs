@@ -213,8 +213,23 @@ impl Responder {
     }
 }
 
+/// Returns a log server that still waits for a confirmation after [`STATEMENT_VALIDITY`].
+pub async fn find_waiting_log_server(bucket: &Bucket) -> Result<Option<WitnessId>, BucketError> {
+    let find_log_server = |key: &String| {
+        Statement::parse_key(key)?.node.filter(|id| matches!(id, WitnessId::LogServer(_)))
+    };
+    let (initial_keys, _) = list_statement_keys(bucket).await?;
+    let (deadline, mut keys) = (Instant::now() + STATEMENT_VALIDITY, initial_keys.clone());
+    while keys.iter().find_map(find_log_server).is_some() && Instant::now() < deadline {
+        sleep(ANSWER_POLL_INTERVAL).await;
+        (keys, _) = list_statement_keys(bucket).await?;
+    }
+    // A statement that has not been replaced belongs to an ended process.
+    Ok(keys.difference(&initial_keys).find_map(find_log_server))
+}
+
 /// Confirms the stores for waiting log servers, whose segments a recovery needs while no controller may run.
-/// The operator must have accepted the loss of whatever the stores lack.
+/// The operator must have accepted the loss of whatever the stores lack, since they confirm all other nodes.
 pub async fn confirm_waiting_log_servers(
     bucket: &Bucket,
     environment: &Environment,

@@ -57,6 +57,9 @@ pub struct RecoverOptions {
     /// 1MiB. A larger value than the true one can give a rebuilt database outdated pages
     #[arg(long, value_name = "SIZE", default_value = "16KiB")]
     min_target_layer_size: ByteSize,
+    /// Confirm the store for waiting log servers. If it is an older copy, the commits that it lacks are lost
+    #[arg(long)]
+    accept_store: bool,
     #[command(flatten)]
     confirmation: Confirmation,
     #[command(flatten)]
@@ -97,8 +100,16 @@ impl ClusterCommand {
 pub fn hide_unused_options(command: clap::Command) -> clap::Command {
     command.mut_args(|option| {
         let is_used = option.get_help_heading().is_some_and(|heading| heading != "Backup bucket")
-            || ["cluster_id", "config", "dry_run", "json", "min_target_layer_size", "yes"]
-                .contains(&option.get_id().as_str());
+            || [
+                "accept_store",
+                "cluster_id",
+                "config",
+                "dry_run",
+                "json",
+                "min_target_layer_size",
+                "yes",
+            ]
+            .contains(&option.get_id().as_str());
         if is_used { option } else { option.hide(true) }
     })
 }
@@ -123,6 +134,7 @@ async fn recover_cluster(options: RecoverOptions) -> Result<ExitCode> {
         dry_run: is_dry_run,
         cluster_id,
         min_target_layer_size,
+        accept_store: accepts_store,
         confirmation,
         output,
         controller,
@@ -136,7 +148,8 @@ async fn recover_cluster(options: RecoverOptions) -> Result<ExitCode> {
         ask_for_confirmation(warning, "recover")?;
     }
     let recovery = ClusterRecovery::new(bucket, environment, admin_token, is_dry_run)
-        .with_min_target_layer_bytes(min_target_layer_size.0);
+        .with_min_target_layer_bytes(min_target_layer_size.0)
+        .with_store_acceptance(accepts_store);
     let findings = recovery.recover_cluster(cluster_id).await?;
     let report = RecoveryReport { is_dry_run, findings };
     output.print(&report, RecoveryReport::format_text)?;

@@ -153,6 +153,11 @@ impl Deployment {
         description.age_s
     }
 
+    fn create_recovery(&self) -> ClusterRecovery {
+        let environment = Environment::simulated(&self.cluster.network, "recovery");
+        ClusterRecovery::new(self.cluster.store.connect(), environment, ADMIN_TOKEN.into(), false)
+    }
+
     async fn read_durable_lsn(&self, counter: &Counter) -> Lsn {
         let client = create_client(&self.cluster.network, ADMIN_TOKEN);
         client.open_database(counter.id).await.unwrap().get_status().await.unwrap().durable_lsn
@@ -461,17 +466,29 @@ async fn a_recovery_gets_the_segments_of_log_servers_that_veto_the_damaged_store
     }
     deployment.start_log_servers();
     sleep(SETTLING_TIME).await;
-    let environment = Environment::simulated(&deployment.cluster.network, "recovery");
-    let recovery = ClusterRecovery::new(
-        deployment.cluster.store.connect(),
-        environment,
-        ADMIN_TOKEN.into(),
-        false,
-    );
-    recovery.recover_cluster(None).await.unwrap();
+    deployment.create_recovery().with_store_acceptance(true).recover_cluster(None).await.unwrap();
     deployment.cluster.start_controller(CONTROLLER).await;
     deployment.start_servers([0]).await;
     assert_eq!(deployment.read_durable_lsn(&counter).await, Lsn(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_recovery_overrules_no_veto_without_an_acceptance() {
+    let (mut deployment, mut counter) = Deployment::start(1, 3).await;
+    let copy = deployment.copy_and_commit(&mut counter).await;
+    deployment.kill_all_nodes().await;
+    let original = copy_store(&deployment.cluster.store);
+    deployment.restore_objects(&copy, "");
+    deployment.start_log_servers();
+    sleep(SETTLING_TIME).await;
+    let error = deployment.create_recovery().recover_cluster(None).await.unwrap_err();
+    assert!(error.to_string().contains("--accept-store"), "{error}");
+    deployment.cluster.start_controller(CONTROLLER).await;
+    deployment.start_servers([0]).await;
+    deployment.assert_waiting(&counter, "vetoes").await;
+    deployment.restore_objects(&original, "");
+    sleep(SETTLING_TIME).await;
+    counter.verify().await;
 }
 
 #[tokio::test(start_paused = true)]
