@@ -39,8 +39,10 @@ After a rewind and a new `CREATE TABLE`, the schema cookie repeats, and an idle 
 | Compare writer epochs | Every other writing process opens one. |
 | **The server reports `max_rewind_lsn`, and the connection fails** | Chosen. It costs one manifest write per rewind. |
 
-Servers of 0.3.0 report nothing. Failing for that would refuse every second writer during an upgrade, so the protection starts at the finalization.
+Servers of 0.3.0 report nothing, and the value is not stored before the finalization. At first, the protection started only then, which left a wrong answer.
+Now zero means unknown, and every commit of another writer then counts as a rewind. That breaks no program, since encrypted files did not work in 0.3.0.
 
-## Not covered
+## VFS shims
 
-SQLite3 Multiple Ciphers is a VFS shim, and no shim can write through this VFS yet.
+SQLite3 Multiple Ciphers wraps the VFS, so `SQLITE_FCNTL_FILE_POINTER` returns the shim's file. A private file control, which a shim passes on, returns the inner one.
+No other shim has been tested.

@@ -1,9 +1,11 @@
-"""SQLCipher, which also encrypts the header of a database."""
+"""SQLCipher and SQLite3 Multiple Ciphers, which also encrypt the header of a database."""
 
 import math
 import random
+import subprocess
 from contextlib import closing
 
+import apsw
 import pytest
 import sqlcipher3
 
@@ -16,9 +18,10 @@ CREATE_ITEMS = "CREATE TABLE items(id INTEGER PRIMARY KEY, value)"
 
 @pytest.fixture(scope="module", autouse=True)
 def load_extension():
-    with closing(sqlcipher3.connect(":memory:")) as connection:
-        connection.enable_load_extension(True)
-        connection.load_extension(str(EXTENSION_PATH))
+    for connect in sqlcipher3.connect, apsw.Connection:
+        with closing(connect(":memory:")) as connection:
+            connection.enable_load_extension(True)
+            connection.load_extension(str(EXTENSION_PATH))
 
 
 def open_sqlcipher(name, settings="", key=KEY, parameters="vfs=pagestore"):
@@ -158,3 +161,43 @@ def test_a_connection_fails_after_a_rewind_instead_of_using_a_replaced_schema(
             idle_connection.execute("DELETE FROM drafts")
     open_sqlcipher(name, "INSERT INTO items VALUES (2)")
     assert fetch_rows(connection) == [(1,), (2,)]
+
+
+@pytest.mark.parametrize(
+    "header_bytes",
+    [
+        0,
+        16,
+        32,
+        pytest.param(
+            96, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+        ),
+    ],
+)
+def test_an_export_has_no_padding_and_can_be_verified_and_imported(
+    executable, client, name, tmp_path, header_bytes
+):
+    settings, path = f"PRAGMA cipher_plaintext_header_size = {header_bytes}", tmp_path / "export.db"
+    client.create_database(name, page_size=16384)
+    open_sqlcipher(name, f"{settings}; {CREATE_ITEMS}; INSERT INTO items VALUES (1, 2)")
+    for command in ["export", name], ["verify", name], ["import", f"{name}-copy"]:
+        subprocess.run([executable, "db", *command, path], check=True)
+    assert path.stat().st_size == 2 * 4096
+    open_sqlcipher(path, f"{settings}; PRAGMA rekey = {NEW_KEY}", parameters="")
+    assert fetch_rows(open_sqlcipher(path, settings, NEW_KEY, parameters="")) == [(1, 2)]
+    assert fetch_rows(open_sqlcipher(f"{name}-copy", settings)) == [(1, 2)]
+
+
+@pytest.mark.parametrize("page_size", [1024, 4096, 65536])
+def test_multiple_ciphers_encrypts_a_database_through_its_vfs_shim(name, page_size):
+    def run_script(script):
+        flags = apsw.SQLITE_OPEN_URI | apsw.SQLITE_OPEN_READWRITE | apsw.SQLITE_OPEN_CREATE
+        uri = f"file:{name}?vfs=multipleciphers-pagestore"
+        with closing(apsw.Connection(uri, flags)) as connection:
+            return fetch_rows(connection, script)
+
+    run_script(f"PRAGMA page_size = {page_size}; {CREATE_ITEMS}")
+    run_script("PRAGMA rekey = 'secret'; INSERT INTO items VALUES (1, 2); VACUUM")
+    assert run_script("PRAGMA key = 'secret'; SELECT * FROM items") == [("ok",), (1, 2)]
+    with pytest.raises(apsw.NotADBError):
+        run_script("SELECT * FROM items")

@@ -45,6 +45,24 @@ pub struct OwnedEpoch {
     pub sent_lsn: Lsn,
 }
 
+#[derive(Default)]
+struct RewindBound {
+    /// No rewind has a higher LSN.
+    max_lsn: Lsn,
+    /// Whether the last change set had no `max_rewind_lsn`, as before `cluster finalize`.
+    is_unreported: bool,
+}
+
+impl RewindBound {
+    /// Without a `max_rewind_lsn`, each commit of another writer, up to `foreign_lsn`, may be a rewind.
+    fn record_changes(&mut self, max_rewind_lsn: Lsn, foreign_lsn: Option<Lsn>) {
+        let was_unreported =
+            std::mem::replace(&mut self.is_unreported, max_rewind_lsn == Lsn::ZERO);
+        let unreported_lsn = foreign_lsn.filter(|_| was_unreported || self.is_unreported);
+        self.max_lsn = self.max_lsn.max(max_rewind_lsn).max(unreported_lsn.unwrap_or_default());
+    }
+}
+
 /// What the handles of one database share.
 pub struct SharedDatabase {
     runtime: &'static Runtime,
@@ -54,7 +72,7 @@ pub struct SharedDatabase {
     /// The holder that got the write lock last. It is accessed under the lock of `owned_epoch`.
     pub last_holder_id: AtomicU64,
     /// It is written under the lock of `cache`.
-    max_rewind_lsn: AtomicU64,
+    rewinds: Mutex<RewindBound>,
     /// Is also shared with handles that name the cluster differently.
     last_commit: Arc<LastCommit>,
 }
@@ -74,7 +92,7 @@ impl SharedDatabase {
             cache: Mutex::new(cache),
             owned_epoch: Mutex::default(),
             last_holder_id: AtomicU64::default(),
-            max_rewind_lsn: AtomicU64::default(),
+            rewinds: Mutex::default(),
             last_commit,
         }
     }
@@ -190,6 +208,7 @@ impl DatabaseHandle {
         changes: &ChangeSet,
         is_confirmed: bool,
     ) -> bool {
+        let own_epoch = self.shared.last_commit.lock().map(|((epoch, _), _)| epoch);
         let mut cache = self.shared.cache.lock();
         if cache.get_latest_snapshot().history != base.snapshot.history {
             return false;
@@ -200,9 +219,12 @@ impl DatabaseHandle {
         let diverged = may_be_restored.then(|| ChangeSet { is_diverged: true, ..changes.clone() });
         cache.apply_changes(self.get_store(), base.snapshot, diverged.as_ref().unwrap_or(changes));
         if cache.get_latest_snapshot().history != base.snapshot.history {
-            self.shared.max_rewind_lsn.store(0, Relaxed);
+            *self.shared.rewinds.lock() = RewindBound::default();
         }
-        self.shared.max_rewind_lsn.fetch_max(changes.max_rewind_lsn.0, Relaxed);
+        let has_only_own_commits = changes.lsn <= base.snapshot.lsn
+            || [base.epoch, own_epoch] == [Some(changes.writer_epoch); 2];
+        let foreign_lsn = (!has_only_own_commits).then_some(changes.lsn);
+        self.shared.rewinds.lock().record_changes(changes.max_rewind_lsn, foreign_lsn);
         drop(cache);
         self.record_authorized_version(base.snapshot, changes);
         self.verified_connection_count.store(self.remote.get_connection_count(), Relaxed);
@@ -216,7 +238,7 @@ impl DatabaseHandle {
     /// Returns whether a rewind or a restore of the cluster may lie between two snapshots.
     pub fn may_have_rewound(&self, earlier: Snapshot, later: Snapshot) -> bool {
         earlier.history != later.history
-            || earlier.lsn < later.lsn.min(Lsn(self.shared.max_rewind_lsn.load(Relaxed)))
+            || earlier.lsn < later.lsn.min(self.shared.rewinds.lock().max_lsn)
     }
 
     /// Makes the next snapshot ask the server, whatever its `max_lag`.
@@ -298,5 +320,21 @@ impl DatabaseHandle {
         }
         let result = tokio::task::spawn_blocking(cache_pages).await;
         result.map_err(|_| Error::Internal("a task panicked"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_writers_commit_counts_as_a_rewind_until_the_server_reports_rewinds() {
+        let mut bound = RewindBound::default();
+        for (max_rewind_lsn, foreign_lsn, expected_lsn) in
+            [(0, None, 0), (0, Some(3), 3), (1, Some(5), 5), (1, Some(7), 5), (8, Some(9), 8)]
+        {
+            bound.record_changes(Lsn(max_rewind_lsn), foreign_lsn.map(Lsn));
+            assert_eq!(bound.max_lsn, Lsn(expected_lsn));
+        }
     }
 }

@@ -50,7 +50,7 @@ pub enum Error {
     )]
     OpaqueBackup,
     #[error(
-        "the encrypted database has been rewound or restored, so its schema may have been replaced; \
+        "the encrypted database may have been rewound or restored, which can replace its schema; \
          open a new connection"
     )]
     OpaqueRewind,

@@ -12,13 +12,13 @@ use std::{
 };
 
 use pagestore_session::{Page, Snapshot};
+use pagestore_transfer::opaque_file::RESERVED_RANGE;
+pub use pagestore_transfer::opaque_file::is_opaque;
 
 use crate::schema_hash::SchemaHash;
 pub use crate::schema_hash::{HEADER_BYTES, get_page_size};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
-/// The file format reserves these bytes, and requires zeros.
-const RESERVED_RANGE: Range<usize> = 72..92;
 pub const DEFAULT_PAGE_SIZE: u64 = 4096;
 /// The write version, which the read version follows: 1 for a rollback journal, 2 for WAL.
 const WAL_VERSION_OFFSET: usize = 18;
@@ -40,9 +40,9 @@ fn add_to_schema_cookie(header: &mut [u8], difference: u32) {
     header[SCHEMA_COOKIE_OFFSET..][..4].copy_from_slice(&cookie.to_be_bytes());
 }
 
-/// SQLCipher's `cipher_plaintext_header_size` leaves the magic string readable, so that alone proves nothing.
-pub fn is_opaque(header: &[u8]) -> bool {
-    !header.starts_with(MAGIC) || header[RESERVED_RANGE].iter().any(|&byte| byte != 0)
+/// Returns the page size that SQLite3 Multiple Ciphers leaves readable, before the constant payload fractions.
+pub fn find_plaintext_page_size(header: &[u8]) -> Option<u64> {
+    (!header.starts_with(MAGIC) && header[21..24] == [64, 32, 32]).then(|| get_page_size(header))
 }
 
 /// Returns whether the database is in WAL mode, or `None` if that is encrypted.

@@ -13,6 +13,7 @@ use tempfile::TempPath;
 
 use crate::{
     PageSource, Progress, Result, TransferError,
+    opaque_file::{self, TRAILER_BYTES},
     source::{iter_zeros, run_blocking, stream_extents},
     sqlite_file::{find_pending_log, is_locked},
 };
@@ -32,7 +33,7 @@ pub async fn export_to_stream<Output: Write + Send + 'static>(
     write_pages(source, output, write_zeros, progress).await
 }
 
-/// Calls `append_zeros` for the pages that were never written.
+/// Calls `append_zeros` for the pages that were never written. Omits the padding of an [opaque file](opaque_file).
 async fn write_pages<Output: Write + Send + 'static>(
     source: &impl PageSource,
     mut output: Output,
@@ -40,8 +41,19 @@ async fn write_pages<Output: Write + Send + 'static>(
     progress: Progress<'_>,
 ) -> Result<Output> {
     let mut chunks = stream_extents(source);
-    let mut byte_count = 0;
-    while let Some(extents) = chunks.try_next().await? {
+    let (mut byte_count, mut file_size, mut is_opaque) = (0, source.get_byte_count(), false);
+    while let Some(mut extents) = chunks.try_next().await? {
+        for (offset, content) in &mut extents {
+            if content.is_empty() {
+                *offset = file_size;
+                continue;
+            }
+            is_opaque |= *offset == 0 && opaque_file::is_opaque(content);
+            if is_opaque && *offset + content.len() as u64 == file_size {
+                content.truncate(find_padding(source, content).unwrap_or(content.len()));
+                file_size = *offset + content.len() as u64;
+            }
+        }
         let write = move || {
             for (offset, content) in extents {
                 if offset > byte_count {
@@ -57,6 +69,15 @@ async fn write_pages<Output: Write + Send + 'static>(
     }
     source.check_unchanged().await?;
     Ok(output)
+}
+
+/// Returns the index in `last_pages` from which they have only zeros and a trailer.
+fn find_padding(source: &impl PageSource, last_pages: &[u8]) -> Option<usize> {
+    let (stored_size, page_size) = (source.get_byte_count(), source.get_page_size().into());
+    let padding_bytes = opaque_file::decode_padding_bytes(last_pages, stored_size, page_size)?;
+    let start = last_pages.len().checked_sub(padding_bytes as usize)?;
+    let zeros = last_pages.get(start..last_pages.len() - TRAILER_BYTES)?;
+    zeros.iter().all(|&byte| byte == 0).then_some(start)
 }
 
 /// Writes all pages to a file that only its owner can read. `path` gets either the complete and

@@ -16,6 +16,7 @@ mod error;
 mod export;
 mod held_version;
 mod load;
+pub mod opaque_file;
 mod page_file;
 mod source;
 mod sqlite_file;

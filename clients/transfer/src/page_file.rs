@@ -17,9 +17,10 @@ use pagestore_client::PageSize;
 
 use crate::{
     PageSource, Result, TransferError,
+    opaque_file::{self, TRAILER_BYTES},
     source::{CHUNK_BYTES, MAX_CONCURRENT_CHUNKS, run_blocking},
     sqlite_file::{
-        AUXILIARY_SUFFIXES, SqliteHeader, acquire_shared_lock, ensure_no_wal_writer,
+        AUXILIARY_SUFFIXES, HEADER_BYTES, SqliteHeader, acquire_shared_lock, ensure_no_wal_writer,
         find_pending_log, read_header,
     },
 };
@@ -44,7 +45,7 @@ impl PageFile {
     /// Closing any descriptor of a file releases the process's POSIX locks on it, so the calling
     /// process must not have the file open in SQLite.
     pub async fn open(path: &Path, page_size: Option<PageSize>) -> Result<Self> {
-        Self::open_file(path, |header_size| match (header_size, page_size) {
+        Self::open_file(path, None, |header_size| match (header_size, page_size) {
             (Some(actual), Some(expected)) if actual != expected => {
                 Err(format!("has SQLite page size {actual}; expected {expected}"))
             }
@@ -54,15 +55,17 @@ impl PageFile {
     }
 
     /// Like [`Self::open`], but for a comparison with a database of `page_size`. SQLite may use pages
-    /// of another size in it. If they end within a page of `page_size`, that page is padded with zeros,
+    /// of another size in it. If they end within a page of `page_size`, that page is padded
     /// as the SQLite extension stores it.
     pub async fn open_for_comparison(path: &Path, page_size: PageSize) -> Result<Self> {
-        Self::open_file(path, |_| Ok(page_size)).await
+        Self::open_file(path, Some(PageSize::MIN), |_| Ok(page_size)).await
     }
 
-    /// `select_page_size` gets the page size of the SQLite header, and may return a refusal.
+    /// `select_page_size` gets the page size of the SQLite header, and may return a refusal. A file without
+    /// that header consists of pages of `opaque_page_size`, by default the selected size.
     async fn open_file(
         path: &Path,
+        opaque_page_size: Option<PageSize>,
         select_page_size: impl FnOnce(Option<PageSize>) -> Result<PageSize, String>,
     ) -> Result<Self> {
         let refuse = |reason: String| Err(TransferError::refuse_file(path, reason));
@@ -87,7 +90,9 @@ impl PageFile {
         let header = read_header(&file, path)?;
         let page_size = select_page_size(header.as_ref().map(|header| header.page_size))
             .map_err(|reason| TransferError::refuse_file(path, reason))?;
-        let header_page_size = header.as_ref().map_or(page_size, |header| header.page_size);
+        let header_page_size = header
+            .as_ref()
+            .map_or(opaque_page_size.unwrap_or(page_size), |header| header.page_size);
         let file_page_size = u64::from(header_page_size).min(page_size.into());
         if !metadata.len().is_multiple_of(file_page_size) {
             return refuse(format!(
@@ -134,6 +139,14 @@ impl PageFile {
         let result = run_blocking(move || {
             let mut content = vec![0; byte_count as usize];
             file.read_exact_at(&mut content[..unpadded_byte_count as usize], offset)?;
+            if unpadded_byte_count < byte_count {
+                let mut header = [0; HEADER_BYTES];
+                file.read_exact_at(&mut header, 0)?;
+                if opaque_file::is_opaque(&header) {
+                    content.truncate(content.len() - TRAILER_BYTES);
+                    content.extend(opaque_file::encode_trailer(offset + unpadded_byte_count));
+                }
+            }
             let hash = blake3::hash(&content);
             Ok((content, hash))
         });

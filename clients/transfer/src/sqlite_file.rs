@@ -10,13 +10,13 @@ use std::{
 
 use pagestore_client::PageSize;
 
-use crate::{Result, TransferError};
+use crate::{Result, TransferError, opaque_file::is_opaque};
 
 /// SQLite appends these to the path of a database to name its auxiliary files.
 pub(crate) const AUXILIARY_SUFFIXES: [&str; 3] = ["-wal", "-journal", "-shm"];
 
-const MAGIC: &[u8] = b"SQLite format 3\0";
-const HEADER_BYTES: usize = 100;
+pub(crate) const MAGIC: &[u8] = b"SQLite format 3\0";
+pub(crate) const HEADER_BYTES: usize = 100;
 /// `PENDING_BYTE` and `RESERVED_BYTE` in SQLite's `os.h`. A write transaction locks one of them.
 const WRITER_LOCK_BYTES: Range<libc::off_t> = 0x4000_0000..0x4000_0002;
 /// `WAL_WRITE_LOCK` in the `-shm` file.
@@ -45,6 +45,10 @@ pub(crate) fn read_header(file: &File, path: &Path) -> Result<Option<SqliteHeade
     };
     let page_size = match read_integer(16, 2) {
         1 => PageSize::MAX,
+        // The plaintext header of an encrypted file can end after the magic string.
+        byte_count if is_opaque(&header) && PageSize::try_from(byte_count).is_err() => {
+            return Ok(None);
+        }
         byte_count => PageSize::try_from(byte_count).map_err(|error| {
             let reason = format!("has an invalid SQLite header: {}", error.message);
             TransferError::refuse_file(path, reason)

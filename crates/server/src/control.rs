@@ -420,7 +420,10 @@ fn hide_excluded_history(principal: Principal, after_lsn: Lsn, changes: ChangeSe
         records: None,
         is_diverged,
         is_start_unknown,
-        max_rewind_lsn: changes.max_rewind_lsn.max(principal.get_oldest_lsn()),
+        max_rewind_lsn: match changes.max_rewind_lsn {
+            Lsn::ZERO => Lsn::ZERO,
+            lsn => lsn.max(principal.get_oldest_lsn()),
+        },
         writer_epoch,
     }
 }

@@ -1,8 +1,6 @@
 //! Files without a readable header, such as those of SQLCipher. See `journal/sqlite-encrypted-files.md`.
-//!
-//! A database consists of whole stored pages, but SQLite's pages can be smaller. SQLite ignores the
-//! padding, whereas a cipher fails on it when it changes the key. The padding of an opaque file
-//! therefore ends with a *trailer*: `TRAILER_MAGIC`, and the size of the file as a big-endian `u64`.
+
+use pagestore_transfer::opaque_file::{TRAILER_BYTES, decode_padding_bytes, encode_trailer};
 
 use super::DatabaseFile;
 use crate::{
@@ -10,19 +8,14 @@ use crate::{
     virtual_file::VirtualFile,
 };
 
-const TRAILER_MAGIC: &[u8] = b"pagestore file size\0";
-const TRAILER_BYTES: usize = TRAILER_MAGIC.len() + size_of::<u64>();
-
 impl DatabaseFile {
     /// Returns the size of the padding in the last of `page_count` pages, which is 0 without a trailer.
     pub(super) fn read_padding_bytes(&mut self, page_count: u64) -> Result<u64> {
         let page_size = self.get_reader()?.database.get_page_size();
         let mut trailer = [0; TRAILER_BYTES];
         self.read_page(page_count - 1, page_size - TRAILER_BYTES, &mut trailer)?;
-        let size = trailer.strip_prefix(TRAILER_MAGIC).and_then(|size| size.try_into().ok());
         let stored_size = page_count.saturating_mul(page_size as u64);
-        let padding_bytes = size.and_then(|size| stored_size.checked_sub(u64::from_be_bytes(size)));
-        Ok(padding_bytes.filter(|&byte_count| byte_count < page_size as u64).unwrap_or(0))
+        Ok(decode_padding_bytes(&trailer, stored_size, page_size as u64).unwrap_or(0))
     }
 
     /// Makes the last page of the transaction state the size of the file. Returns the size of the padding.
@@ -33,8 +26,7 @@ impl DatabaseFile {
         let padding_bytes = stored_size - size;
         if self.read_padding_bytes(stored_size / page_size)? != padding_bytes {
             // Without padding, this replaces an earlier trailer in a free page that SQLite has not written.
-            let trailer = [TRAILER_MAGIC, &size.to_be_bytes()].concat();
-            self.write_at(&trailer, stored_size - TRAILER_BYTES as u64)?;
+            self.write_at(&encode_trailer(size), stored_size - TRAILER_BYTES as u64)?;
         }
         Ok(padding_bytes)
     }
@@ -44,6 +36,7 @@ impl DatabaseFile {
         // `VACUUM` also runs a backup, whose source is never in WAL mode.
         let is_backup =
             self.connection.list_running_statements().all(|(_, is_read_only)| is_read_only)
+                && !self.connection.has_vacuum_database()
                 && self.connection.is_in_backup_step();
         if is_backup { Err(Error::OpaqueBackup) } else { Ok(()) }
     }

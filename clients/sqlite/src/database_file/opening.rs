@@ -193,6 +193,10 @@ impl DatabaseFile {
         match self.reader.as_mut().filter(|reader| reader.snapshot.page_count > 0) {
             Some(reader) => {
                 let page = reader.read_page(0)?;
+                // A read would precede `PRAGMA key`.
+                if let Some(page_size) = header::find_plaintext_page_size(&page) {
+                    self.connection.query_text(&format!("PRAGMA page_size = {page_size}"));
+                }
                 Ok(!header::is_opaque(&page) && header::get_page_size(&page) != DEFAULT_PAGE_SIZE)
             }
             None => Ok(false),

@@ -82,8 +82,10 @@ impl Connection {
         result
     }
 
+    /// Returns the file of this VFS, also below a VFS shim, and otherwise the outermost file.
     pub(super) fn get_file(self, schema: &CStr) -> *mut ffi::File {
-        self.get_pointer(schema, ffi::SQLITE_FCNTL_FILE_POINTER)
+        // SAFETY: the file is null or belongs to this connection.
+        unsafe { OpenFile::unwrap_shims(self.get_pointer(schema, ffi::SQLITE_FCNTL_FILE_POINTER)) }
     }
 
     pub fn is_main_database(self) -> bool {
@@ -102,7 +104,10 @@ impl Connection {
     }
 
     pub(super) fn has_pagestore_vfs(self) -> bool {
+        let file = self.get_file(c"main");
+        // SAFETY: the file belongs to this connection.
         self.has_vfs(c"main", VFS_NAME)
+            || (!file.is_null() && unsafe { OpenFile::downcast(file) }.is_some())
     }
 
     /// Returns `None` unless `schema` names a file of this VFS.
@@ -131,6 +136,13 @@ impl Connection {
 
     pub(super) fn find_own_schema(&self) -> Option<&CStr> {
         self.list_databases().find(|&(_, file)| ptr::eq(file, self.file)).map(|(schema, _)| schema)
+    }
+
+    /// Also detects the vacuum that SQLite3 Multiple Ciphers runs for a `rekey`, without a statement.
+    pub fn has_vacuum_database(self) -> bool {
+        (self.list_databases()).any(|(schema, _)| {
+            schema.to_bytes().starts_with(b"vacuum_") && self.is_temporary(schema)
+        })
     }
 
     /// Returns whether the connection has no other database, not even in memory.
@@ -190,7 +202,7 @@ impl Connection {
         self.query_text(&format!("PRAGMA \"{schema}\".{pragma}"))
     }
 
-    pub(super) fn query_text(self, sql: &str) -> Option<String> {
+    pub fn query_text(self, sql: &str) -> Option<String> {
         let statement = self.start_statement(sql);
         // SAFETY: the statement has a row.
         let copy_text =

@@ -20,6 +20,9 @@ use crate::{
     virtual_file::{PragmaResult, VirtualFile},
 };
 
+/// A private `xFileControl` operation, which stores the `sqlite3_file *` of this VFS. Shims pass it on.
+const FCNTL_OPEN_FILE_POINTER: c_int = c_int::from_be_bytes(*b"pgst");
+
 pub enum Content {
     /// A database that is opened on its first use, because `xOpen` does not name the connection.
     Requested(OpenRequest),
@@ -45,6 +48,24 @@ impl OpenFile {
     pub unsafe fn downcast<'a>(file: *mut ffi::File) -> Option<&'a Self> {
         // SAFETY: only `initialize_file` installs these methods.
         unsafe { ptr::eq((*file).methods, &IO_METHODS).then(|| &*file.cast()) }
+    }
+
+    /// Returns the file of this VFS that `file` wraps, or `file` if there is none.
+    ///
+    /// # Safety
+    ///
+    /// `file` must be null or valid, and the calling thread must be using its connection.
+    pub unsafe fn unwrap_shims(file: *mut ffi::File) -> *mut ffi::File {
+        let mut inner_file = file;
+        // SAFETY: only `control_file` knows the operation, and it stores one pointer.
+        unsafe {
+            if let Some(methods) = file.as_ref().and_then(|file| file.methods.as_ref())
+                && !ptr::eq(methods, &IO_METHODS)
+            {
+                (methods.file_control)(file, FCNTL_OPEN_FILE_POINTER, (&raw mut inner_file).cast());
+            }
+        }
+        inner_file
     }
 
     /// Returns `None` for a journal, and until SQLite has finished opening the file.
@@ -269,6 +290,7 @@ unsafe extern "C" fn control_file(
             ffi::SQLITE_FCNTL_BUSYHANDLER => open_file.busy_handler.set(Some(*argument.cast())),
             // The argument is a `sqlite3 **`. Its target changes only in a shared cache.
             ffi::SQLITE_FCNTL_PDB => open_file.connection.set(*argument.cast()),
+            FCNTL_OPEN_FILE_POINTER => *argument.cast() = file,
             ffi::SQLITE_FCNTL_VFSNAME => {
                 *argument.cast() = open_file.host.allocate_string("pagestore");
             }

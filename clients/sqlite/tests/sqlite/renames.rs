@@ -90,3 +90,24 @@ fn a_connection_needs_no_controller_once_its_database_has_the_name_again() {
     connection.execute_batch(INSERT).unwrap();
     assert_eq!(count_items(&connection), 2);
 }
+
+#[test]
+#[should_panic(expected = "the insert is refused")]
+fn a_connection_with_a_database_token_continues_while_its_former_name_is_free() {
+    let cluster = start_cluster();
+    let connection = cluster.open_connection_with_access("live", Access::Write, "");
+    assert_eq!(count_items(&connection), 0);
+    rename_database(&cluster, "live", "renamed");
+    connection.execute_batch(INSERT).expect("the insert is refused");
+}
+
+#[test]
+#[should_panic(expected = "the insert is refused")]
+fn a_connection_needs_no_controller_while_its_former_name_is_free() {
+    let cluster = start_cluster();
+    let connection = cluster.open_connection("live", "&timeout_ms=10000");
+    assert_eq!(count_items(&connection), 0);
+    rename_database(&cluster, "live", "renamed");
+    cluster.runtime.block_on(cluster.processes.get_node(Role::Controller, 0).kill()).unwrap();
+    connection.execute_batch(INSERT).expect("the insert is refused");
+}

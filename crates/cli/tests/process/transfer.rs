@@ -296,7 +296,9 @@ async fn verify_pads_an_sqlite_file_that_ends_within_a_stored_page() {
     fixture.expect_failure("verify notes partial", "not a multiple").await;
     fs::write(fixture.get_path("truncated"), &content[..file_size - 512]).unwrap();
     fixture.expect_failure("verify notes truncated", "is truncated").await;
-    fixture.create_file("raw", file_size);
+    fixture.create_file("opaque", file_size);
+    fixture.expect_failure("verify notes opaque", "differs from the file").await;
+    fixture.create_file("raw", file_size + 1);
     fixture.expect_failure("verify notes raw", "not a multiple").await;
 
     fixture.run_command("delete notes").await;

@@ -6,7 +6,9 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_layer_store::LayerStore;
-use pagestore_types::{ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery, WriterEpoch};
+use pagestore_types::{
+    ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery, WriterEpoch, envelope::FormatLevel,
+};
 
 use crate::{
     Result,
@@ -124,7 +126,7 @@ impl VersionQueries {
         let (map, writer_epoch) = (self.view.load_map()?, durable.get_writer_epoch());
         let CommitInfo { lsn, page_count, .. } = durable.commit;
         // It is read after `durable`, because a rewind raises it before its commit.
-        let max_rewind_lsn = self.manifest.peek_committed().stored.manifest.max_rewind_lsn;
+        let max_rewind_lsn = self.get_max_rewind_lsn();
         if query.is_start_unknown(&durable) {
             let is_diverged = query.after_lsn > lsn
                 || query
@@ -151,5 +153,14 @@ impl VersionQueries {
         let hidden_lsn = query.hidden_lsn.max(branch_point.map_or(Lsn::ZERO, |point| point.lsn));
         let changes = self.view.search_changes(map, (hidden_lsn, query.after_lsn), end).await?;
         Ok(ChangeSet { max_rewind_lsn, ..changes })
+    }
+
+    /// Returns zero only if it is unknown: earlier format levels do not store it.
+    fn get_max_rewind_lsn(&self) -> Lsn {
+        let committed = self.manifest.peek_committed();
+        match committed.stored.manifest.format_level >= FormatLevel::V4 {
+            true => committed.stored.manifest.max_rewind_lsn.max(Lsn(1)),
+            false => Lsn::ZERO,
+        }
     }
 }

@@ -72,7 +72,7 @@ impl Connection {
         })
     }
 
-    fn is_temporary(self, schema: &CStr) -> bool {
+    pub(in crate::interface) fn is_temporary(self, schema: &CStr) -> bool {
         // SAFETY: the result is null or NUL-terminated.
         let path = unsafe { self.host.api.db_filename()(self.pointer, schema.as_ptr()).as_ref() };
         // Older versions report a name for a database of that VFS.
