@@ -17,6 +17,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pagestore_layer_store::Priority;
+use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::{DatabaseId, ErrorCode};
 use tokio::{
     task::coop::consume_budget,
@@ -24,7 +25,10 @@ use tokio::{
 };
 
 use super::{AttachMode, StorageEngine, checks::SCAN_INTERVAL, registry::Eviction};
-use crate::attachment::{ATTACHMENT_BASE_BYTES, Attachment, PendingWork, ShutdownMode};
+use crate::{
+    Result,
+    attachment::{ATTACHMENT_BASE_BYTES, Attachment, PendingWork, ShutdownMode},
+};
 
 /// One part in this many of the capacity is kept free, so that an attach seldom waits for a release.
 const RESERVE_DIVISOR: u64 = 8;
@@ -39,6 +43,28 @@ const MAX_CONCURRENT_RESUMPTIONS: usize = 32;
 const RESUMPTION_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 impl StorageEngine {
+    /// Grants memory in order of arrival, since its shortage can last and clients wait for moves too.
+    /// The wait of a request ends once the database is found to be deleted or elsewhere.
+    pub(super) async fn acquire_attachment_memory(
+        &self,
+        database_id: DatabaseId,
+        mode: AttachMode,
+    ) -> Result<Permit> {
+        self.attach_signal.notify_one();
+        let consumer = Consumer::new(WorkClass::Read, database_id);
+        let check_manifest = async {
+            let _permit = self.attaches.acquire(consumer, 1).await;
+            let read = self.takeover.read_live_manifest(database_id, Priority::Foreground);
+            self.takeover.check_named_server(&Box::pin(read).await?.manifest, mode)
+        };
+        let memory = &self.files.memory.attachments;
+        tokio::select! {
+            biased;
+            permit = memory.acquire(consumer, ATTACHMENT_BASE_BYTES) => Ok(permit),
+            Err(error) = check_manifest, if mode != AttachMode::Ordered => Err(error),
+        }
+    }
+
     /// Never returns.
     pub(super) async fn run_evictions(self: &Arc<Self>) {
         loop {

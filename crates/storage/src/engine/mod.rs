@@ -52,7 +52,7 @@ use self::{
 };
 use crate::{
     Attachment, EngineStatistics, MemoryReservation, Result, StorageConfig,
-    attachment::{ATTACHMENT_BASE_BYTES, ShutdownMode},
+    attachment::ShutdownMode,
     services::{AttachmentServices, SigningKeyCheck},
 };
 
@@ -380,10 +380,7 @@ impl StorageEngine {
             return Ok(attachment);
         }
         self.remove_stopped_attachment(database_id);
-        self.attach_signal.notify_one();
-        // Memory is granted in order of arrival. Its shortage can last, and clients wait for moves too.
-        let consumer = Consumer::new(WorkClass::Read, database_id);
-        let memory = self.files.memory.attachments.acquire(consumer, ATTACHMENT_BASE_BYTES).await;
+        let memory = self.acquire_attachment_memory(database_id, mode).await?;
         // A database with a waiting request goes before the rest of a failover.
         let class = if mode != AttachMode::Ordered { WorkClass::Read } else { WorkClass::Prefetch };
         let _permit = self.attaches.acquire(Consumer::new(class, database_id), 1).await;

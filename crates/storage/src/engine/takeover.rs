@@ -146,6 +146,18 @@ impl Takeover {
         }
     }
 
+    /// Fails with the server that `manifest` names, unless `mode` allows an attach here.
+    pub fn check_named_server(&self, manifest: &Manifest, mode: AttachMode) -> Result<()> {
+        let (database_id, named_server) = (manifest.database_id, manifest.ownership.get_server());
+        if mode != AttachMode::Ordered
+            && named_server.is_none_or(|s| !self.is_this_server(s))
+            && self.damaged_versions.lock().get(&database_id) != Some(&manifest.version)
+        {
+            return Err(create_not_owner_error(database_id, named_server.cloned()));
+        }
+        Ok(())
+    }
+
     /// Attaches a database. Any earlier attachment of it in this process must have shut down.
     /// The caller runs on the runtime of `priority`.
     pub async fn attach(
@@ -164,13 +176,7 @@ impl Takeover {
                 run_beside_listing(self.read_live_manifest(database_id, priority), listing.clone())
                     .await?;
             let manifest = &stored.manifest;
-            let named_server = manifest.ownership.get_server();
-            if mode != AttachMode::Ordered
-                && named_server.is_none_or(|s| !self.is_this_server(s))
-                && self.damaged_versions.lock().get(&database_id) != Some(&manifest.version)
-            {
-                return Err(create_not_owner_error(database_id, named_server.cloned()));
-            }
+            self.check_named_server(manifest, mode)?;
             let generation = manifest.generation.next();
             let store =
                 LayerStore::new(self.files.clone(), database_id, generation, manifest.page_size);

@@ -266,3 +266,15 @@ async fn the_attaches_of_moves_get_memory_before_those_of_later_requests() {
     }
     assert_eq!(attaches.join_all().await, ids);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_request_for_a_moved_or_deleted_database_waits_for_no_memory() {
+    let (cluster, a, b, streaming) = start_cluster(create_config(1)).await;
+    streaming.send_stream(&create_additions(1, 4, 0..4)).await;
+    let id = cluster.create_database(&b).await.id;
+    let error = expect_prompt(a.engine.attach(id, AttachMode::OnDemand)).await.err().unwrap();
+    assert_eq!(error.owner.as_deref(), Some(&b.address));
+    b.engine.delete(id).await.unwrap();
+    let error = expect_prompt(a.engine.attach(id, AttachMode::ForRead)).await.err().unwrap();
+    assert_eq!(error.code, ErrorCode::DatabaseNotFound);
+}
