@@ -350,6 +350,7 @@ fn a_first_snapshot_is_held_within_a_short_retention_although_no_status_arrives(
     let mut readers = Vec::new();
     let is_held_in_time = (3600..3620).any(|ttl_s| {
         let token = cluster.issue_token("items", Access::Read, ttl_s);
+        proxy.drops_status_requests.store(false, SeqCst);
         let reader = Connection::open(cluster.create_uri_with_token("items", &token, "")).unwrap();
         proxy.drops_status_requests.store(true, SeqCst);
         let start_time = std::time::Instant::now();
