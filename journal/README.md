@@ -110,12 +110,15 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [The soak test](soak.md)
 - [The workload runner](workload-runner.md)
 - [Two test harnesses](test-harnesses.md)
+- [The duration of CI](ci-duration.md)
 
 ## Measurements of releases
 
 - [Measurements of release 0.1.0](measurements-0.1.0.md)
 - [Fleet measurements of release 0.1.0](fleet-measurements-0.1.0.md)
 - [What the fixes of 0.3.0 cost in latency](cost-of-the-0.3.0-fixes.md)
+- [Reference workloads of releases 0.1.0 and 0.2.0](measurements-0.2.0.md)
+- [What the restructuring and format level 4 cost](cost-of-the-restructuring.md)
 
 ## Accepted limits
 
