@@ -90,3 +90,30 @@ async fn an_unreadable_manifest_is_an_error_only_for_the_databases_that_may_shar
     let entries = cluster.client.list_all_usage().await.unwrap();
     assert!(entries.iter().map(|entry| entry.error.is_some()).eq([true, false]), "{entries:?}");
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "manifest reads grow faster than the branch count")]
+async fn the_manifest_reads_of_a_listing_grow_linearly_with_the_branches_of_a_purged_parent() {
+    let mut read_counts = Vec::new();
+    for branch_count in [20, 80] {
+        let cluster = Cluster::start(1).await;
+        let id = cluster.create_counter("parent", 0).await.id;
+        for index in 0..branch_count {
+            create_branch(&cluster, id, &format!("branch-{index}"), None).await;
+        }
+        cluster.client.purge_database(id).await.unwrap();
+        sleep(Duration::from_secs(100)).await;
+        cluster.store.take_requests();
+        let mut page = cluster.client.list_usage(None, Some(10)).await.unwrap();
+        while page.next_cursor.is_some() {
+            page = cluster.client.list_usage(page.next_cursor, Some(10)).await.unwrap();
+        }
+        let mut requests = cluster.store.take_requests();
+        requests.retain(|it| it.kind == RequestKind::Get && it.key.ends_with("/manifest"));
+        read_counts.push(requests.len());
+    }
+    assert!(
+        read_counts[1] <= 5 * read_counts[0],
+        "manifest reads grow faster than the branch count: {read_counts:?}"
+    );
+}
