@@ -18,7 +18,7 @@ use futures::{
     future::{join_all, pending, try_join_all},
     try_join,
 };
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, BucketError, RequestKind};
 use pagestore_commit_log::LogRecovery;
 use pagestore_platform::Backoff;
 use pagestore_protocol::{Authenticator, Connection};
@@ -28,7 +28,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     cluster::{has_cluster_data, rejoin_cluster},
-    error::{Result, VerificationError},
+    error::{ConfirmationError, Result, VerificationError},
     identity::StoreIdentity,
     quorum::check_quorum,
     record::{Veto, WitnessId, WitnessRecord},
@@ -60,7 +60,8 @@ struct Confirmation<'a> {
 
 impl StoreIdentity {
     /// Waits until the stores of `cluster_id` are confirmed, and binds the bucket to them. `peers` yields the
-    /// addresses of controllers or page servers that may be running. Fails only if this release is too old.
+    /// addresses of controllers or page servers that may be running. Fails only if this release is too old,
+    /// or if a store rejects a write and this process has not restarted itself.
     pub async fn confirm_store(
         &self,
         cluster_id: ClusterId,
@@ -84,7 +85,7 @@ impl StoreIdentity {
                 Ok(record) if record.get_binding_veto().is_some() => is_inherited = false,
                 Ok(record) => return self.finish_confirmation(cluster_id, &record),
                 Err(error) => {
-                    confirmation.report_wait(error.message);
+                    confirmation.handle_failure(error)?;
                     backoff.sleep().await;
                 }
             }
@@ -102,7 +103,7 @@ impl StoreIdentity {
             _ = timeout(CLEANUP_TIMEOUT, waiter.delete_objects()).await;
             match result {
                 Ok(record) => return self.finish_confirmation(cluster_id, &record),
-                Err(error) => confirmation.report_wait(error.message),
+                Err(error) => confirmation.handle_failure(error)?,
             }
             if let Err(error @ VerificationError::UnsupportedLevel { .. }) =
                 rejoin_cluster(&confirmation.bucket, &self.environment, cluster_id).await
@@ -119,7 +120,8 @@ impl StoreIdentity {
         if has_cluster_data(&self.bucket.create_handle(None)).await? {
             return Ok(false);
         }
-        self.start_run(|record| record.veto.is_none()).await.map(|()| true)
+        self.start_run(|record| record.veto.is_none()).await?;
+        Ok(true)
     }
 
     /// Confirms the store on an operator's word, whatever it lacks.
@@ -128,14 +130,14 @@ impl StoreIdentity {
             record.accept_losses(self.environment.get_wall_time());
             true
         };
-        self.start_run(accept).await
+        Ok(self.start_run(accept).await?)
     }
 
     /// Starts a run if `prepare` returns true. The next poll finds it, also if the response is lost.
     async fn start_run(
         &self,
         prepare: impl Fn(&mut WitnessRecord) -> bool,
-    ) -> Result<(), ApiError> {
+    ) -> Result<(), BucketError> {
         let run_id = *self.own_run_id.lock().get_or_insert_with(|| self.environment.generate_u64());
         let edit = |record: &mut WitnessRecord| {
             if prepare(record) && record.lineage.get_run_id() != Some(run_id) {
@@ -183,7 +185,7 @@ impl Confirmation<'_> {
         &self,
         waiter: &mut Waiter,
         peers: impl Future<Output = Vec<String>>,
-    ) -> Result<WitnessRecord, ApiError> {
+    ) -> Result<WitnessRecord, ConfirmationError> {
         self.is_confirmed_by_peer.store(false, SeqCst);
         let (mut record, mut verdict) = self.publish_verdict(waiter).await?;
         let ask_peers = self.ask_peers(waiter.id, waiter.get_marker_key(), record.clone(), peers);
@@ -209,7 +211,7 @@ impl Confirmation<'_> {
                     waiter.forget_statements();
                 }
             }
-            Ok::<_, ApiError>(())
+            Ok::<_, ConfirmationError>(())
         };
         tokio::select! {
             biased;
@@ -219,7 +221,7 @@ impl Confirmation<'_> {
         let current = self.bind_stores().await?;
         waiter.list_own_stores(&self.bucket.create_handle(Some(self.cluster_id))).await?;
         match current.get_binding_veto() {
-            Some(veto) => Err(ApiError::unavailable(veto.to_string())),
+            Some(veto) => Err(ConfirmationError::Unconfirmed(veto.to_string())),
             None => Ok(current),
         }
     }
@@ -228,7 +230,7 @@ impl Confirmation<'_> {
     async fn publish_verdict(
         &self,
         waiter: &mut Waiter,
-    ) -> Result<(WitnessRecord, Verdict), ApiError> {
+    ) -> Result<(WitnessRecord, Verdict), ConfirmationError> {
         let (bucket, environment) = (&self.bucket, &self.identity.environment);
         let (marker_result, record) = futures::join!(
             rejoin_cluster(bucket, environment, self.cluster_id),
@@ -272,7 +274,7 @@ impl Confirmation<'_> {
         waiter: &Waiter,
         record: &WitnessRecord,
         verdict: Verdict,
-    ) -> Result<Option<String>, ApiError> {
+    ) -> Result<Option<String>, ConfirmationError> {
         let is_own_run = self
             .identity
             .own_run_id
@@ -318,7 +320,7 @@ impl Confirmation<'_> {
         marker_key: String,
         record: WitnessRecord,
         peers: impl Future<Output = Vec<String>>,
-    ) -> Result<(), ApiError> {
+    ) -> Result<(), ConfirmationError> {
         put_in_all_stores(&self.bucket, &marker_key).await?;
         let own_id = self.identity.get_witness_id();
         let others = record.witnesses.into_iter().filter(|it| Some(&it.id) != own_id.as_ref());
@@ -361,14 +363,29 @@ impl Confirmation<'_> {
     }
 
     /// Starts the continuous check of the stores, and reads the record under it.
-    async fn bind_stores(&self) -> Result<WitnessRecord, ApiError> {
+    async fn bind_stores(&self) -> Result<WitnessRecord, ConfirmationError> {
         let StoreIdentity { stores, environment, .. } = self.identity;
         try_join_all(stores.iter().map(|store| store.create_sentinel(self.cluster_id))).await?;
         let bucket = &self.bucket.create_handle(Some(self.cluster_id));
         let rejoin = async {
-            Ok::<_, ApiError>(rejoin_cluster(bucket, environment, self.cluster_id).await?)
+            Ok::<_, ConfirmationError>(rejoin_cluster(bucket, environment, self.cluster_id).await?)
         };
         Ok(try_join!(rejoin, async { Ok(WitnessRecord::read(bucket).await?) })?.1)
+    }
+
+    /// Returns `error` if it is a rejected write of a first start. Otherwise reports it as the wait reason.
+    fn handle_failure(&self, error: ConfirmationError) -> Result<(), BucketError> {
+        // Before the confirmation, only `import_evidence` binds the bucket.
+        let is_restart = self.identity.bucket.get_cluster_id().is_some();
+        match error {
+            ConfirmationError::Bucket(
+                error @ BucketError::Rejected {
+                    kind: RequestKind::Put | RequestKind::Delete, ..
+                },
+            ) if !is_restart => return Err(error),
+            error => self.report_wait(error.to_string()),
+        }
+        Ok(())
     }
 
     fn report_wait(&self, reason: String) {

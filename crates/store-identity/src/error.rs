@@ -82,3 +82,17 @@ impl From<VerificationError> for ApiError {
         }
     }
 }
+
+/// Why one attempt to confirm the stores has failed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ConfirmationError {
+    #[error(transparent)]
+    Bucket(#[from] BucketError),
+    #[error(transparent)]
+    Verification(#[from] VerificationError),
+    #[error("{}", .0.message)]
+    Verdict(#[from] ApiError),
+    /// A binding veto exists, or a store has lost a statement.
+    #[error("{0}")]
+    Unconfirmed(String),
+}

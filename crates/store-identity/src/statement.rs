@@ -16,10 +16,11 @@ use std::{
 use futures::future::try_join_all;
 use pagestore_bucket::{Bucket, BucketError};
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, ProcessId};
+use pagestore_types::ProcessId;
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    error::ConfirmationError,
     keys::{PROCESS_MARKER_PREFIX, STATEMENT_PREFIX},
     record::{WitnessId, WitnessRecord, accept_losses},
     verdict::{Verdict, VerdictSummary},
@@ -105,7 +106,7 @@ impl Waiter {
     }
 
     /// Replaces this node's statement, and reads those of all nodes. After an error the waiter is invalid.
-    pub async fn exchange_statements(&mut self, verdict: Verdict) -> Result<(), ApiError> {
+    pub async fn exchange_statements(&mut self, verdict: Verdict) -> Result<(), ConfirmationError> {
         self.statement_count += 1;
         let (number, node) = (self.statement_count, self.node.clone());
         let key = Statement { waiter_id: self.id, number, verdict, node }.format_key();
@@ -134,10 +135,15 @@ impl Waiter {
     }
 
     /// Fails unless `bucket` still leads to the stores that have this waiter's statements.
-    pub async fn list_own_stores(&self, bucket: &Bucket) -> Result<BTreeSet<String>, ApiError> {
+    pub async fn list_own_stores(
+        &self,
+        bucket: &Bucket,
+    ) -> Result<BTreeSet<String>, ConfirmationError> {
         let (keys, _) = list_statement_keys(bucket).await?;
         match self.own_keys.iter().find(|key| !keys.contains(*key)) {
-            Some(key) => Err(ApiError::unavailable(format!("the object store has lost {key:?}"))),
+            Some(key) => {
+                Err(ConfirmationError::Unconfirmed(format!("the object store has lost {key:?}")))
+            }
             None => Ok(keys),
         }
     }

@@ -437,9 +437,7 @@ async fn rejected_write_ends_the_first_start_of_a_server_but_not_its_restart() {
     }
 }
 
-/// A known issue: the confirmation of the store repeats every failed request.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the confirmation has not ended")]
 async fn rejected_write_ends_the_confirmation_of_a_store() {
     let cluster = Cluster::start(0).await;
     let filter = RequestFilter::new(RequestKind::Put, "processes/");
@@ -451,5 +449,6 @@ async fn rejected_write_ends_the_confirmation_of_a_store() {
     let peers = std::future::ready(vec![format!("{CONTROLLER}:1")]);
     let confirmation = identity.confirm_store(cluster_id, &authenticator, peers);
     let result = timeout(Duration::from_secs(60), confirmation).await;
-    result.expect("the confirmation has not ended").unwrap_err();
+    let error = result.expect("the confirmation has not ended").unwrap_err();
+    assert!(error.to_string().contains("processes/"), "{error}");
 }
