@@ -83,3 +83,5 @@ The first guess was that this is the same fault, but at 404 MiB no page was free
 A downloaded layer waits in that account for the disk, and was charged its length. But a body that arrived in one chunk was a slice of the HTTP connection's receive buffer, and kept all of it
 allocated. Such a body is now copied (`a_short_body_does_not_retain_the_receive_buffer`), and each waiting file is charged an estimated 8 KiB for its task.
 This cause rests on the correlation and on the code. The runs above preceded its fix.
+
+With that fix, five runs peaked at 231, 244, 257, 220 and 238 MiB. The third had 36 MiB of file-backed pages. The runs were concurrent: the second reported ports in use, and the fourth ended early because its proxy had exited.
