@@ -14,6 +14,7 @@ mod compaction_races;
 mod damage;
 mod discards;
 mod erasure;
+mod finalization;
 mod flush_races;
 mod holds;
 mod local_files;
