@@ -172,8 +172,13 @@ impl Resource {
     }
 
     /// Counts work without a permit towards the heaviest databases of the next reports.
+    pub fn record_uses(&self, uses: impl IntoIterator<Item = (DatabaseId, u64)>) {
+        let recent_use = &mut self.state.lock().recent_use;
+        uses.into_iter().for_each(|(database_id, cost)| recent_use.add_cost(database_id, cost));
+    }
+
     pub(crate) fn record_use(&self, database_id: DatabaseId, cost: u64) {
-        self.state.lock().recent_use.add_cost(database_id, cost);
+        self.record_uses([(database_id, cost)]);
     }
 
     /// Reports that work has started or stopped to wait in a queue of the caller, which counts as

@@ -4,6 +4,7 @@
 //! truncated or corrupt, and readers must validate what they read.
 
 mod memory;
+mod read_set;
 mod system;
 
 use std::{
@@ -18,6 +19,7 @@ use pagestore_lifecycle::GateGuard;
 use pagestore_scheduler::{Consumer, Resource, WorkClass};
 
 pub use memory::{DiskOperation, DiskOperationKind, MemoryDisk};
+pub use read_set::{DiskRead, DiskReadSet, ReadReply};
 pub use system::{DiskOptions, SystemDisk, get_disk_queue_age, shrink_file_gradually};
 
 /// On whose behalf an operation runs.
@@ -135,6 +137,17 @@ pub trait DiskFile: Send + Sync {
         length: usize,
         guard: OperationGuard,
     ) -> io::Result<Bytes>;
+
+    /// Starts the read of [`Self::read_range`] if it needs no future. Otherwise returns `guard`.
+    fn try_start_read(
+        &self,
+        _offset: u64,
+        _length: usize,
+        guard: OperationGuard,
+        _create_reply: &dyn Fn() -> ReadReply,
+    ) -> Result<(), OperationGuard> {
+        Err(guard)
+    }
 }
 
 /// Rejects a path that could refer to something outside the root.

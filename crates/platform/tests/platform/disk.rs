@@ -14,8 +14,8 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_platform::{
-    Disk, DiskCaller, DiskOperationKind, DiskOptions, MemoryDisk, OperationGuard, SystemDisk,
-    is_disk_unavailable,
+    Disk, DiskCaller, DiskOperationKind, DiskOptions, DiskRead, DiskReadSet, MemoryDisk,
+    OperationGuard, SystemDisk, is_disk_unavailable,
 };
 use pagestore_scheduler::READ_QUEUE_TIMEOUT;
 use rustix::fs::{CWD, Mode, mkfifoat};
@@ -77,6 +77,28 @@ async fn check_reads(disk: &dyn Disk) {
     }
 }
 
+async fn check_read_set(disk: &dyn Disk) {
+    let (path, content) = (Path::new("blocks"), generate_content(300_000));
+    disk.write_file(path, vec![content.clone()], create_guard()).await.unwrap();
+    let file = disk.open_file(path, create_guard()).await.unwrap();
+    let (mut reads, guard) = (DiskReadSet::default(), Arc::new(AtomicIsize::new(isize::MAX)));
+    // An io_uring accepts only the first two.
+    let mut ranges = vec![1..6000, 70_001..78_000, 0..0, 5..200_000, 299_000..400_000];
+    for range in ranges.clone() {
+        let (offset, length) = (range.start as u64, range.len());
+        let guard = create_counting_guard(&guard);
+        reads.start_read(DiskRead { file: file.clone(), offset, length, guard }, range);
+    }
+    while reads.count_reads() > 0 {
+        let (range, result) = std::future::poll_fn(|context| reads.poll_result(context)).await;
+        ranges.retain(|other_range| *other_range != range);
+        let expected = content.get(range).ok_or(ErrorKind::UnexpectedEof);
+        assert!(result.as_deref().map_err(|error| error.kind()) == expected);
+    }
+    assert_eq!((ranges.len(), Arc::strong_count(&guard)), (0, 1));
+    disk.remove_file(path, create_guard()).await.unwrap();
+}
+
 async fn check_extension(disk: &dyn Disk) {
     let (path, content) = (Path::new("growing"), generate_content(20_000));
     let extend_file = || disk.extend_file(path, 4096, vec![content.slice(4096..)], create_guard());
@@ -120,6 +142,7 @@ async fn check_system_disks() {
         let directory = tempfile::tempdir().unwrap();
         let disk = SystemDisk::open(directory.path(), DiskOptions { direct_io, io_uring }).unwrap();
         check_reads(&disk).await;
+        check_read_set(&disk).await;
         check_extension(&disk).await;
         check_names(&disk).await;
     }

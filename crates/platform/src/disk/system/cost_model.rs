@@ -50,6 +50,23 @@ pub(super) struct Transfer {
     pub max_latency: Duration,
 }
 
+/// One estimate of the model.
+#[derive(Clone, Copy)]
+pub(super) struct Costs {
+    pub ns_per_operation: f64,
+    pub ns_per_byte: f64,
+    /// The disk time that may be in the device at once.
+    pub capacity_ns: u64,
+}
+
+impl Costs {
+    /// No transfer costs more than half of the capacity, so that reads continue beside it.
+    pub fn compute_cost_ns(&self, byte_count: usize) -> u64 {
+        let cost_ns = self.ns_per_operation + self.ns_per_byte * byte_count as f64;
+        (cost_ns.ceil() as u64).min(self.capacity_ns / 2)
+    }
+}
+
 #[derive(Default)]
 struct Interval {
     start_time: Duration,
@@ -100,10 +117,13 @@ impl CostModel {
         if is_fast { MAX_PIECE_BYTES } else { PIECE_BYTES }
     }
 
-    /// No transfer costs more than half of the capacity, so that reads continue beside it.
-    pub fn compute_cost_ns(&self, byte_count: usize) -> u64 {
-        let cost_ns = self.ns_per_operation + self.ns_per_byte * byte_count as f64;
-        (cost_ns.ceil() as u64).min(self.get_capacity_ns() / 2)
+    pub fn get_costs(&self) -> Costs {
+        let Self { ns_per_operation, ns_per_byte, .. } = *self;
+        Costs { ns_per_operation, ns_per_byte, capacity_ns: self.get_capacity_ns() }
+    }
+
+    fn compute_cost_ns(&self, byte_count: usize) -> u64 {
+        self.get_costs().compute_cost_ns(byte_count)
     }
 
     pub fn record_client_read(&mut self, now: Duration) {

@@ -1,8 +1,8 @@
 //! What all operations on one disk share: its threads and its time.
 //!
-//! Invariant: every transfer holds a permit of `disk_time` for its modelled cost while it is in the
-//! device. The device thus holds about what it finishes within the latency goal. The rest waits in the
-//! queue of its reactor's ring, or else in the fair queue.
+//! Invariant: every transfer is charged its modelled cost in `disk_time` while it is in the device,
+//! except for the few reads of a lightly used ring. The device thus holds about what it finishes within
+//! the latency goal. The rest waits in the queue of its reactor's ring, or else in the fair queue.
 
 use std::{
     io,
@@ -20,9 +20,22 @@ use pagestore_scheduler::{Consumer, Permit, READ_QUEUE_TIMEOUT, Resource, WorkCl
 use parking_lot::Mutex;
 
 use super::{
-    cost_model::{CostModel, Transfer},
+    cost_model::{CostModel, Costs, Transfer},
     thread_pool::{JobContext, STALL_CHECK_INTERVAL, ThreadPool},
 };
+
+/// The bits of the fields of [`Costs`]. Every read loads them, so they share no cache line with a lock.
+#[derive(Default)]
+#[repr(align(128))]
+struct SharedCosts([AtomicU64; 3]);
+
+impl SharedCosts {
+    fn store_costs(&self, costs: Costs) {
+        let fields =
+            [costs.ns_per_operation.to_bits(), costs.ns_per_byte.to_bits(), costs.capacity_ns];
+        self.0.iter().zip(fields).for_each(|(field, bits)| field.store(bits, Relaxed));
+    }
+}
 
 pub(super) struct Device {
     /// Separate from `write_pool`, because a frozen or full file system still serves reads.
@@ -34,6 +47,7 @@ pub(super) struct Device {
     /// The part of the usage of `disk_time` that rings hold.
     pub ring_time_ns: AtomicU64,
     model: Mutex<CostModel>,
+    costs: SharedCosts,
     /// Whether a transfer has waited for `disk_time` since the last estimate.
     was_limiting: AtomicBool,
     creation_time: Instant,
@@ -41,7 +55,8 @@ pub(super) struct Device {
 
 impl Device {
     pub fn new(cpus: Vec<usize>) -> Arc<Self> {
-        let model = CostModel::new();
+        let (model, costs) = (CostModel::new(), SharedCosts::default());
+        costs.store_costs(model.get_costs());
         Arc::new(Self {
             read_pool: ThreadPool::new("disk-read", cpus.clone()),
             write_pool: ThreadPool::new("disk-write", cpus),
@@ -49,6 +64,7 @@ impl Device {
             disk_time: Resource::new("disk_time_ns", model.get_capacity_ns()),
             ring_time_ns: AtomicU64::new(0),
             model: Mutex::new(model),
+            costs,
             was_limiting: AtomicBool::new(false),
             creation_time: Instant::now(),
         })
@@ -58,24 +74,23 @@ impl Device {
         self.model.lock().get_piece_bytes()
     }
 
-    /// Returns the time for a read of `byte_count` bytes on a ring that holds `held_ns`, unless that
-    /// is more than all rings leave free. One ring thus gets half of the device's queue, and six leave
-    /// a seventh of it for other transfers.
-    pub fn try_acquire_ring_time(
-        &self,
-        consumer: Consumer,
-        byte_count: usize,
-        held_ns: u64,
-    ) -> Option<Permit> {
-        let model = self.model.lock();
-        let (cost, capacity_ns) = (model.compute_cost_ns(byte_count), model.get_capacity_ns());
-        drop(model);
-        if held_ns > capacity_ns.saturating_sub(self.ring_time_ns.load(Relaxed) + cost) {
-            self.was_limiting.store(true, Relaxed);
-            return None;
+    /// The fields may be of two successive estimates.
+    #[inline]
+    pub fn load_costs(&self) -> Costs {
+        let [operation_bits, byte_bits, capacity_ns] =
+            self.costs.0.each_ref().map(|field| field.load(Relaxed));
+        Costs {
+            ns_per_operation: f64::from_bits(operation_bits),
+            ns_per_byte: f64::from_bits(byte_bits),
+            capacity_ns,
         }
-        self.ring_time_ns.fetch_add(cost, Relaxed);
-        Some(self.disk_time.force_acquire(consumer, cost))
+    }
+
+    /// Records that a transfer has to wait for disk time.
+    pub fn record_wait(&self) {
+        if !self.was_limiting.load(Relaxed) {
+            self.was_limiting.store(true, Relaxed);
+        }
     }
 
     /// Waits until a client's read of `byte_count` bytes may enter the device, or refuses it.
@@ -146,27 +161,31 @@ impl Device {
         let result = job.make_call(call)?;
         let latency = start_time.elapsed();
         let transfer = Transfer { byte_count, min_latency: latency, max_latency: latency };
-        self.record_transfer(job.get_consumer().class, transfer, start_time + latency);
+        self.record_transfers(&[(job.get_consumer(), transfer)], start_time + latency);
         Ok(result)
     }
 
-    pub fn record_transfer(&self, class: WorkClass, transfer: Transfer, end_time: Instant) {
+    pub fn record_transfers(&self, transfers: &[(Consumer, Transfer)], end_time: Instant) {
         let now = end_time - self.creation_time;
-        let mut model = self.model.lock();
-        if class == WorkClass::Read {
-            model.record_client_read(now);
+        let (mut model, mut is_estimate_due) = (self.model.lock(), false);
+        for &(consumer, transfer) in transfers {
+            if consumer.class == WorkClass::Read {
+                model.record_client_read(now);
+            }
+            is_estimate_due = model.record_transfer(now, transfer);
         }
-        if model.record_transfer(now, transfer) {
+        if is_estimate_due {
             model.update_estimate(now, self.was_limiting.swap(false, Relaxed));
+            self.costs.store_costs(model.get_costs());
             self.disk_time.set_capacity(model.get_capacity_ns());
         }
     }
 
     /// Returns the cost if the transfer has to wait.
     fn try_acquire_time(&self, consumer: Consumer, byte_count: usize) -> Result<Permit, u64> {
-        let cost = self.model.lock().compute_cost_ns(byte_count);
+        let cost = self.load_costs().compute_cost_ns(byte_count);
         self.disk_time.try_acquire(consumer, cost).ok_or_else(|| {
-            self.was_limiting.store(true, Relaxed);
+            self.record_wait();
             cost
         })
     }

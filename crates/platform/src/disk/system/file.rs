@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File, OpenOptions},
+    future::poll_fn,
     io::{self, ErrorKind},
     mem::ManuallyDrop,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
@@ -16,7 +17,6 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use pagestore_scheduler::WorkClass;
 use rustix::fs::{AtFlags, StatxFlags, statx};
-use tokio::{sync::oneshot, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{
@@ -25,11 +25,11 @@ use super::{
     device::Device,
     read::{ReadOperation, ReadRequest},
     ring::{self, RingRead},
-    thread_pool::{JobContext, STALL_TIMEOUT, create_stall_error},
+    thread_pool::{JobContext, create_stall_error},
 };
 use crate::{
-    DiskFile, OperationGuard,
-    disk::{create_revocation_error, validate_range},
+    DiskFile, OperationGuard, ReadReply,
+    disk::{create_revocation_error, read_set::Inbox, validate_range},
 };
 
 pub(super) fn create_open_options(is_direct: bool) -> OpenOptions {
@@ -123,6 +123,15 @@ impl SystemFile {
             uses_io_uring,
         })
     }
+
+    fn create_request(&self, offset: u64, length: usize) -> ReadRequest {
+        let descriptor = self.descriptor.clone();
+        ReadRequest { descriptor, offset, length, alignment: self.alignment }
+    }
+
+    fn is_device_stalled(&self) -> bool {
+        self.descriptor.device.stalled_read_count.load(Relaxed) > 0
+    }
 }
 
 #[async_trait]
@@ -145,26 +154,36 @@ impl DiskFile for SystemFile {
         if length == 0 {
             return Ok(Bytes::new());
         }
-        let device = &self.descriptor.device;
-        if device.stalled_read_count.load(Relaxed) > 0 {
+        if self.is_device_stalled() {
             return Err(create_stall_error());
         }
-        let request = ReadRequest {
-            descriptor: self.descriptor.clone(),
-            offset,
-            length,
-            alignment: self.alignment,
-        };
-        let uses_ring = self.uses_io_uring && length <= PIECE_BYTES;
-        match uses_ring.then(ring::get_current_ring).flatten() {
-            Some(ring) => {
-                let (reply, completion) = oneshot::channel();
-                ring.start_read(RingRead { request, guard, reply });
-                drop(ring);
-                wait_for_completion(device, completion).await
+        let inbox = Inbox::default();
+        let result = self.try_start_read(offset, length, guard, &|| inbox.create_reply(0));
+        match result {
+            Ok(()) => poll_fn(|context| inbox.poll_completion(context)).await.1,
+            Err(guard) => {
+                Box::pin(read_on_thread(self.create_request(offset, length), guard)).await
             }
-            None => Box::pin(read_on_thread(request, guard)).await,
         }
+    }
+
+    fn try_start_read(
+        &self,
+        offset: u64,
+        length: usize,
+        guard: OperationGuard,
+        create_reply: &dyn Fn() -> ReadReply,
+    ) -> Result<(), OperationGuard> {
+        let uses_ring = self.uses_io_uring
+            && (1..=PIECE_BYTES).contains(&length)
+            && offset.saturating_add(length as u64) <= self.byte_count.load(Relaxed)
+            && !self.is_device_stalled();
+        let Some(ring) = uses_ring.then(ring::get_current_ring).flatten() else {
+            return Err(guard);
+        };
+        let request = self.create_request(offset, length);
+        ring.start_read(RingRead { request, guard, reply: create_reply() });
+        Ok(())
     }
 }
 
@@ -186,24 +205,6 @@ async fn read_on_thread(request: ReadRequest, guard: OperationGuard) -> io::Resu
             .await
     }));
     task.await.map_err(io::Error::other)?
-}
-
-/// Waits for an io_uring read. One that exceeds the stall timeout makes all later reads fail at
-/// once, until it completes.
-async fn wait_for_completion(
-    device: &Arc<Device>,
-    mut completion: oneshot::Receiver<io::Result<Bytes>>,
-) -> io::Result<Bytes> {
-    if let Ok(result) = timeout(STALL_TIMEOUT, &mut completion).await {
-        return result.map_err(|_| io::Error::other("the runtime shut down during a read"))?;
-    }
-    let device = device.clone();
-    device.stalled_read_count.fetch_add(1, Relaxed);
-    tokio::spawn(async move {
-        let _ = completion.await;
-        device.stalled_read_count.fetch_sub(1, Relaxed);
-    });
-    Err(create_stall_error())
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ mod file;
 mod read;
 mod read_queue;
 mod ring;
+mod ring_account;
 mod thread_pool;
 mod write;
 

@@ -10,26 +10,28 @@
 //! - `in_flight.len() <= MAX_TRANSFERS_IN_FLIGHT`, so neither kernel queue overflows.
 //! - Reads wait in `queue` only while others are in flight, whose completion starts them.
 //! - The guard is dropped before the result is sent, so a caller that is not polled holds none.
+//! - A read that has been in flight for [`STALL_TIMEOUT`] fails, and so do the queued ones. It keeps its
+//!   guard and its buffer, and makes all later reads fail at once, until it completes.
 
 use std::{
     cell::RefCell,
     future::poll_fn,
     io, mem,
     os::fd::{AsRawFd, RawFd},
+    pin::{Pin, pin},
     sync::{Arc, Weak, atomic::Ordering::Relaxed},
     task::{Context, Poll, Waker, ready},
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use io_uring::{IoUring, cqueue, opcode};
-use pagestore_scheduler::{Consumer, Permit, Resource};
+use pagestore_scheduler::{Consumer, Resource};
 use parking_lot::Mutex;
 use slab::Slab;
 use tokio::{
     io::{Interest, unix::AsyncFd},
     runtime::{self, Handle, RuntimeFlavor},
-    sync::oneshot,
+    time::{Sleep, sleep},
 };
 
 use super::{
@@ -37,11 +39,16 @@ use super::{
     device::Device,
     read::{ReadOperation, ReadRequest},
     read_queue::ReadQueue,
+    ring_account::RingAccount,
+    thread_pool::{STALL_CHECK_INTERVAL, STALL_TIMEOUT, create_stall_error},
 };
-use crate::{OperationGuard, disk::create_revocation_error, executor::is_worker_thread};
+use crate::{OperationGuard, ReadReply, disk::create_revocation_error, executor::is_worker_thread};
 
 /// About the latency of a fast disk. A read waits for its batch no longer than for the device.
 const MAX_BATCH_DELAY: Duration = Duration::from_micros(50);
+
+/// The ring of each runtime, for a thread that takes a runtime over from another.
+static RINGS: Mutex<Vec<(runtime::Id, Weak<SharedRing>)>> = Mutex::new(Vec::new());
 
 thread_local! {
     /// The runtime that last read on this thread, and its ring if it has one.
@@ -51,7 +58,7 @@ thread_local! {
 pub(super) struct RingRead {
     pub request: ReadRequest,
     pub guard: OperationGuard,
-    pub reply: oneshot::Sender<io::Result<Bytes>>,
+    pub reply: ReadReply,
 }
 
 impl RingRead {
@@ -59,9 +66,9 @@ impl RingRead {
         &self.request.descriptor.device
     }
 
-    fn send_error(self, error: io::Error) {
+    fn send_error(mut self, error: io::Error) {
         drop(self.guard);
-        let _ = self.reply.send(Err(error));
+        self.reply.send_result(Err(error));
     }
 
     fn send_refusal(self) {
@@ -73,25 +80,30 @@ impl RingRead {
 /// A read that has disk time and a buffer.
 struct AdmittedRead {
     operation: ReadOperation,
-    permit: Permit,
+    cost_ns: u64,
     guard: OperationGuard,
-    reply: oneshot::Sender<io::Result<Bytes>>,
+    reply: ReadReply,
+    /// When it entered the submission queue, and then the kernel.
+    start_time: Instant,
+    /// Whether it is counted in `Device::stalled_read_count`.
+    is_stalled: bool,
 }
 
 impl AdmittedRead {
-    fn send_content(self) {
-        drop((self.permit, self.guard));
-        // The send fails only if the caller has dropped its future.
-        let _ = self.reply.send(Ok(self.operation.into_content()));
+    fn send_content(mut self) {
+        drop(self.guard);
+        self.reply.send_result(Ok(self.operation.into_content()));
     }
 
     /// Finishes a short or failed read with `pread`, which determines the error that the caller sees.
     fn finish_on_thread(self) {
-        let Self { operation, permit, guard, reply } = self;
-        let pool = operation.get_device().read_pool.clone();
+        let Self { operation, cost_ns, guard, mut reply, .. } = self;
+        let device = operation.get_device();
+        let permit = device.disk_time.force_acquire(guard.get_consumer(), cost_ns);
+        let pool = device.read_pool.clone();
         tokio::spawn(async move {
             let result = pool.run_job(guard, |job| operation.read_remainder(job, Some(permit)));
-            let _ = reply.send(result.await);
+            reply.send_result(result.await);
         });
     }
 }
@@ -106,10 +118,20 @@ pub(super) fn get_current_ring() -> Option<Arc<SharedRing>> {
     let runtime = Handle::current();
     CURRENT_RING.with_borrow_mut(|current| {
         current.take_if(|(runtime_id, _)| *runtime_id != runtime.id());
-        let (_, ring) = current
-            .get_or_insert_with(|| (runtime.id(), start_driver(&runtime).unwrap_or_default()));
+        let (_, ring) = current.get_or_insert_with(|| (runtime.id(), find_or_start_ring(&runtime)));
         ring.upgrade()
     })
+}
+
+fn find_or_start_ring(runtime: &Handle) -> Weak<SharedRing> {
+    let mut rings = RINGS.lock();
+    rings.retain(|(_, ring)| ring.strong_count() > 0);
+    if let Some((_, ring)) = rings.iter().find(|(runtime_id, _)| *runtime_id == runtime.id()) {
+        return ring.clone();
+    }
+    let ring = start_driver(runtime).unwrap_or_default();
+    rings.push((runtime.id(), ring.clone()));
+    ring
 }
 
 /// Returns for how long the oldest read of `consumer` on this thread has waited for `disk_time`.
@@ -146,7 +168,7 @@ fn start_driver(runtime: &Handle) -> Option<Weak<SharedRing>> {
                 ring,
                 waker: Waker::noop().clone(),
                 in_flight: Slab::new(),
-                held_ns: 0,
+                accounts: Vec::new(),
                 queue: ReadQueue::new(),
                 saturated_device: None,
                 unsubmitted_keys: Vec::new(),
@@ -159,14 +181,33 @@ fn start_driver(runtime: &Handle) -> Option<Weak<SharedRing>> {
         .inspect_err(|error| tracing::warn!(%error, "cannot create an io_uring; using pread"))
         .ok()?;
     let reference = Arc::downgrade(ring.get_ref());
-    runtime.spawn(poll_fn(move |context| poll_ring(&ring, context)));
+    runtime.spawn(async move {
+        let mut stall_timer = pin!(None);
+        poll_fn(|context| poll_ring(&ring, stall_timer.as_mut(), context)).await
+    });
     Some(reference)
 }
 
 /// Makes all possible progress. It is ready only when the runtime shuts down.
-fn poll_ring(ring: &AsyncFd<Arc<SharedRing>>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+fn poll_ring(
+    ring: &AsyncFd<Arc<SharedRing>>,
+    mut stall_timer: Pin<&mut Option<Sleep>>,
+    context: &mut Context<'_>,
+) -> Poll<io::Result<()>> {
     let mut driver = ring.get_ref().0.lock();
     driver.waker.clone_from(context.waker());
+    while !driver.accounts.is_empty() {
+        match stall_timer.as_mut().as_pin_mut().map(|timer| timer.poll(context)) {
+            None => stall_timer.set(Some(sleep(STALL_CHECK_INTERVAL))),
+            Some(Poll::Pending) => break,
+            Some(Poll::Ready(())) => {
+                stall_timer.set(None);
+                driver.reap_completions();
+                driver.fail_stalled_reads();
+                driver.accounts.retain(|account| !account.is_idle());
+            }
+        }
+    }
     loop {
         driver.reap_completions();
         if !driver.unsubmitted_keys.is_empty() {
@@ -185,16 +226,16 @@ impl SharedRing {
         let mut driver = self.0.lock();
         driver.reap_completions();
         if driver.queue.is_empty()
-            && let Some(permit) = driver.try_acquire_time(&read)
+            && let Some(cost_ns) = driver.try_acquire_time(read.get_device(), read.request.length)
         {
-            driver.push_read(read, permit);
+            driver.push_read(read, cost_ns);
         } else {
             driver.queue_read(read);
         }
         if let Some(&key) = driver.unsubmitted_keys.first() {
-            match driver.last_reap_time - driver.in_flight[key].1 >= MAX_BATCH_DELAY {
-                true => driver.submit_reads(),
-                false => driver.waker.wake_by_ref(),
+            driver.waker.wake_by_ref();
+            if driver.last_reap_time - driver.in_flight[key].start_time >= MAX_BATCH_DELAY {
+                driver.submit_reads();
             }
         }
     }
@@ -209,10 +250,10 @@ impl AsRawFd for SharedRing {
 struct Driver {
     ring: IoUring,
     waker: Waker,
-    /// The reads in the submission queue or the kernel, with the times at which they entered it.
-    in_flight: Slab<(AdmittedRead, Instant)>,
-    /// The disk time of `in_flight`.
-    held_ns: u64,
+    /// The reads in the submission queue or the kernel.
+    in_flight: Slab<AdmittedRead>,
+    /// One for each device that was read lately. A server has one device.
+    accounts: Vec<RingAccount>,
     queue: ReadQueue<RingRead>,
     /// The device that counts as saturated because `queue` is not empty.
     saturated_device: Option<Arc<Device>>,
@@ -225,26 +266,47 @@ struct Driver {
 }
 
 impl Driver {
-    fn try_acquire_time(&self, read: &RingRead) -> Option<Permit> {
+    fn get_account(&mut self, device: &Arc<Device>) -> &mut RingAccount {
+        let index = self.accounts.iter().position(|it| Arc::ptr_eq(&it.device, device));
+        let index = index.unwrap_or_else(|| {
+            self.accounts.push(RingAccount::new(device.clone(), self.last_reap_time));
+            self.accounts.len() - 1
+        });
+        &mut self.accounts[index]
+    }
+
+    fn try_acquire_time(&mut self, device: &Arc<Device>, byte_count: usize) -> Option<u64> {
         if self.in_flight.len() == MAX_TRANSFERS_IN_FLIGHT {
             return None;
         }
-        read.get_device().try_acquire_ring_time(
-            read.guard.get_consumer(),
-            read.request.length,
-            self.held_ns,
-        )
+        self.get_account(device).try_acquire_time(byte_count)
     }
 
-    fn release_time(&mut self, device: &Device, permit: &Permit) {
-        self.held_ns -= permit.get_cost();
-        device.ring_time_ns.fetch_sub(permit.get_cost(), Relaxed);
+    fn remove_read(&mut self, key: usize) -> AdmittedRead {
+        let read = self.in_flight.remove(key);
+        let device = read.operation.get_device();
+        self.get_account(device).release_time(read.cost_ns);
+        if read.is_stalled {
+            device.stalled_read_count.fetch_sub(1, Relaxed);
+        }
+        read
     }
 
-    fn remove_read(&mut self, key: usize) -> (AdmittedRead, Instant) {
-        let (read, start_time) = self.in_flight.remove(key);
-        self.release_time(read.operation.get_device(), &read.permit);
-        (read, start_time)
+    fn fail_stalled_reads(&mut self) {
+        let mut is_stalled = false;
+        for (_, read) in &mut self.in_flight {
+            if !read.is_stalled && self.last_reap_time - read.start_time >= STALL_TIMEOUT {
+                read.is_stalled = true;
+                read.operation.get_device().stalled_read_count.fetch_add(1, Relaxed);
+                read.reply.send_result(Err(create_stall_error()));
+            }
+            is_stalled |= read.is_stalled;
+        }
+        while is_stalled
+            && let Some(Ok(read) | Err(read)) = self.queue.pop_read(self.last_reap_time)
+        {
+            read.send_error(create_stall_error());
+        }
     }
 
     fn queue_read(&mut self, read: RingRead) {
@@ -261,11 +323,12 @@ impl Driver {
 
     fn admit_queued_reads(&mut self) {
         while let Some(read) = self.queue.peek_read() {
-            let Some(permit) = self.try_acquire_time(read) else { return };
+            let (device, length) = (read.get_device().clone(), read.request.length);
+            let Some(cost_ns) = self.try_acquire_time(&device, length) else { return };
             match self.queue.pop_read(self.last_reap_time).expect("the queue is not empty") {
-                Ok(read) => self.push_read(read, permit),
+                Ok(read) => self.push_read(read, cost_ns),
                 Err(read) => {
-                    read.get_device().ring_time_ns.fetch_sub(permit.get_cost(), Relaxed);
+                    self.get_account(&device).release_time(cost_ns);
                     read.send_refusal();
                 }
             }
@@ -275,21 +338,26 @@ impl Driver {
         }
     }
 
-    fn push_read(&mut self, read: RingRead, permit: Permit) {
-        self.held_ns += permit.get_cost();
+    fn push_read(&mut self, read: RingRead, cost_ns: u64) {
         if read.reply.is_closed() || read.guard.is_revoked() {
-            self.release_time(read.get_device(), &permit);
+            self.get_account(read.get_device()).release_time(cost_ns);
             return read.send_error(create_revocation_error());
         }
         let RingRead { request, guard, reply } = read;
-        let mut read =
-            AdmittedRead { operation: ReadOperation::new(request), permit, guard, reply };
+        let mut read = AdmittedRead {
+            operation: ReadOperation::new(request),
+            cost_ns,
+            guard,
+            reply,
+            start_time: self.last_reap_time,
+            is_stalled: false,
+        };
         if self.has_failed {
-            self.release_time(read.operation.get_device(), &read.permit);
+            self.get_account(read.operation.get_device()).release_time(cost_ns);
             return read.finish_on_thread();
         }
         let submission = read.operation.create_submission();
-        let key = self.in_flight.insert((read, self.last_reap_time));
+        let key = self.in_flight.insert(read);
         self.unsubmitted_keys.push(key);
         // SAFETY: `in_flight` keeps the descriptor and the buffer alive until the completion.
         unsafe { self.ring.submission().push(&submission.user_data(key as u64)) }
@@ -297,10 +365,11 @@ impl Driver {
     }
 
     fn submit_reads(&mut self) {
+        self.accounts.iter_mut().for_each(RingAccount::update_charge);
         let result = self.ring.submit();
         let submitted_count = self.unsubmitted_keys.len() - self.ring.submission().len();
         for key in self.unsubmitted_keys.drain(..submitted_count) {
-            self.in_flight[key].1 = self.last_reap_time;
+            self.in_flight[key].start_time = self.last_reap_time;
         }
         if let Err(error) = result
             && !matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EBUSY | libc::EINTR))
@@ -308,7 +377,7 @@ impl Driver {
             tracing::warn!(%error, "io_uring_enter failed; this reactor now uses pread");
             self.has_failed = true;
             for key in mem::take(&mut self.unsubmitted_keys) {
-                self.remove_read(key).0.finish_on_thread();
+                self.remove_read(key).finish_on_thread();
             }
             self.admit_queued_reads();
         } else if !self.unsubmitted_keys.is_empty() {
@@ -324,8 +393,9 @@ impl Driver {
     fn reap_completions(&mut self) {
         let now = Instant::now();
         let previous_reap_time = mem::replace(&mut self.last_reap_time, now);
+        let earlier_count = self.in_flight.len();
         while let Some(completion) = self.pop_completion() {
-            let (mut read, start_time) = self.remove_read(completion.user_data() as usize);
+            let mut read = self.remove_read(completion.user_data() as usize);
             let byte_count = usize::try_from(completion.result()).unwrap_or(0);
             // SAFETY: `user_data` is the key of the read that made this submission.
             unsafe { read.operation.advance(byte_count) };
@@ -333,16 +403,18 @@ impl Driver {
                 read.finish_on_thread();
                 continue;
             }
-            let (min_latency, max_latency) = (previous_reap_time - start_time, now - start_time);
+            let [min_latency, max_latency] =
+                [previous_reap_time, now].map(|time| time - read.start_time);
             let transfer = Transfer { byte_count, min_latency, max_latency };
-            read.operation.get_device().record_transfer(
-                read.permit.get_consumer().class,
-                transfer,
-                now,
-            );
+            let account = self.get_account(read.operation.get_device());
+            account.record_transfer(read.guard.get_consumer(), transfer, now);
             read.send_content();
         }
+        let has_completions = self.in_flight.len() < earlier_count;
         self.admit_queued_reads();
+        if has_completions {
+            self.accounts.iter_mut().for_each(RingAccount::update_charge);
+        }
     }
 }
 
@@ -356,8 +428,8 @@ impl Drop for Driver {
                 mem::forget(mem::take(&mut self.in_flight));
                 return;
             }
-            for completion in self.ring.completion() {
-                self.in_flight.remove(completion.user_data() as usize);
+            while let Some(completion) = self.pop_completion() {
+                self.remove_read(completion.user_data() as usize);
             }
         }
     }
