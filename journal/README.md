@@ -39,6 +39,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 
 ## Memory and overload
 
+- [The arena](arena.md)
 - [The server's heap](heap.md)
 - [Recovering a commit that is larger than memory](recovery-memory.md)
 - [One fair queue for every resource](scheduler.md)

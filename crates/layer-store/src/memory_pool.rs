@@ -4,6 +4,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use pagestore_arena::Arena;
 use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler};
 use tokio::sync::Notify;
 
@@ -18,6 +19,8 @@ const PEAK_DECAY_DIVISOR: u64 = 128;
 const MIN_CACHE_BYTES: u64 = 2 << 20;
 
 pub struct MemoryPool {
+    /// Supplies buffers. Their user must hold a permit of one of the resources below.
+    pub arena: Arena,
     total_bytes: u64,
     /// The part of `final_flushes` that is outside `total_bytes`.
     final_flush_headroom_bytes: u64,
@@ -66,6 +69,7 @@ impl MemoryPool {
         let stream_bytes = config.get_large_commit_bytes() / 2;
         let stream_job_bytes = stream_bytes / 6 * 5;
         Self {
+            arena: Arena::new(shared_memory_bytes),
             total_bytes: shared_memory_bytes,
             final_flush_headroom_bytes: file_buffer_bytes,
             final_flushes: create_resource("final_flush_bytes", config.max_final_flush_bytes),

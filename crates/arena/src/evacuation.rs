@@ -1,0 +1,132 @@
+//! Empties slabs of the cache, so that their memory can serve another class, a buffer or the heap.
+
+use std::sync::{Weak, atomic::Ordering::Relaxed};
+
+use crate::{
+    SLAB_BYTES,
+    allocator::{Allocator, Arena, CachedExtent, ExtentEvictor, SlabState},
+    size_class::SizeClass,
+};
+
+/// The slab that a buffer takes from the cache is the emptiest of this many.
+const VICTIM_SAMPLE_LENGTH: usize = 16;
+
+/// Prevents allocations in one slab of the cache. The slab becomes free once this guard and all its
+/// extents have been dropped.
+pub struct Evacuation<'a> {
+    allocator: &'a Allocator,
+    class: &'a SizeClass,
+    slab_index: usize,
+}
+
+impl Evacuation<'_> {
+    pub fn iter_extents(&self) -> impl Iterator<Item = CachedExtent> {
+        let &Self { allocator, class, slab_index } = self;
+        let free_extents = allocator.get_free_extents(slab_index);
+        let indexes = (0..class.extent_count).filter(move |&index| !free_extents.contains(index));
+        indexes.map(move |index| CachedExtent {
+            tag: allocator.get_tag(slab_index, index).load(Relaxed),
+            address: allocator.locate_extent(class, slab_index, index).addr().get(),
+        })
+    }
+}
+
+impl Drop for Evacuation<'_> {
+    fn drop(&mut self) {
+        // SAFETY: `Arena::start_evacuation` has added this reference.
+        unsafe { self.allocator.drop_reference(self.slab_index, SlabState::EVACUATION_FLAG) };
+    }
+}
+
+impl Arena {
+    /// Returns `None` unless the slab belongs to the cache and is not being evacuated.
+    fn start_evacuation(&self, slab_index: usize) -> Option<Evacuation<'_>> {
+        let allocator = &**self.0;
+        let get_class = |state: SlabState| &allocator.sizes.classes[state.get_class_index()];
+        let is_cached = |state| get_class(state).is_cached;
+        let state = allocator.add_reference(slab_index, SlabState::EVACUATION_FLAG, is_cached)?;
+        Some(Evacuation { allocator, class: get_class(state), slab_index })
+    }
+
+    /// Returns the index, state and class of each slab in use.
+    fn iter_used_slabs(&self) -> impl DoubleEndedIterator<Item = (usize, SlabState, &SizeClass)> {
+        (0..self.0.pool.get_end_index()).filter_map(|slab_index| {
+            let state = self.0.get_state(slab_index);
+            Some((slab_index, state, self.0.get_class(state)?))
+        })
+    }
+
+    /// Returns the slabs of the cache that are above the limit, and then the emptiest ones whose extents
+    /// fit in the other slabs of their class.
+    pub fn plan_evacuations(&self) -> Vec<Evacuation<'_>> {
+        let (classes, limit_index) = (&self.0.sizes.classes, self.0.pool.get_limit_index());
+        let (mut slab_indexes, mut partial_slabs) = (Vec::new(), vec![Vec::new(); classes.len()]);
+        let mut slab_counts = vec![0; classes.len()];
+        for (slab_index, state, class) in self.iter_used_slabs().filter(|it| it.2.is_cached) {
+            let free_count = class.extent_count.saturating_sub(state.get_reference_count());
+            slab_counts[state.get_class_index()] += 1;
+            if slab_index >= limit_index {
+                slab_indexes.push(slab_index);
+            } else if free_count > 0 {
+                partial_slabs[state.get_class_index()].push((free_count, slab_index));
+            }
+        }
+        for ((class, mut slabs), slab_count) in classes.iter().zip(partial_slabs).zip(slab_counts) {
+            let free_count: usize = slabs.iter().map(|(free_count, _)| free_count).sum();
+            // The next insertions fill a few free extents, so moving others there would be futile.
+            let excess_count = (free_count / class.extent_count).saturating_sub(slab_count / 256);
+            slabs.sort_unstable();
+            slab_indexes.extend(slabs.iter().rev().take(excess_count).map(|&(_, index)| index));
+        }
+        slab_indexes.into_iter().filter_map(|index| self.start_evacuation(index)).collect()
+    }
+
+    /// Evicts the extents of one slab of the cache. Returns `false` if there is none to try.
+    pub(crate) fn evict_slab(&self) -> bool {
+        let Some(evictor) = self.0.evictor.get().and_then(|it| it.upgrade()) else { return false };
+        let end_index = self.0.pool.get_limit_index().min(self.0.pool.get_end_index());
+        let start_index = self.0.next_victim_index.load(Relaxed).min(end_index);
+        let candidates = (start_index..end_index).chain(0..start_index).filter_map(|slab_index| {
+            let state = self.0.get_state(slab_index);
+            let class = self.0.get_class(state).filter(|class| class.is_cached)?;
+            self.0.next_victim_index.store(slab_index + 1, Relaxed);
+            Some((state.get_reference_count().min(class.extent_count), slab_index))
+        });
+        let Some((_, slab_index)) = candidates.take(VICTIM_SAMPLE_LENGTH).min() else {
+            return false;
+        };
+        if let Some(evacuation) = self.start_evacuation(slab_index) {
+            evacuation.iter_extents().for_each(|extent| evictor.evict_extent(extent));
+        }
+        true
+    }
+
+    /// Names the cache from which buffers take slabs. Only the first call has an effect.
+    pub fn set_evictor(&self, evictor: Weak<dyn ExtentEvictor>) {
+        _ = self.0.evictor.set(evictor);
+    }
+
+    /// Sets the resident size that the arena has once [`Self::plan_evacuations`] has been carried out
+    /// and [`Self::release_excess_slabs`] has been called. Only buffers can exceed it.
+    pub fn set_limit_bytes(&self, limit_bytes: u64) {
+        let mut limit_index = limit_bytes as usize / SLAB_BYTES;
+        // A buffer cannot be moved, so each slab of buffers above the limit lowers the limit.
+        for (slab_index, ..) in self.iter_used_slabs().rev().filter(|it| !it.2.is_cached) {
+            if slab_index < limit_index {
+                break;
+            }
+            limit_index = limit_index.saturating_sub(1);
+        }
+        self.0.pool.set_limit_index(limit_index);
+    }
+
+    /// Returns the free slabs above the limit to the kernel.
+    pub fn release_excess_slabs(&self) {
+        self.0.pool.release_excess_slabs();
+    }
+
+    /// Returns the size of the slabs that hold buffers.
+    pub fn get_buffer_bytes(&self) -> u64 {
+        (self.iter_used_slabs().filter(|it| !it.2.is_cached).count() * SLAB_BYTES) as u64
+    }
+}
