@@ -291,6 +291,7 @@ impl CommitSender {
                 is_pipelined,
                 part_count: 0,
                 commit,
+                accepts_receipt: false,
             });
             let send_time = Instant::now();
             let response = connection.send(&request, send_time + MAX_TIMEOUT);

@@ -444,6 +444,7 @@ impl Database {
             is_pipelined: false,
             part_count: 0,
             commit,
+            accepts_receipt: false,
         });
         let result = self.send_request(&request).await;
         let Request::Commit(CommitRequest { commit, .. }) = request else { unreachable!() };

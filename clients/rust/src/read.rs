@@ -120,6 +120,7 @@ impl Database {
             timeout_ms: 0,
             pages: PageNumbers::from_slice(pages),
             deadline_ms: None,
+            target: pagestore_types::ReadTarget::Owner,
         };
         let mut retry = Retry::new(timeout, request_timeout);
         (retry.uses_budget, retry.is_read) = (self.uses_retry_budget, true);

@@ -70,6 +70,8 @@ pub struct DatabaseDetails {
     pub max_size_bytes: Option<u64>,
     pub max_reads_per_s: Option<u64>,
     pub max_ingest_bytes_per_s: Option<u64>,
+    #[serde(default)]
+    pub follower_count: u64,
     pub writer_epoch: u64,
     /// In a branch: the id of the database from which it was made.
     #[schema(value_type = Option<String>)]
@@ -123,6 +125,7 @@ impl DatabaseDetails {
             max_size_bytes: status.limits.max_size_bytes,
             max_reads_per_s: status.limits.max_reads_per_s,
             max_ingest_bytes_per_s: status.limits.max_ingest_bytes_per_s,
+            follower_count: status.limits.get_follower_count(),
             writer_epoch: status.writer_epoch.0,
             parent_id: status.branch_point.map(|point| point.parent_id),
             branch_lsn: status.branch_point.map(|point| point.lsn.0),
@@ -206,19 +209,22 @@ pub struct Defaults {
     pub max_size_bytes: Option<u64>,
     pub max_reads_per_s: Option<u64>,
     pub max_ingest_bytes_per_s: Option<u64>,
+    #[serde(default)]
+    pub follower_count: u64,
 }
 
 impl From<ClusterInfo> for Defaults {
     fn from(cluster: ClusterInfo) -> Self {
         let DatabaseDefaults { retention_s, limits } = cluster.defaults;
         let retention_version = cluster.default_retention_version;
-        let DatabaseLimits { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s } = limits;
+        let DatabaseLimits { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s, .. } = limits;
         Self {
             retention_s,
             retention_version,
             max_size_bytes,
             max_reads_per_s,
             max_ingest_bytes_per_s,
+            follower_count: limits.get_follower_count(),
         }
     }
 }

@@ -75,6 +75,9 @@ define_statistics! {
         corrupt_objects: "Reads that found a corrupt or missing layer object.",
         background_errors: "Failed flushes and maintenance jobs.",
         attaches: "Completed attaches.",
+        promotions: "Attaches that took over the caches of a follower.",
+        feed_sent_bytes: "Bytes of commits sent to followers.",
+        feed_dropped_commits: "Commits not sent to a follower, because of their size or its backlog.",
         evicted_attachments: "Databases released to free the memory of their attachments.",
         attachment_checks: "Periodic checks of an attachment for due maintenance.",
         shutdowns: "Completed shutdowns of an attachment.",
@@ -82,6 +85,8 @@ define_statistics! {
     }
     gauges {
         attachment_count: "Attached databases.",
+        follower_count: "Databases of other servers that have a follower here.",
+        follower_bytes: "Memory occupied by those followers, apart from their cached blocks.",
         layer_count: "Layer files of the attached databases, counted once per second.",
         unflushed_bytes: "Memory occupied by commits that are not flushed.",
         cache_bytes: "Memory occupied by cached blocks, pages and files.",

@@ -106,6 +106,26 @@ impl MemoryContent {
         &self.batches[self.batches.partition_point(|(batch_lsn, _)| *batch_lsn <= lsn)..]
     }
 
+    /// Returns the commits above `lsn` with their times, until they have `max_bytes`.
+    pub fn list_commits(&self, lsn: Lsn, max_bytes: u64) -> Vec<(Commit, Timestamp)> {
+        let table = &self.table.commits;
+        let start = table.partition_point(|commit| commit.lsn <= lsn).saturating_sub(1);
+        let (mut commits, mut byte_count) = (Vec::new(), 0);
+        for [previous, info] in table[start..].array_windows() {
+            let batches = self.list_batches_after(previous.lsn).iter();
+            let batches = batches.take_while(|(lsn, _)| *lsn == info.lsn);
+            let batches = batches.map(|(_, batch)| RecordBatch(batch.clone())).collect();
+            let &CommitInfo { lsn, time, page_count } = info;
+            let commit = Commit { previous_lsn: previous.lsn, lsn, page_count, batches };
+            byte_count += MemoryLayer::estimate_bytes(&commit, 0);
+            commits.push((commit, time));
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        commits
+    }
+
     /// Returns the page of each record above `lsn`.
     pub(crate) fn iter_pages_changed_after(&self, lsn: Lsn) -> impl Iterator<Item = u64> {
         self.list_batches_after(lsn).iter().flat_map(|(_, batch)| {

@@ -36,3 +36,5 @@ pub use store::{
 
 /// The longest time for which the source of a move serves reads after it has begun to release.
 pub const MAX_READ_PERIOD: std::time::Duration = std::time::Duration::from_secs(3);
+/// The longest time for which a follower serves reads after the last grant of its owner.
+pub const FOLLOWER_LEASE_DURATION: std::time::Duration = std::time::Duration::from_secs(3);

@@ -74,6 +74,9 @@ pub struct Manifest {
     pub version_holds: Vec<VersionHold>,
     /// Whether an earlier generation may have left objects that no manifest lists.
     pub may_have_orphans: bool,
+    /// Whether a follower of an ended attachment may have had a lease when the ownership last changed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_have_followers: bool,
     /// Immutable objects that list the older layers.
     pub layer_lists: Vec<ObjectName>,
     /// The layers that no object of `layer_lists` lists.
@@ -141,6 +144,7 @@ impl Manifest {
             writer_epochs: Vec::new(),
             version_holds: Vec::new(),
             may_have_orphans: false,
+            may_have_followers: false,
             layer_lists: Vec::new(),
             layers: Vec::new(),
             branch_point: None,

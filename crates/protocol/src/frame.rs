@@ -25,6 +25,7 @@ pub(crate) mod kind {
     pub const SERVER_CONTROL: u32 = 8;
     pub const CONTROLLER_CONTROL: u32 = 9;
     pub const STREAM_PART: u32 = 10;
+    pub const READ_REPLICA_PAGES: u32 = 11;
 
     pub const ERROR: u32 = 128;
     pub const WELCOME: u32 = 129;
@@ -33,6 +34,7 @@ pub(crate) mod kind {
     pub const WRITER_OPENED: u32 = 132;
     pub const COMMITTED: u32 = 133;
     pub const JSON: u32 = 134;
+    pub const RECEIPT: u32 = 135;
 }
 
 /// Matches a response to its request. The client chooses it.

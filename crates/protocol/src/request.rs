@@ -5,7 +5,8 @@ use std::slice;
 use bytes::Bytes;
 use pagestore_types::ErrorCode;
 use pagestore_types::{
-    ApiError, Commit, DatabaseId, Lsn, RecordBatch, StreamId, WriterEpoch, WriterToken,
+    ApiError, Commit, DatabaseId, Lsn, ReadTarget, Receipt, RecordBatch, StreamId, WriterEpoch,
+    WriterToken,
 };
 use smallvec::SmallVec;
 
@@ -24,6 +25,7 @@ const MAX_TENANT_MESSAGE_BYTES: usize = 16 << 10;
 
 const ABSENT_LSN: u64 = u64::MAX;
 const PIPELINED_FLAG: u32 = 1;
+const RECEIPT_FLAG: u32 = 2;
 /// Smaller record batches are copied, so that they do not keep a receive buffer allocated. A page
 /// server receives a larger frame into a buffer of its own.
 const MIN_SHARED_BATCH_BYTES: usize = 64 << 10;
@@ -42,7 +44,7 @@ pub enum Request {
     /// Leading records of the `Commit` that follows with the same request id. It has no response.
     /// The frames of one commit are contiguous on their connection.
     CommitPart { database_id: DatabaseId, batch: RecordBatch },
-    /// Answered with `Committed`.
+    /// Answered with `Committed` or `Receipt`.
     Commit(CommitRequest),
     /// Records of a streamed commit. Answered with the JSON of a `StreamState`.
     StreamPart { database_id: DatabaseId, stream_id: StreamId, part_index: u64, batch: RecordBatch },
@@ -69,6 +71,8 @@ pub struct ReadRequest {
     /// How long the caller still waited for the response when the frame was encoded. A
     /// [`Connection`](crate::Connection) replaces it with the time until the request's deadline.
     pub deadline_ms: Option<u32>,
+    /// Selects the kind of the frame.
+    pub target: ReadTarget,
 }
 
 /// What a request may have to wait for. Each class has its own part of a connection's credit
@@ -95,6 +99,8 @@ pub struct CommitRequest {
     pub epoch: WriterEpoch,
     /// Whether the commit before this one was unacknowledged when this one was sent.
     pub is_pipelined: bool,
+    /// Whether the acknowledgement may be a `Receipt`. Only a server that lists followers accepts it.
+    pub accepts_receipt: bool,
     /// The number of `CommitPart` frames that precede this frame. Encoding ignores it.
     pub part_count: u32,
     /// Encoding sends all batches but the last as `CommitPart` frames. Decoding yields only the
@@ -189,7 +195,13 @@ impl Request {
         let mut fields = FieldReader(&frame.payload);
         let request = match frame.kind {
             kind::PING => Self::Ping,
-            kind::READ_PAGES => Self::ReadPages(decode_read(&mut fields)?),
+            kind::READ_PAGES => Self::ReadPages(decode_read(&mut fields, ReadTarget::Owner)?),
+            kind::READ_REPLICA_PAGES => {
+                let (lsn, tag) =
+                    (Lsn(fields.read_u64("receipt_lsn")?), fields.read_u64("receipt_tag")?);
+                let target = ReadTarget::AnyReplica(Receipt { lsn, tag });
+                Self::ReadPages(decode_read(&mut fields, target)?)
+            }
             kind::OPEN_WRITER => Self::OpenWriter {
                 database_id: read_database_id(&mut fields)?,
                 token: WriterToken(fields.read_u128("token")?),
@@ -237,7 +249,7 @@ fn read_batch(fields: &mut FieldReader<'_>, payload: &Bytes) -> RecordBatch {
 }
 
 #[inline]
-fn decode_read(fields: &mut FieldReader<'_>) -> Result<ReadRequest, ApiError> {
+fn decode_read(fields: &mut FieldReader<'_>, target: ReadTarget) -> Result<ReadRequest, ApiError> {
     let database_id = read_database_id(fields)?;
     let lsn = Lsn(fields.read_u64("lsn")?);
     let not_modified_since = fields.read_u64("not_modified_since")?;
@@ -257,7 +269,7 @@ fn decode_read(fields: &mut FieldReader<'_>) -> Result<ReadRequest, ApiError> {
         pages.push(fields.read_u64("pages")?);
     }
     let deadline_ms = (!fields.0.is_empty()).then(|| fields.read_u32("deadline_ms")).transpose()?;
-    Ok(ReadRequest { database_id, lsn, not_modified_since, timeout_ms, pages, deadline_ms })
+    Ok(ReadRequest { database_id, lsn, not_modified_since, timeout_ms, pages, deadline_ms, target })
 }
 
 fn decode_commit(fields: &mut FieldReader<'_>, payload: &Bytes) -> Result<CommitRequest, ApiError> {
@@ -268,13 +280,14 @@ fn decode_commit(fields: &mut FieldReader<'_>, payload: &Bytes) -> Result<Commit
     let page_count = fields.read_u64("page_count")?;
     let part_count = fields.read_u32("part_count")?;
     let flags = fields.read_u32("flags")?;
-    if flags & !PIPELINED_FLAG != 0 {
+    if flags & !(PIPELINED_FLAG | RECEIPT_FLAG) != 0 {
         return Err(ApiError::invalid_argument(format!("flags {flags:#x} has an unknown bit")));
     }
     let batch = read_batch(fields, payload);
     let batches = if batch.0.is_empty() { Vec::new() } else { vec![batch] };
     let commit = Commit { previous_lsn, lsn, page_count, batches };
-    Ok(CommitRequest { database_id, epoch, is_pipelined: flags != 0, part_count, commit })
+    let (is_pipelined, accepts_receipt) = (flags & PIPELINED_FLAG != 0, flags & RECEIPT_FLAG != 0);
+    Ok(CommitRequest { database_id, epoch, is_pipelined, accepts_receipt, part_count, commit })
 }
 
 impl FrameWriter {
@@ -321,7 +334,14 @@ impl FrameWriter {
         let deadline_ms = deadline_ms.map(u32::to_le_bytes);
         let pages: SmallVec<[[u8; 8]; 2]> =
             read.pages.iter().map(|page| page.to_le_bytes()).collect();
+        let (kind, receipt) = match read.target {
+            ReadTarget::Owner => (kind::READ_PAGES, None),
+            ReadTarget::AnyReplica(Receipt { lsn, tag }) => {
+                (kind::READ_REPLICA_PAGES, Some([lsn.0, tag].map(u64::to_le_bytes)))
+            }
+        };
         let fields: &[&[u8]] = &[
+            receipt.as_slice().as_flattened().as_flattened(),
             &read.database_id.0.to_le_bytes(),
             &read.lsn.0.to_le_bytes(),
             &read.not_modified_since.map_or(ABSENT_LSN, |lsn| lsn.0).to_le_bytes(),
@@ -330,7 +350,7 @@ impl FrameWriter {
             pages.as_flattened(),
             deadline_ms.as_slice().as_flattened(),
         ];
-        self.push_frame(kind::READ_PAGES, request_id, fields, &[]);
+        self.push_frame(kind, request_id, fields, &[]);
     }
 
     fn push_commit_part(&mut self, request_id: RequestId, id: DatabaseId, batch: &RecordBatch) {
@@ -339,7 +359,10 @@ impl FrameWriter {
     }
 
     fn push_commit(&mut self, request_id: RequestId, request: &CommitRequest) {
-        let CommitRequest { database_id, epoch, is_pipelined, commit, .. } = request;
+        let CommitRequest { database_id, epoch, is_pipelined, accepts_receipt, commit, .. } =
+            request;
+        let flags =
+            u32::from(*is_pipelined) * PIPELINED_FLAG + u32::from(*accepts_receipt) * RECEIPT_FLAG;
         let (last_batch, parts) = match commit.batches.split_last() {
             Some((last_batch, parts)) => (slice::from_ref(&last_batch.0), parts),
             None => (&[][..], &[][..]),
@@ -354,7 +377,7 @@ impl FrameWriter {
             &commit.lsn.0.to_le_bytes(),
             &commit.page_count.to_le_bytes(),
             &(parts.len() as u32).to_le_bytes(),
-            &(if *is_pipelined { PIPELINED_FLAG } else { 0 }).to_le_bytes(),
+            &flags.to_le_bytes(),
         ];
         self.push_frame(kind::COMMIT, request_id, fields, last_batch);
     }

@@ -3,7 +3,7 @@
 use std::slice;
 
 use bytes::Bytes;
-use pagestore_types::{ApiError, Lsn, PageSize, WriterEpoch};
+use pagestore_types::{ApiError, Lsn, PageSize, Receipt, WriterEpoch};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -20,6 +20,8 @@ pub enum Response {
     Committed {
         durable_lsn: Lsn,
     },
+    /// Like `Committed`, with a proof for followers.
+    Receipt(Receipt),
     /// The result of `GetStatus` or of a control message.
     Json(Bytes),
 }
@@ -85,6 +87,10 @@ impl Response {
             kind::COMMITTED => {
                 Ok(Self::Committed { durable_lsn: Lsn(fields.read_u64("durable_lsn")?) })
             }
+            kind::RECEIPT => Ok(Self::Receipt(Receipt {
+                lsn: Lsn(fields.read_u64("durable_lsn")?),
+                tag: fields.read_u64("tag")?,
+            })),
             kind::JSON => Ok(Self::Json(fields.read_remainder(&frame.payload))),
             kind => {
                 return Err(ApiError::invalid_argument(format!(
@@ -134,6 +140,10 @@ impl FrameWriter {
             }
             Response::Committed { durable_lsn } => {
                 self.push_frame(kind::COMMITTED, request_id, &[&durable_lsn.0.to_le_bytes()], &[]);
+            }
+            Response::Receipt(Receipt { lsn, tag }) => {
+                let fields: &[&[u8]] = &[&lsn.0.to_le_bytes(), &tag.to_le_bytes()];
+                self.push_frame(kind::RECEIPT, request_id, fields, &[]);
             }
             Response::Json(json) => {
                 self.push_frame(kind::JSON, request_id, &[], slice::from_ref(json));

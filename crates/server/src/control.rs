@@ -190,6 +190,7 @@ async fn execute_request(
         }
         ServerRequest::UpdateLimits { update } => {
             update.validate_values()?;
+            update.validate_format_level(engine.get_format_level())?;
             let attachment = &get_attachment().await?;
             let change = |fence: Fence| async move {
                 let result = attachment.settings.change_settings(move |settings| {
@@ -223,6 +224,7 @@ async fn execute_request(
             result?;
             attachment.revocations.finish_revocation(token_generation).await?;
             server.reservations.end_revoked_reservation(database_id, token_generation);
+            attachment.feed.wait_for_followers().await;
             attachment.wait_for_earlier_read_periods().await;
             encode_result(Ok(()))
         }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_platform::Environment;
 use pagestore_protocol::{Permission, Principal};
-use pagestore_storage::{Attachment, TokenPermit};
+use pagestore_storage::{Attachment, Replica, TokenPermit};
 use pagestore_types::ApiError;
 
 /// Every request passes this check where it obtains its attachment.
@@ -27,15 +27,16 @@ pub(crate) fn limit_to_token_lifetime(
     duration.min(Duration::from_micros(remaining_us))
 }
 
-/// Fails if the token of `principal` has expired, or if `attachment` has revoked it.
+/// Fails if the token of `principal` has expired, or if `replica` has revoked it or lost its lease.
 #[inline]
 pub(crate) fn check_token(
     principal: &Principal,
     environment: &Environment,
-    attachment: &Attachment,
+    replica: &Replica,
 ) -> Result<(), ApiError> {
     principal.authorize(Permission::Authenticated, environment)?;
-    check_revocation(principal, attachment)
+    replica.check_lease()?;
+    principal.check_revocation(|| replica.get_token_generation())
 }
 
 /// Like [`check_token`], for a request that changes the database. A revocation waits for the permit.

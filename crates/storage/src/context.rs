@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use pagestore_layer_store::LayerStore;
 
-use crate::{services::AttachmentServices, tasks::TaskSupervisor, view::DatabaseView};
+use crate::{
+    feed::FollowerFeed, services::AttachmentServices, tasks::TaskSupervisor, view::DatabaseView,
+};
 
 pub(crate) struct DatabaseContext {
     pub store: Arc<LayerStore>,
     pub view: Arc<DatabaseView>,
+    pub feed: Arc<FollowerFeed>,
     pub tasks: Arc<TaskSupervisor>,
     pub services: Arc<AttachmentServices>,
 }

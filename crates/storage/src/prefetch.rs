@@ -4,10 +4,10 @@
 //! the next attachment of the database adopts, and into the block cache, whose keys do not depend
 //! on the attachment.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use pagestore_layer_store::{FileMap, FileServices, Layer, LayerStore, Priority};
+use pagestore_layer_store::{FileServices, Layer, LayerStore, Priority};
 use pagestore_manifest::{
     LayerCatalog, LayerDescriptor, LayerId, ManifestError, Ownership, read_manifest,
 };
@@ -15,14 +15,10 @@ use pagestore_types::{DatabaseId, Lsn};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::timeout};
 
-use crate::{Attachment, Result};
+use crate::{Attachment, Result, attachment::followers::select_recent_layers};
 
 /// More would lengthen the move and load both disks, for layers that are read less and less.
 const MAX_HOT_SET_BYTES: u64 = 384 << 20;
-/// The limit for layers that only reads at past LSNs need. A busy database has gigabytes of them.
-const MAX_HOT_HISTORY_BYTES: u64 = 16 << 20;
-/// A layer that was read within this time is part of the hot set.
-const HOT_PERIOD_S: u32 = 600;
 const MAX_HOT_LAYER_COUNT: usize = 1024;
 /// Small layers are downloaded this many at a time.
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -78,43 +74,10 @@ impl Attachment {
             self.flusher.flush().await?;
         }
         let map = self.view.load_map()?;
-        let min_access_s = self.store.get_clock_s().saturating_sub(HOT_PERIOD_S);
-        let (mut current_layers, mut history_layers): (Vec<_>, _) = map
-            .iter_files()
-            .filter(|layer| layer.is_cached())
-            .partition(|layer| !is_below_image(&map, layer));
-        // A read that finds its page in the cache accesses no layer.
-        let is_being_read = self.store.get_page_reads_per_s() > 0.0;
-        current_layers.retain(|layer| is_being_read || layer.get_last_access_s() >= min_access_s);
-        history_layers.retain(|layer| layer.get_last_access_s() >= min_access_s);
-        let layers = select_recent_layers(current_layers, MAX_HOT_SET_BYTES)
-            .chain(select_recent_layers(history_layers, MAX_HOT_HISTORY_BYTES));
-        let layers = layers.take(MAX_HOT_LAYER_COUNT).collect();
+        let mut layers = self.list_hot_layers(&map, MAX_HOT_SET_BYTES);
+        layers.truncate(MAX_HOT_LAYER_COUNT);
         Ok(HotSet { layers, flushed_lsn: Some(map.flushed.lsn), remaining_time: None })
     }
-}
-
-/// Returns whether reads at the latest LSN skip `layer`, at both ends of its page range.
-fn is_below_image(map: &FileMap, layer: &Layer) -> bool {
-    [layer.descriptor.first_page, layer.descriptor.last_stored_page].into_iter().all(|page| {
-        let visible_layers = map.list_visible_files(&(page..=page), Lsn::MAX);
-        visible_layers.iter().all(|visible| visible.get_id() != layer.get_id())
-    })
-}
-
-/// Yields the most recently used of `layers`, up to `max_bytes`.
-fn select_recent_layers(
-    mut layers: Vec<&Arc<Layer>>,
-    max_bytes: u64,
-) -> impl Iterator<Item = LayerId> {
-    layers
-        .sort_by_cached_key(|layer| Reverse((layer.get_last_access_s(), layer.descriptor.end_lsn)));
-    let mut byte_count = 0;
-    let layers = layers.into_iter().take_while(move |layer| {
-        byte_count += layer.descriptor.byte_count;
-        byte_count <= max_bytes
-    });
-    layers.map(|layer| layer.get_id())
 }
 
 /// It ends early once `cancellation` changes, and drops that after its last operation.

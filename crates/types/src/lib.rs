@@ -6,6 +6,7 @@ mod commit_stream;
 mod ensemble;
 pub mod envelope;
 mod error;
+mod followers;
 mod identifiers;
 mod names;
 mod record;
@@ -21,6 +22,10 @@ pub use commit_digest::{CommitDigest, CommitHasher};
 pub use commit_stream::{CommitHeader, MAX_STREAM_PART_BYTES, StreamState};
 pub use ensemble::{ENSEMBLE_SIZE, Ensemble, EnsembleMembers, LogMember, QUORUM_SIZE};
 pub use error::{ApiError, ErrorCode, ServerAddress};
+pub use followers::{
+    DEFAULT_FOLLOWER_COUNT, FollowerCandidate, FollowerInfo, FollowerList, FollowerState,
+    MAX_FOLLOWER_COUNT, ReadTarget, Receipt, select_followers,
+};
 pub use identifiers::{
     ClusterId, DatabaseId, DiskId, Incarnation, LogId, ProcessId, StreamId, WriterToken,
 };
@@ -30,8 +35,8 @@ pub use retention::RetentionCondition;
 pub use scalars::{Generation, Lsn, PageSize, Timestamp, WriterEpoch};
 pub use secret::Secret;
 pub use settings::{
-    DatabaseDefaults, DatabaseLimits, DatabaseSettings, DatabaseUsage, LimitsUpdate, OwnUsage,
-    UsageCounters, deserialize_present,
+    DatabaseDefaults, DatabaseLimits, DatabaseSettings, DatabaseUsage, LegacyLimits, LimitsUpdate,
+    OwnUsage, UsageCounters, deserialize_present,
 };
 pub use status::{
     BranchPoint, ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::ApiError;
+use crate::{ApiError, DEFAULT_FOLLOWER_COUNT, MAX_FOLLOWER_COUNT, envelope::FormatLevel};
 
 /// What the owner of a database enforces, besides the retention.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,15 +22,34 @@ pub struct DatabaseLimits {
     pub max_reads_per_s: Option<u64>,
     /// The encoded records of commits.
     pub max_ingest_bytes_per_s: Option<u64>,
+    /// How many followers the database has while it has traffic. See [`Self::get_follower_count`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub follower_count: Option<u64>,
+}
+
+/// The positional encoding of [`DatabaseLimits`] in format levels 2 and 3.
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "DatabaseLimits")]
+pub struct LegacyLimits {
+    max_size_bytes: Option<u64>,
+    max_reads_per_s: Option<u64>,
+    max_ingest_bytes_per_s: Option<u64>,
+    #[serde(skip)]
+    follower_count: Option<u64>,
 }
 
 impl DatabaseLimits {
+    pub fn get_follower_count(&self) -> u64 {
+        self.follower_count.unwrap_or(DEFAULT_FOLLOWER_COUNT).min(MAX_FOLLOWER_COUNT)
+    }
+
     #[must_use]
     pub fn with_defaults(self, defaults: Self) -> Self {
         Self {
             max_size_bytes: self.max_size_bytes.or(defaults.max_size_bytes),
             max_reads_per_s: self.max_reads_per_s.or(defaults.max_reads_per_s),
             max_ingest_bytes_per_s: self.max_ingest_bytes_per_s.or(defaults.max_ingest_bytes_per_s),
+            follower_count: self.follower_count.or(defaults.follower_count),
         }
     }
 }
@@ -45,11 +64,18 @@ pub struct LimitsUpdate {
     pub max_reads_per_s: Option<Option<u64>>,
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
     pub max_ingest_bytes_per_s: Option<Option<u64>>,
+    #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
+    pub follower_count: Option<Option<u64>>,
 }
 
 impl LimitsUpdate {
     /// Refuses a limit of 0, which some would expect to mean no limit and others no access.
     pub fn validate_values(&self) -> Result<(), ApiError> {
+        if let Some(count) = self.follower_count.flatten().filter(|it| *it > MAX_FOLLOWER_COUNT) {
+            return Err(ApiError::invalid_argument(format!(
+                "follower_count {count} must be from 0 to {MAX_FOLLOWER_COUNT}"
+            )));
+        }
         let values = [
             ("max_size_bytes", self.max_size_bytes),
             ("max_reads_per_s", self.max_reads_per_s),
@@ -63,7 +89,18 @@ impl LimitsUpdate {
         }
     }
 
+    /// Refuses what the formats of `level` cannot store.
+    pub fn validate_format_level(&self, level: FormatLevel) -> Result<(), ApiError> {
+        if self.follower_count.flatten().is_some() && !level.is_finalized() {
+            return Err(ApiError::invalid_argument(
+                "follower_count needs a finalized cluster; run `pagestore cluster finalize` first",
+            ));
+        }
+        Ok(())
+    }
+
     pub fn apply_to(&self, limits: &mut DatabaseLimits) {
+        limits.follower_count = self.follower_count.unwrap_or(limits.follower_count);
         limits.max_size_bytes = self.max_size_bytes.unwrap_or(limits.max_size_bytes);
         limits.max_reads_per_s = self.max_reads_per_s.unwrap_or(limits.max_reads_per_s);
         limits.max_ingest_bytes_per_s =

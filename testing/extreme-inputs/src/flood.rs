@@ -71,6 +71,7 @@ impl RequestKind {
                 timeout_ms: u32::MAX,
                 pages: (0..page_count as u64).map(|page| page % status.page_count.max(1)).collect(),
                 deadline_ms: None,
+                target: Default::default(),
             })
         };
         let mut output = FrameWriter::new();

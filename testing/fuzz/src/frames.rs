@@ -58,6 +58,7 @@ pub(crate) fn encode_requests() -> Bytes {
             is_pipelined: true,
             part_count: 0,
             commit,
+            accepts_receipt: false,
         }),
         Request::ReadPages(ReadRequest {
             database_id,
@@ -66,6 +67,7 @@ pub(crate) fn encode_requests() -> Bytes {
             timeout_ms: 5,
             deadline_ms: None,
             pages,
+            target: pagestore_types::ReadTarget::Owner,
         }),
         Request::GetStatus { database_id },
         Request::Server { database_id, request: Box::new(ServerRequest::FindVersion { query }) },

@@ -22,6 +22,9 @@ pub struct LimitArguments {
     /// The limit for the records that are committed per second, such as 5MB. `none` clears it
     #[arg(long, value_name = "SIZE", value_parser = parse_size_limit)]
     max_ingest_bytes_per_s: Option<Limit>,
+    /// How many other servers can answer reads while there is traffic, from 0 to 4. `none` selects the default
+    #[arg(long, value_name = "COUNT", value_parser = parse_count_limit)]
+    follower_count: Option<Limit>,
 }
 
 #[derive(Clone, Copy)]
@@ -41,6 +44,7 @@ impl LimitArguments {
             max_size_bytes: self.max_size.map(|limit| limit.0),
             max_reads_per_s: self.max_reads_per_s.map(|limit| limit.0),
             max_ingest_bytes_per_s: self.max_ingest_bytes_per_s.map(|limit| limit.0),
+            follower_count: self.follower_count.map(|count| count.0),
         }
     }
 }

@@ -196,6 +196,7 @@ impl Scenario {
                 is_pipelined: false,
                 part_count: 0,
                 commit: specify_commit(lsn.0 + 1).to_commit(PAGE_SIZE),
+                accepts_receipt: false,
             }),
             FLUSH => create_control(ServerRequest::Flush),
             COMPACTION => create_control(ServerRequest::Compact),
@@ -276,6 +277,7 @@ fn create_read(database: &Database, lsn: Lsn, page_count: usize) -> Request {
         timeout_ms: HANG_TIMEOUT.as_millis() as u32,
         deadline_ms: None,
         pages: vec![0; page_count].into(),
+        target: pagestore_types::ReadTarget::Owner,
     })
 }
 

@@ -29,6 +29,7 @@ async fn resumed_former_owner_serves_no_read_of_a_deleted_database() {
         timeout_ms: 60_000,
         deadline_ms: None,
         pages: [0].into_iter().collect(),
+        target: pagestore_types::ReadTarget::Owner,
     });
     let read_page = || connection.send(&request, Instant::now() + HANG_TIMEOUT);
     read_page().await.unwrap();

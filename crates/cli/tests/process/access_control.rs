@@ -161,6 +161,7 @@ fn list_server_messages(database_id: DatabaseId, epoch: WriterEpoch) -> Vec<(Pri
         timeout_ms: 1000,
         deadline_ms: None,
         pages: vec![0].into(),
+        target: pagestore_types::ReadTarget::Owner,
     };
     // With two batches, a `CommitPart` frame precedes the `Commit` frame.
     let create_commit = |batch_count| {
@@ -176,6 +177,7 @@ fn list_server_messages(database_id: DatabaseId, epoch: WriterEpoch) -> Vec<(Pri
             is_pipelined: false,
             part_count: 0,
             commit,
+            accepts_receipt: false,
         })
     };
     let mut messages = vec![

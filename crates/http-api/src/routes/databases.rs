@@ -201,6 +201,10 @@ pub(super) struct UpdateRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
     max_ingest_bytes_per_s: Option<Option<u64>>,
+    /// Other servers that can answer reads while there is traffic, from 0 to 4. Null selects the default.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    follower_count: Option<Option<u64>>,
 }
 
 /// An HTTP request can be delayed for any time, so each one that sets a retention has a condition.
@@ -233,6 +237,7 @@ pub(super) async fn update_database(
         max_size_bytes,
         max_reads_per_s,
         max_ingest_bytes_per_s,
+        follower_count,
         name,
         request_id,
         retention_s,
@@ -240,7 +245,8 @@ pub(super) async fn update_database(
         is_protected,
         is_pinned,
     } = request;
-    let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
+    let limits =
+        LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s, follower_count };
     limits.validate_values()?;
     let retention_condition = create_retention_condition(retention_s, expected_retention_version)?;
     let request_id = request_id.or(default_request_id);

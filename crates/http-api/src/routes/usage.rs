@@ -68,6 +68,10 @@ pub(super) struct DefaultsRequest {
     #[serde(default, deserialize_with = "deserialize_present")]
     #[schema(value_type = Option<u64>)]
     max_ingest_bytes_per_s: Option<Option<u64>>,
+    /// Other servers that can answer reads while there is traffic, from 0 to 4. Null selects the default.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[schema(value_type = Option<u64>)]
+    follower_count: Option<Option<u64>>,
 }
 
 /// Changes the defaults. A limit applies to every database that has none of its own.
@@ -86,8 +90,10 @@ pub(super) async fn update_defaults(
         max_size_bytes,
         max_reads_per_s,
         max_ingest_bytes_per_s,
+        follower_count,
     } = request;
-    let limits = LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s };
+    let limits =
+        LimitsUpdate { max_size_bytes, max_reads_per_s, max_ingest_bytes_per_s, follower_count };
     let retention_condition = create_retention_condition(retention_s, expected_retention_version)?;
     client.update_defaults(DefaultsUpdate { retention_s, retention_condition, limits }).await?;
     Ok(Json(client.get_cluster().await?.into()))

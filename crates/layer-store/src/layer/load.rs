@@ -36,6 +36,8 @@ const BYTES_PER_MISS: u64 = 2 << 20;
 /// Reads wait for a load until this long after its start. Then they also fetch their single blocks,
 /// which the store serves or refuses by the rules for any other read.
 const MAX_LOAD_WAIT: Duration = Duration::from_millis(500);
+/// A layer that no read has asked for displaces only files that are read less often than this.
+const MIN_STANDBY_VICTIM_AGE_S: f32 = 60.0;
 
 #[derive(Clone)]
 enum LoadProgress {
@@ -106,6 +108,17 @@ impl Layer {
     /// Returns whether a load would bring the layer into a faster cache.
     pub fn needs_load(&self) -> bool {
         self.load_state.is_cold() && (!self.is_local() || self.fits_block_cache())
+    }
+
+    /// Returns whether a load would cache the layer in space that no recent read has needed.
+    pub fn needs_standby_load(&self) -> bool {
+        let (disk_cache, byte_count) = (&self.store.disk_cache, self.descriptor.byte_count);
+        let fits_disk = disk_cache.has_room_for_download(byte_count);
+        match self.needs_load() {
+            true if fits_disk || self.fits_block_cache() => true,
+            true => disk_cache.get_victim_estimate().read_interval_s >= MIN_STANDBY_VICTIM_AGE_S,
+            false => fits_disk && !self.is_cached() && !self.is_damaged.load(Relaxed),
+        }
     }
 
     pub fn fits_block_cache(&self) -> bool {

@@ -297,8 +297,22 @@ impl LayerStore {
         disk.create_directory(&self.directory, guard).await
     }
 
+    /// Merges `spare` into a directory that may have files already.
+    async fn move_files(&self, spare: &SpareDirectory) -> io::Result<()> {
+        self.create_directory(Priority::Handover).await?;
+        for entry in &spare.files {
+            let (disk, guard) = self.enter_disk(Priority::Handover, "rename file")?;
+            disk.rename(&spare.path.join(&entry.name), &self.directory.join(&entry.name), guard)
+                .await?;
+        }
+        self.disk_cache.defer_removal(spare.path.clone(), pagestore_lifecycle::Gate::new());
+        Ok(())
+    }
+
     async fn rename_directory(&self, spare: &SpareDirectory) -> io::Result<()> {
-        self.has_directory.store(true, Ordering::Release);
+        if self.has_directory.swap(true, Ordering::AcqRel) {
+            return timeout(WRITE_TIMEOUT, self.move_files(spare)).await?;
+        }
         let (disk, guard) = self.enter_disk(Priority::Handover, "rename directory")?;
         timeout(WRITE_TIMEOUT, disk.rename(&spare.path, &self.directory, guard)).await?
     }

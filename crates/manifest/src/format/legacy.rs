@@ -63,6 +63,7 @@ struct FieldsV2 {
 #[serde(remote = "DatabaseSettings")]
 struct SettingsV2 {
     token_generation: u64,
+    #[serde(with = "pagestore_types::LegacyLimits")]
     limits: DatabaseLimits,
 }
 
@@ -125,6 +126,7 @@ impl LegacyFormat for Manifest {
             hold_signing_key_ids,
             has_restored_settings,
             max_rewind_lsn: _,
+            may_have_followers: _,
             format_level: _,
         } = self.clone();
         if has_restored_settings && flushed.lsn == Lsn::ZERO {
@@ -227,6 +229,7 @@ fn convert_manifest(
         hold_signing_key_ids: v5.hold_signing_key_ids,
         has_restored_settings,
         max_rewind_lsn: Lsn::ZERO,
+        may_have_followers: false,
         ..Manifest::new(v1.database_id, v1.page_size, v1.retention_s, None)
     }
 }

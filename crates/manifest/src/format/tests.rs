@@ -112,6 +112,7 @@ const LIMITS: DatabaseLimits = DatabaseLimits {
     max_size_bytes: Some(49),
     max_reads_per_s: Some(50),
     max_ingest_bytes_per_s: Some(51),
+    follower_count: None,
 };
 
 fn create_empty_manifest() -> Manifest {

@@ -79,6 +79,7 @@ fn create_commit(byte_count: usize) -> Request {
         is_pipelined: false,
         part_count: 0,
         commit: Commit { previous_lsn: Lsn(0), lsn: Lsn(1), page_count: 1, batches },
+        accepts_receipt: false,
     })
 }
 
@@ -90,6 +91,7 @@ fn create_read(timeout_ms: u32, deadline_ms: Option<u32>) -> Request {
         timeout_ms,
         pages: vec![0].into(),
         deadline_ms,
+        target: pagestore_types::ReadTarget::Owner,
     })
 }
 

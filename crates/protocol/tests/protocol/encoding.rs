@@ -40,6 +40,7 @@ fn generate_request() -> impl Strategy<Value = Request> {
                     timeout_ms,
                     deadline_ms: None,
                     pages,
+                    target: pagestore_types::ReadTarget::Owner,
                 })
             }
         ),
@@ -52,6 +53,7 @@ fn generate_request() -> impl Strategy<Value = Request> {
                     is_pipelined,
                     part_count,
                     commit,
+                    accepts_receipt: false,
                 })
             }
         ),
@@ -201,6 +203,7 @@ fn read_has_the_documented_bytes() {
         timeout_ms: 1000,
         deadline_ms: None,
         pages: vec![7].into(),
+        target: pagestore_types::ReadTarget::Owner,
     });
     let hexadecimal: String =
         encode_request(&request).iter().map(|byte| format!("{byte:02x}")).collect();

@@ -1,20 +1,18 @@
-//! The attachments that one connection has used, so that a request does not touch the engine's
+//! The replicas that one connection has used, so that a request does not touch the engine's
 //! shared registry or a shared reference count.
 
 use std::{collections::hash_map::Entry, sync::Arc};
 
 use pagestore_protocol::Principal;
-use pagestore_storage::{Attachment, StorageEngine};
-use pagestore_types::DatabaseId;
+use pagestore_storage::{Attachment, Replica, StorageEngine};
+use pagestore_types::{DatabaseId, ReadTarget};
 use rustc_hash::FxHashMap;
-
-use crate::token_lifetime::check_revocation;
 
 const MAX_ENTRY_COUNT: usize = 4096;
 
 pub(super) struct AttachmentCache {
     principal: Principal,
-    entries: FxHashMap<DatabaseId, Arc<Attachment>>,
+    entries: FxHashMap<DatabaseId, Replica>,
 }
 
 impl AttachmentCache {
@@ -29,22 +27,35 @@ impl AttachmentCache {
         engine: &StorageEngine,
         database_id: DatabaseId,
     ) -> Option<&Arc<Attachment>> {
+        self.get_replica(engine, database_id, ReadTarget::Owner)?.get_attachment()
+    }
+
+    /// Like [`Self::get_readable`], for a page read, which a follower may answer too.
+    #[inline]
+    pub fn get_replica(
+        &mut self,
+        engine: &StorageEngine,
+        database_id: DatabaseId,
+        target: ReadTarget,
+    ) -> Option<&Replica> {
         if self.entries.len() > MAX_ENTRY_COUNT {
             self.entries.clear();
         }
-        let attachment = match self.entries.entry(database_id) {
-            Entry::Occupied(entry) if entry.get().view.is_readable() => entry.into_mut(),
-            entry => {
-                let attachment =
-                    engine.get_attachment(database_id).filter(|it| it.view.is_readable())?;
-                entry.insert_entry(attachment).into_mut()
-            }
+        let replica = match self.entries.entry(database_id) {
+            Entry::Occupied(entry) if entry.get().serves_reads(target) => entry.into_mut(),
+            entry => entry.insert_entry(engine.get_replica(database_id, target)?).into_mut(),
         };
-        check_revocation(&self.principal, attachment).is_ok().then_some(attachment)
+        self.principal
+            .check_revocation(|| replica.get_token_generation())
+            .is_ok()
+            .then_some(replica)
     }
 
     /// Drops the references that would keep stopped attachments in memory.
     pub fn remove_inactive(&mut self) {
-        self.entries.retain(|_, attachment| attachment.is_active());
+        self.entries.retain(|_, replica| match replica {
+            Replica::Owner(attachment) => attachment.is_active(),
+            Replica::Follower(_) => replica.check_lease().is_ok(),
+        });
     }
 }

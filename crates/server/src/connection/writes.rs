@@ -65,6 +65,7 @@ pub(super) struct WriteHeader {
     database_id: DatabaseId,
     arrival_time: Instant,
     is_pipelined: bool,
+    accepts_receipt: bool,
     record_bytes: usize,
     /// The part of `record_bytes` that no memory reservation covers.
     unreserved_bytes: usize,
@@ -98,7 +99,8 @@ impl Connection {
         let unreserved_bytes = request.commit.get_byte_count();
         let reservations =
             self.assembler.complete_commit(&self.server, request_id, &mut request)?;
-        let CommitRequest { database_id, epoch, is_pipelined, commit, .. } = request;
+        let CommitRequest { database_id, epoch, is_pipelined, accepts_receipt, commit, .. } =
+            request;
         let record_bytes = commit.get_byte_count();
         self.check_credit(record_bytes)?;
         if self.writes.queues.contains_key(&database_id)
@@ -108,6 +110,7 @@ impl Connection {
         }
         let header = WriteHeader {
             is_pipelined,
+            accepts_receipt,
             record_bytes,
             unreserved_bytes,
             ..self.create_write_header(request_id, database_id)
@@ -143,6 +146,7 @@ impl Connection {
             database_id,
             arrival_time: self.turn.start_time,
             is_pipelined: false,
+            accepts_receipt: false,
             record_bytes: 0,
             unreserved_bytes: 0,
         }
@@ -213,10 +217,22 @@ impl Connection {
             WriteEvent::Admitted(header, admission) => self.resume_writes(header, admission),
             WriteEvent::Durable(header, Ok(durable_lsn)) => {
                 self.metrics.commit_latency.record(header.arrival_time.elapsed(), 1);
-                self.finish_write(header, Ok(Response::Committed { durable_lsn }));
+                let response = self.create_acknowledgement(&header, durable_lsn);
+                self.finish_write(header, Ok(response));
             }
             WriteEvent::Durable(header, Err(error)) => self.finish_write(header, Err(error)),
         }
+    }
+
+    fn create_acknowledgement(&mut self, header: &WriteHeader, durable_lsn: Lsn) -> Response {
+        if header.accepts_receipt
+            && let Some(attachment) =
+                self.attachments.get_readable(&self.server.engine, header.database_id)
+            && let Some(receipt) = attachment.feed.create_receipt(durable_lsn)
+        {
+            return Response::Receipt(receipt);
+        }
+        Response::Committed { durable_lsn }
     }
 
     /// Finishes the admission that paused a database, and admits the writes behind it.

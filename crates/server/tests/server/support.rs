@@ -272,7 +272,14 @@ pub fn create_commit_request(database_id: DatabaseId, lsn: u64, page_count: u64)
     }
     let batches = builder.finish();
     let commit = Commit { previous_lsn: Lsn(lsn - 1), lsn: Lsn(lsn), page_count, batches };
-    CommitRequest { database_id, epoch: EPOCH, is_pipelined: false, part_count: 0, commit }
+    CommitRequest {
+        database_id,
+        epoch: EPOCH,
+        is_pipelined: false,
+        part_count: 0,
+        commit,
+        accepts_receipt: false,
+    }
 }
 
 pub fn create_commit(database_id: DatabaseId, lsn: u64, page_count: u64) -> Request {
@@ -301,6 +308,7 @@ pub fn create_read_request(
         timeout_ms: 60_000,
         deadline_ms: None,
         pages,
+        target: pagestore_types::ReadTarget::Owner,
     }
 }
 

@@ -9,6 +9,7 @@
 //! - The view refuses requests before [`Attachment::is_active`] returns `false`.
 
 mod diagnostics;
+pub(crate) mod followers;
 mod idleness;
 mod shutdown;
 
@@ -22,6 +23,7 @@ use tokio::time::sleep_until;
 use self::shutdown::Shutdown;
 use crate::{
     context::DatabaseContext,
+    feed::FollowerFeed,
     history::{
         branch::Branches, page_listing::PageListings, pending_holds::PendingHolds,
         retention::Retention, versions::VersionQueries,
@@ -48,6 +50,7 @@ pub(crate) use shutdown::ShutdownMode;
 /// One generation of a database that this server owns. Callers use its components directly.
 pub struct Attachment {
     pub view: Arc<DatabaseView>,
+    pub feed: Arc<FollowerFeed>,
     pub limits: Arc<LimitEnforcer>,
     pub settings: Arc<Settings>,
     pub revocations: Arc<TokenRevocations>,
@@ -100,7 +103,8 @@ impl Attachment {
             let handle_new_layers =
                 create_callback(attachment, |it| it.maintenance.handle_new_layers());
             let tasks = TaskSupervisor::new(store.clone(), view.clone(), services.clone(), abandon);
-            let context = DatabaseContext { store, view, tasks, services };
+            let feed = FollowerFeed::new(store.clone(), view.clone(), &committed.stored.manifest);
+            let context = DatabaseContext { store, view, feed, tasks, services };
             let manifest = ManifestWriter::new(&context, committed);
             let limits = LimitEnforcer::new(&context, &manifest);
             let settings = Settings::new(&context, &manifest, &limits);
@@ -136,7 +140,7 @@ impl Attachment {
                 &branches,
             );
 
-            let DatabaseContext { store, view, tasks, services } = context;
+            let DatabaseContext { store, view, feed, tasks, services } = context;
             Self {
                 versions,
                 listings,
@@ -147,6 +151,7 @@ impl Attachment {
                 start_time: tokio::time::Instant::now(),
                 services,
                 view,
+                feed,
                 shutdown: OnceLock::new(),
                 store,
                 limits,

@@ -192,6 +192,16 @@ impl Attachment {
         self.tasks.scopes.maintenance.cancel();
         let frozen = self.queue.close_ingest(matches!(mode, ShutdownMode::Release { .. })).await;
         self.tasks.scopes.flush.cancel();
+        match mode {
+            // A recoverable deletion begins with a release that has no successor.
+            ShutdownMode::Delete | ShutdownMode::Release { successor: None, .. } => {
+                self.feed.stop_followers();
+            }
+            ShutdownMode::Release { successor, .. } => {
+                self.feed.release_followers(successor.as_ref())
+            }
+            ShutdownMode::Abandon => self.feed.release_followers(None),
+        }
 
         // After a panic in step 4, the remaining steps must still run.
         let handover = AssertUnwindSafe(self.hand_over(mode, frozen)).catch_unwind();
@@ -240,6 +250,9 @@ impl Attachment {
     ) -> Result<()> {
         let store = &self.store;
         let attachment = self.clone();
+        if matches!(mode, ShutdownMode::Delete | ShutdownMode::Release { successor: None, .. }) {
+            self.feed.wait_for_followers().await;
+        }
         match (mode, frozen) {
             (ShutdownMode::Release { successor, .. }, Some(frozen)) => {
                 let memory = self.acquire_final_flush_memory().await;
@@ -345,6 +358,7 @@ impl Attachment {
             // A failed upload of the final flush has scheduled a sweep, which the successor inherits.
             may_have_orphans |= store.objects.lock().sweeps.has_early_sweep();
             manifest.may_have_orphans |= may_have_orphans;
+            manifest.may_have_followers = self.feed.may_have_followers();
             for layer in &layers {
                 layer.set_listed(true);
                 manifest.layers.push(Arc::new(layer.descriptor.clone()));

@@ -74,6 +74,9 @@ impl StorageEngine {
     fn check_attachment(&self, attachment: &Arc<Attachment>) -> usize {
         self.files.counters.attachment_checks.add(1);
         let (now, had_request) = (Instant::now(), attachment.store.activity.start_check());
+        if had_request {
+            self.follower_planner.record_traffic(attachment, false);
+        }
         attachment.maintenance.check_maintenance();
         attachment.limits.refresh_limits();
         attachment.manifest.check_unsaved_usage(SCAN_INTERVAL);

@@ -206,7 +206,11 @@ impl StorageEngine {
         // An attach or a prefetch stops its own operations when its task is dropped.
         let gate = self.scope.get_gate();
         gate.close();
-        let _ =
-            tokio::join!(biased; releases, timeout(CANCELLATION_TIMEOUT, gate.wait_until_empty()));
+        let _ = tokio::join!(
+            biased;
+            releases,
+            timeout(CANCELLATION_TIMEOUT, gate.wait_until_empty()),
+            self.attachments.followers.shut_down(),
+        );
     }
 }

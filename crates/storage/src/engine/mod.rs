@@ -12,6 +12,7 @@ mod attempt_error;
 mod checks;
 mod detach;
 mod eviction;
+mod followers;
 mod housekeeping;
 mod manifest_check;
 mod moves;
@@ -45,6 +46,7 @@ use tokio::{
 };
 
 use self::{
+    followers::FollowerPlanner,
     housekeeping::run_housekeeping,
     moves::Redirects,
     registry::Registry,
@@ -53,6 +55,7 @@ use self::{
 use crate::{
     Attachment, EngineStatistics, MemoryReservation, Result, StorageConfig,
     attachment::ShutdownMode,
+    follower::registry::FollowerRegistry,
     services::{AttachmentServices, SigningKeyCheck},
 };
 
@@ -155,6 +158,7 @@ pub struct StorageEngine {
     /// The attaches for deferred maintenance that are in progress.
     resumption_count: AtomicU64,
     redirects: Redirects,
+    follower_planner: Arc<FollowerPlanner>,
     /// Set once the process is about to exit.
     restart_warm_up_deadline: OnceLock<Instant>,
     /// Cancelled by [`Self::shut_down`].
@@ -185,10 +189,12 @@ impl StorageEngine {
             &files.config,
             &scheduler,
             log,
+            FollowerRegistry::new(files.clone()),
             is_signing_key_accepted,
         ));
         let engine = Arc::new(Self {
             takeover: Takeover::new(files.clone(), attachments.clone(), recovery, server),
+            follower_planner: Arc::new(FollowerPlanner::new(&files.config)),
             files,
             attachments,
             slots: RwLock::default(),
@@ -388,8 +394,14 @@ impl StorageEngine {
         let engine = self.clone();
         let attach = async move { engine.takeover.attach(database_id, mode, priority).await };
         let attachment = self.run_task(priority, database_id, "takeover", attach).await?;
+        let followers = &self.attachments.followers;
+        let promotion = followers.promote_follower(&attachment.store, &attachment.view).await;
         self.registry.lock().add_attachment(attachment.clone(), memory);
         slot.attachment.store(Some(attachment.clone()));
+        if promotion.map(drop).is_some() {
+            self.files.counters.promotions.add(1);
+            self.follower_planner.record_traffic(&attachment, true);
+        }
         self.redirects.remove_redirect(database_id);
         // Either `shut_down` sees the attachment, or this sees its cancellation.
         if self.scope.is_cancelled() {
@@ -433,7 +445,9 @@ impl StorageEngine {
     /// Gives the cache the memory that all other uses leave, and evicts what exceeds it.
     pub async fn resize_cache(&self) {
         let registry_bytes = self.registry.lock().get_deferred_maintenance_bytes();
-        self.files.resize_block_cache(registry_bytes).await;
+        let follower_bytes = self.attachments.followers.get_memory_bytes()
+            + self.follower_planner.get_link_services().backlog_bytes.load(Ordering::Relaxed);
+        self.files.resize_block_cache(registry_bytes + follower_bytes).await;
     }
 
     /// Returns the memory that the next checkpoint of the commit log will allocate.
@@ -447,7 +461,13 @@ impl StorageEngine {
     }
 
     pub fn get_statistics(&self) -> EngineStatistics {
+        let (followers, links) =
+            (&self.attachments.followers, self.follower_planner.get_link_services());
         EngineStatistics {
+            follower_count: followers.count_followers() as u64,
+            follower_bytes: followers.get_memory_bytes(),
+            feed_sent_bytes: links.sent_bytes.load(Ordering::Relaxed),
+            feed_dropped_commits: links.dropped_commit_count.load(Ordering::Relaxed),
             attachment_count: self.attachments.active_count.load(Ordering::Relaxed),
             layer_count: self.registry.lock().layer_count,
             ..self.files.get_statistics()

@@ -256,6 +256,7 @@ impl Takeover {
         manifest.ownership =
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
+        manifest.may_have_followers |= matches!(previous.ownership, Ownership::Owned { .. });
         let Replay { applier, mut digests, new_layers } =
             self.replay_log(store, previous, map, reader, priority).await?;
         let (view, objects) = (applier.get_view(), listing.await?);

@@ -3,12 +3,9 @@
 //! The limits in force are a copy, which [`LimitEnforcer::refresh_limits`] replaces after either source
 //! has changed. A read of a database without a read limit costs one load of a flag.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
 };
 
 use pagestore_layer_store::LayerStore;
@@ -17,42 +14,18 @@ use pagestore_types::{ApiError, DatabaseLimits};
 use parking_lot::Mutex;
 
 use super::manifest_update::ManifestWriter;
-use crate::{Result, context::DatabaseContext, services::AttachmentServices};
-
-/// A database that was idle may use this much of its rate at once.
-const BURST_DURATION: Duration = Duration::from_secs(1);
-/// A client that is told to wait no longer than this notices a raised limit soon.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
+use crate::{
+    Result,
+    context::DatabaseContext,
+    rate_limit::{RateExcess, check_rate},
+    services::AttachmentServices,
+};
 
 #[derive(Default)]
 struct EnforcedLimits {
     limits: DatabaseLimits,
     reads: TokenBucket,
     ingest: TokenBucket,
-}
-
-/// A rate limit that has been used up.
-pub(crate) struct RateExcess {
-    limit_name: &'static str,
-    limit: u64,
-    pub delay: Duration,
-}
-
-impl From<RateExcess> for ApiError {
-    fn from(RateExcess { limit_name, limit, delay }: RateExcess) -> Self {
-        Self::throttled(format!("the database has reached its limit {limit_name} {limit}"))
-            .with_retry_after_ms(delay.min(MAX_RETRY_DELAY).as_millis() as u32 + 1)
-    }
-}
-
-fn check_rate(
-    bucket: &mut TokenBucket,
-    limit_name: &'static str,
-    limit: Option<u64>,
-) -> Result<(), RateExcess> {
-    let Some(limit) = limit else { return Ok(()) };
-    let delay = bucket.compute_delay(limit as f64, BURST_DURATION);
-    delay.map_or(Ok(()), |delay| Err(RateExcess { limit_name, limit, delay }))
 }
 
 fn change_rate(bucket: &mut TokenBucket, old_limit: Option<u64>, new_limit: Option<u64>) {

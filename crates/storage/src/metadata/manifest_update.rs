@@ -25,8 +25,8 @@ use super::{
     usage::UsageMeter,
 };
 use crate::{
-    Result, context::DatabaseContext, services::AttachmentServices, tasks::TaskSupervisor,
-    view::DatabaseView,
+    Result, context::DatabaseContext, feed::FollowerFeed, services::AttachmentServices,
+    tasks::TaskSupervisor, view::DatabaseView,
 };
 
 const MAX_CONCURRENT_LIST_UPLOADS: usize = 64;
@@ -51,6 +51,7 @@ pub(crate) struct ManifestWriter {
     view: Arc<DatabaseView>,
     tasks: Arc<TaskSupervisor>,
     services: Arc<AttachmentServices>,
+    feed: Arc<FollowerFeed>,
     committed: ArcSwap<CommittedManifest>,
     /// Held from the choice of the next manifest until its layer map is published.
     update_lock: tokio::sync::Mutex<()>,
@@ -65,6 +66,7 @@ impl ManifestWriter {
             view: context.view.clone(),
             tasks: context.tasks.clone(),
             services: context.services.clone(),
+            feed: context.feed.clone(),
             usage: UsageMeter::new(context.view.clone(), committed.stored.manifest.usage),
             committed: ArcSwap::from_pointee(committed),
             update_lock: Default::default(),
@@ -145,10 +147,11 @@ impl ManifestWriter {
         if has_streamed_commit {
             self.store_copy_with_retries(priority, manifest).await?;
         }
-        self.view.apply_manifest(manifest, added, &removed);
+        self.view.apply_manifest(manifest, added.clone(), &removed);
         if has_streamed_commit {
             publish_commit(manifest.flushed);
         }
+        self.feed.push_manifest(manifest, &added, &removed);
         let _ = store.reach_failpoint("manifest.after_publish").await;
         self.services.log.mark_covered(store.database_id, store.generation, get_coverage(manifest));
         let dropped_lists = (current.stored.manifest.layer_lists.iter())

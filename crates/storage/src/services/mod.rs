@@ -16,7 +16,7 @@ use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
 use self::{open_layers::OpenLayers, panic_backoff::PanicBackoffs};
-use crate::StorageConfig;
+use crate::{StorageConfig, follower::registry::FollowerRegistry};
 
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
 const MAX_FOREGROUND_HANDOVER_COUNT: u64 = 16;
@@ -33,6 +33,8 @@ pub type SigningKeyCheck = Arc<dyn Fn(u32) -> bool + Send + Sync>;
 
 pub(crate) struct AttachmentServices {
     pub log: CommitLog,
+    /// Those of other servers' databases.
+    pub followers: Arc<FollowerRegistry>,
     pub open_layers: Arc<OpenLayers>,
     pub active_count: AtomicU64,
     pub failures: Failures,
@@ -61,10 +63,12 @@ impl AttachmentServices {
         config: &StorageConfig,
         scheduler: &Scheduler,
         log: CommitLog,
+        followers: Arc<FollowerRegistry>,
         is_signing_key_accepted: SigningKeyCheck,
     ) -> Self {
         Self {
             log,
+            followers,
             is_signing_key_accepted,
             open_layers: Default::default(),
             active_count: AtomicU64::new(0),

@@ -8,8 +8,9 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use pagestore_layer_store::{FileMap, LayerStore};
+use pagestore_layer_store::{FileMap, Layer, LayerStore};
 use pagestore_layers::{AppendOutcome, MemoryLayer};
+use pagestore_manifest::Manifest;
 use pagestore_types::{Commit, CommitInfo, Lsn, Timestamp, WriterEpochStart};
 use tokio::task::yield_now;
 
@@ -155,6 +156,37 @@ impl LogApplier {
             *durable = self.state.clone();
         });
         Publication { view, lsn }
+    }
+
+    /// Applies a manifest of another server. Its flushed commit may be within a memory layer of this view,
+    /// or beyond the applied ones, which must all have been published.
+    pub fn apply_foreign_manifest(
+        &mut self,
+        manifest: &Manifest,
+        added: Vec<Arc<Layer>>,
+        removed: &[Arc<Layer>],
+    ) {
+        let (view, flushed) = (self.view.clone(), manifest.flushed);
+        let Ok(map) = view.load_map() else { return };
+        let last_flushed_layer = map.memory_layers.iter().rfind(|it| it.start_lsn < flushed.lsn);
+        let unflushed_commits = last_flushed_layer
+            .map_or_else(Vec::new, |it| it.lock_content().list_commits(flushed.lsn, u64::MAX));
+        let unflushed_part = (!unflushed_commits.is_empty()).then(|| {
+            let layer = view.create_memory_layer(flushed);
+            for (commit, time) in &unflushed_commits {
+                layer.append(commit, *time, *time);
+            }
+            layer
+        });
+        if self.open_layer.as_ref().is_some_and(|layer| layer.start_lsn < flushed.lsn) {
+            self.open_layer.clone_from(&unflushed_part);
+        }
+        view.replace_layers(manifest, added, removed, unflushed_part);
+        if flushed.lsn > self.state.commit.lsn {
+            let outcome = self.apply_entry(DurableEntry::FlushedCommit(flushed));
+            outcome.expect("a flushed commit has no previous_lsn to check");
+            self.publish_entries();
+        }
     }
 
     pub fn has_open_layer(&self) -> bool {

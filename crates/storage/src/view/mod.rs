@@ -92,6 +92,12 @@ impl DatabaseView {
         self.traffic.served_page_count.add(page_count as u64);
     }
 
+    /// Counts pages that a follower has sent to clients.
+    pub(crate) fn count_follower_reads(&self, page_count: u64) {
+        self.traffic.served_page_count.add(page_count);
+        self.store.activity.record_request();
+    }
+
     /// Excludes the entries so far, such as those of a replay, from the first sample of the rates.
     pub(crate) fn start_sampling(&self) {
         self.traffic.start_sampling(self.get_durable_commit().page_count);
@@ -178,6 +184,17 @@ impl DatabaseView {
         added: Vec<Arc<Layer>>,
         removed: &[Arc<Layer>],
     ) {
+        self.replace_layers(manifest, added, removed, None);
+    }
+
+    /// `unflushed_part` has the later commits of a memory layer that `manifest` has flushed in part.
+    fn replace_layers(
+        &self,
+        manifest: &Manifest,
+        added: Vec<Arc<Layer>>,
+        removed: &[Arc<Layer>],
+        unflushed_part: Option<Arc<pagestore_layers::MemoryLayer>>,
+    ) {
         self.update_map(|map| {
             for layer in removed {
                 map.remove_file(&layer.descriptor);
@@ -191,15 +208,20 @@ impl DatabaseView {
                 self.store.retire_memory_layer(layer.id);
             }
             map.set_flushed(manifest.flushed);
+            map.memory_layers.splice(..0, unflushed_part);
             map.oldest_lsn = manifest.oldest_lsn;
         });
     }
 
     pub(crate) fn drop_map(&self) {
-        let _writer = self.map_lock.lock();
-        if let Some(map) = self.map.swap(None) {
+        if let Some(map) = self.drop_shared_map() {
             map.iter_files().for_each(|layer| layer.retire_cached_blocks());
-            self.store.discard_versions();
         }
+    }
+
+    /// Like [`Self::drop_map`], if another view goes on using the cached blocks of the files.
+    pub(crate) fn drop_shared_map(&self) -> Option<Arc<FileMap>> {
+        let _writer = self.map_lock.lock();
+        self.map.swap(None).inspect(|_| self.store.discard_versions())
     }
 }

@@ -199,6 +199,7 @@ impl<'a> Session<'a> {
                 timeout_ms: LSN_TIMEOUT.as_millis() as u32,
                 deadline_ms: None,
                 pages: vec![page].into(),
+                target: pagestore_types::ReadTarget::Owner,
             };
             (Request::Read { page, lsn }, protocol::Request::ReadPages(read))
         };

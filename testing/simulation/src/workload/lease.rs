@@ -31,6 +31,7 @@ pub(super) fn spawn_lease_check(database: &TrackedDatabase) {
         timeout_ms: 0,
         pages: [0].into_iter().collect(),
         deadline_ms: None,
+        target: pagestore_types::ReadTarget::Owner,
     });
     let (_, port) = database.info.server.address.split_once(':').expect("an address has a port");
     let indexes = 0..context.scenario.server_count;

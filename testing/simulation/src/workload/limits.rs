@@ -33,6 +33,7 @@ pub(super) async fn run_limit_operator(database: &TrackedDatabase) -> Result<(),
             max_size_bytes: None,
             max_reads_per_s: random.choose_one(&[None, Some(None), Some(Some(30))]),
             max_ingest_bytes_per_s: random.choose_one(&[None, Some(None), Some(Some(100_000))]),
+            follower_count: None,
         };
         match handle.update_limits(update).await {
             Ok(_) => database.record_event("limit change", format_args!("{update:?}")),

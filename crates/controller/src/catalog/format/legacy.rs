@@ -128,6 +128,7 @@ struct DatabaseV1 {
 #[serde(remote = "DatabaseDefaults")]
 struct DefaultsV2 {
     retention_s: Option<u64>,
+    #[serde(with = "pagestore_types::LegacyLimits")]
     limits: DatabaseLimits,
 }
 

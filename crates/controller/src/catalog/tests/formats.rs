@@ -50,6 +50,7 @@ fn list_level_2_changes() -> Vec<Change> {
         max_size_bytes: Some(13),
         max_reads_per_s: Some(14),
         max_ingest_bytes_per_s: Some(15),
+        follower_count: None,
     };
     Vec::from_iter(databases.chain([
         Change::RequireFormatLevel(FormatLevel::V2),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use pagestore_protocol::{ReadRequest, RequestId};
-use pagestore_storage::Attachment;
+use pagestore_storage::{Attachment, Replica};
 use pagestore_types::{ApiError, DatabaseId};
 use tokio::time::Instant;
 
@@ -13,19 +13,19 @@ use crate::{admission::QueuedRead, settings::get_wait_timeout};
 /// The fetch of a page holds a future, an index block and a disk buffer, however small the page is.
 const MIN_PAGE_FETCH_BYTES: usize = 8 << 10;
 
-/// A read whose `request.lsn` is durable in `attachment`.
+/// A read whose `request.lsn` is durable in `replica`.
 pub(in crate::connection) struct DurableRead {
     pub request_id: RequestId,
     pub arrival_time: Instant,
     /// When it became ready for its lookup, by the clock of the read queue.
     pub queue_entry_time: Instant,
     pub request: ReadRequest,
-    pub attachment: Arc<Attachment>,
+    pub replica: Replica,
 }
 
 impl DurableRead {
     pub fn get_response_bytes(&self) -> usize {
-        self.request.pages.len() * self.attachment.get_page_size().as_usize()
+        self.request.pages.len() * self.replica.get_page_size().as_usize()
     }
 
     pub fn get_fetch_bytes(&self) -> usize {
@@ -48,7 +48,7 @@ impl QueuedRead for DurableRead {
 }
 
 pub(super) enum ReadSource {
-    Attachment(Arc<Attachment>),
+    Replica(Replica),
     /// The database has no active attachment yet.
     Attach(BoxFuture<'static, Result<Arc<Attachment>, ApiError>>),
 }
@@ -56,7 +56,7 @@ pub(super) enum ReadSource {
 impl ReadSource {
     pub fn get_heap_bytes(&self) -> usize {
         match self {
-            Self::Attachment(_) => 0,
+            Self::Replica(_) => 0,
             Self::Attach(future) => size_of_val(&**future),
         }
     }
@@ -69,24 +69,18 @@ pub(super) async fn wait_until_durable(
     mut request: ReadRequest,
 ) -> Result<DurableRead, ApiError> {
     let mut timeout = get_wait_timeout(request.timeout_ms);
-    let attachment = match source {
-        ReadSource::Attachment(attachment) => attachment,
+    let replica = match source {
+        ReadSource::Replica(replica) => replica,
         ReadSource::Attach(attach) => {
-            let attachment = attach.await?;
+            let replica = Replica::Owner(attach.await?);
             timeout = timeout.saturating_sub(arrival_time.elapsed());
-            attachment
+            replica
         }
     };
-    request.lsn = attachment
-        .view
+    request.lsn = replica
+        .get_view()
         .wait_for_lsn(&request.pages, request.lsn, request.not_modified_since, timeout)
         .await?;
-    attachment.limits.charge_reads(request.pages.len())?;
-    Ok(DurableRead {
-        request_id,
-        arrival_time,
-        queue_entry_time: arrival_time,
-        request,
-        attachment,
-    })
+    replica.charge_reads(request.pages.len())?;
+    Ok(DurableRead { request_id, arrival_time, queue_entry_time: arrival_time, request, replica })
 }

@@ -142,7 +142,7 @@ impl Connection {
         let quota = self.reads.window.poll_quota.clone();
         let is_overloaded = self.reads.queue.is_overloaded(read.request.database_id);
         self.pending.push(Box::pin(async move {
-            let result = fetch_pages(&read.attachment, &read.request, &quota, is_overloaded).await;
+            let result = fetch_pages(&read.replica, &read.request, &quota, is_overloaded).await;
             Event::Read(ReadEvent::Fetched(read, result))
         }));
     }

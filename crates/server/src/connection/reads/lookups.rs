@@ -53,7 +53,7 @@ impl Connection {
                 self.reads.partial_lookup = Some(Box::new((read, pages)));
                 return;
             }
-            match read.attachment.view.try_read_page(page, read.request.lsn) {
+            match read.replica.get_view().try_read_page(page, read.request.lsn) {
                 Ok(Some(content)) => pages.push(content),
                 Ok(None) => {
                     self.turn.record_miss();

@@ -15,8 +15,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use pagestore_protocol::{ReadRequest, RequestId};
-use pagestore_storage::{AttachMode, Attachment};
-use pagestore_types::{ApiError, Lsn};
+use pagestore_storage::{AttachMode, Replica};
+use pagestore_types::{ApiError, Lsn, ReadTarget};
 use tokio::time::Instant;
 
 use self::{
@@ -116,26 +116,30 @@ impl Connection {
         let is_immediate = request.pages.len() <= PAGES_PER_CLOCK_READ
             && self.reads.count_lookups() == 0
             && self.has_quantum_left();
-        let source = match self.attachments.get_readable(&self.server.engine, request.database_id) {
-            Some(attachment) if request.lsn <= attachment.view.get_durable_lsn() => {
-                attachment.limits.charge_reads(request.pages.len())?;
+        let source = match self.attachments.get_replica(
+            &self.server.engine,
+            request.database_id,
+            request.target,
+        ) {
+            Some(replica) if replica.prepare_read(request.lsn, request.target) => {
+                replica.charge_reads(request.pages.len())?;
                 if !is_immediate {
                     let read = DurableRead {
                         request_id,
                         arrival_time,
                         queue_entry_time,
                         request,
-                        attachment: attachment.clone(),
+                        replica: replica.clone(),
                     };
                     return self.queue_lookup(read);
                 }
-                let pages = read_cached_pages(attachment, &request);
+                let pages = read_cached_pages(replica, &request);
                 self.turn.record_lookups(request.pages.len());
                 if let Some(pages) = pages? {
-                    let page_size = attachment.get_page_size();
+                    let page_size = replica.get_page_size();
                     self.output.push_pages(request_id, request.lsn, page_size, &pages);
                     self.turn.response_cost_bytes += pages.len() * page_size.as_usize();
-                    attachment.view.count_served_pages(pages.len());
+                    replica.get_view().count_served_pages(pages.len());
                     self.reads.cached_read_count += 1;
                 } else {
                     let read = DurableRead {
@@ -143,15 +147,21 @@ impl Connection {
                         arrival_time,
                         queue_entry_time,
                         request,
-                        attachment: attachment.clone(),
+                        replica: replica.clone(),
                     };
                     self.turn.record_miss();
                     self.queue_fetch(read);
                 }
                 return Ok(());
             }
-            Some(attachment) if attachment.is_active() => {
-                ReadSource::Attachment(attachment.clone())
+            Some(replica) if replica.accepts_waits(request.target) => {
+                ReadSource::Replica(replica.clone())
+            }
+            _ if request.target != ReadTarget::Owner => {
+                let id = request.database_id;
+                return Err(ApiError::unavailable(format!(
+                    "no replica of database {id} on this server may answer this token"
+                )));
             }
             _ => {
                 let (server, principal) = (self.server.clone(), self.principal);
@@ -183,7 +193,7 @@ impl Connection {
 
     /// Repeats the checks of the arrival, because a client decides how long its reads stay queued.
     fn authorize_read(&self, read: &DurableRead) -> Result<(), ApiError> {
-        check_token(&self.principal, &self.server.environment, &read.attachment)?;
+        check_token(&self.principal, &self.server.environment, &read.replica)?;
         self.server.lease.check_lease(self.turn.start_time)
     }
 
@@ -191,8 +201,8 @@ impl Connection {
         if let Err(error) = self.authorize_read(read) {
             return self.send_error(read.request_id, &error);
         }
-        read.attachment.view.count_served_pages(pages.len());
-        let page_size = read.attachment.get_page_size();
+        read.replica.get_view().count_served_pages(pages.len());
+        let page_size = read.replica.get_page_size();
         self.output.push_pages(read.request_id, read.request.lsn, page_size, pages);
     }
 
@@ -242,8 +252,8 @@ fn validate_read(
 /// Returns `None` if the LSN is not durable or any page needs I/O.
 #[inline]
 fn read_cached_pages(
-    attachment: &Attachment,
+    replica: &Replica,
     request: &ReadRequest,
 ) -> Result<Option<PageList>, ApiError> {
-    request.pages.iter().map(|&page| attachment.view.try_read_page(page, request.lsn)).collect()
+    request.pages.iter().map(|&page| replica.get_view().try_read_page(page, request.lsn)).collect()
 }

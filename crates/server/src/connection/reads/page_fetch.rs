@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
 use pagestore_protocol::ReadRequest;
 use pagestore_scheduler::READ_QUEUE_TIMEOUT;
-use pagestore_storage::Attachment;
+use pagestore_storage::Replica;
 use pagestore_types::{ApiError, ErrorCode};
 use smallvec::{SmallVec, smallvec};
 use tokio::time::sleep;
@@ -24,27 +24,28 @@ pub(super) type PageList = SmallVec<[Bytes; 1]>;
 
 /// A refusal fails the read if its database `is_overloaded`, or if a single page was being fetched.
 pub(super) async fn fetch_pages(
-    attachment: &Attachment,
+    replica: &Replica,
     request: &ReadRequest,
     quota: &PollQuota,
     is_overloaded: bool,
 ) -> Result<PageList, ApiError> {
     if let [page] = request.pages[..] {
         // `run_metered` would double the size of the future.
-        let mut read = pin!(attachment.view.read_page(page, request.lsn));
+        let mut read = pin!(replica.get_view().read_page(page, request.lsn));
         return Ok(smallvec![poll_fn(|context| quota.poll_metered(read.as_mut(), context)).await?]);
     }
-    Box::pin(fetch_several_pages(attachment, request, quota, is_overloaded)).await
+    Box::pin(fetch_several_pages(replica, request, quota, is_overloaded)).await
 }
 
 async fn fetch_several_pages(
-    attachment: &Attachment,
+    replica: &Replica,
     request: &ReadRequest,
     quota: &PollQuota,
     is_overloaded: bool,
 ) -> Result<PageList, ApiError> {
     let read_page = |index: usize| {
-        let read = quota.run_metered(attachment.view.read_page(request.pages[index], request.lsn));
+        let read =
+            quota.run_metered(replica.get_view().read_page(request.pages[index], request.lsn));
         read.map(move |result| (index, result))
     };
     let mut window_length = request.pages.len();

@@ -34,6 +34,7 @@ use self::{
 use super::commit_digests::CommitDigests;
 use crate::{
     context::DatabaseContext,
+    feed::FollowerFeed,
     metadata::manifest_update::ManifestWriter,
     services::{AttachmentServices, open_layers::OpenPeriod},
     tasks::{Callback, TaskSupervisor},
@@ -90,6 +91,7 @@ pub(crate) struct IngestQueue {
     tasks: Arc<TaskSupervisor>,
     services: Arc<AttachmentServices>,
     manifest: Arc<ManifestWriter>,
+    feed: Arc<FollowerFeed>,
     admission: Mutex<AdmissionState>,
     applied: Mutex<AppliedState>,
     /// Is called when the open layer has been frozen because it is full.
@@ -111,6 +113,7 @@ impl IngestQueue {
             tasks: context.tasks.clone(),
             services: context.services.clone(),
             manifest: manifest.clone(),
+            feed: context.feed.clone(),
             admission: Mutex::new(AdmissionState::new(&context.store, &durable, digests)),
             applied: Mutex::new(AppliedState::new(applier)),
             schedule_flush,
@@ -135,6 +138,7 @@ impl IngestQueue {
             matches!(payload, Some((LogPayload::Commit { .. }, ..=MAX_TICKET_COMMIT_BYTES)));
         let (database_id, generation) = (self.store.database_id, self.store.generation);
         let logged = payload.map(|(payload, charged_bytes)| {
+            self.feed.push_entry(&payload, admission.queue.len());
             let entry = LogEntry { database_id, generation, payload: payload.clone() };
             LoggedEntry { payload, charged_bytes, durability: self.services.log.append(entry) }
         });
@@ -350,6 +354,10 @@ impl IngestQueue {
 
     pub(crate) fn store_digests(&self, manifest: &mut Manifest) {
         self.admission.lock().digests.store_digests(manifest);
+    }
+
+    pub(crate) fn wait_for_admitted_entries(self: &Arc<Self>) -> CommitTicket {
+        self.enqueue(&mut self.admission.lock(), None)
     }
 
     /// Ends the streams of tokens below `token_generation`. The ticket resolves after all admitted entries.

@@ -1,0 +1,257 @@
+//! A read-only replica of a database that another server owns.
+//!
+//! A follower keeps the unflushed commits as they arrived, and indexes them only while it is being read.
+//! It writes no object, and keeps none from being deleted. `docs/internals/followers.md` has the protocol.
+//!
+//! Invariants:
+//! - The view gets only commits that a notice, a receipt or a manifest has proved to be durable.
+//! - One session feeds a follower at a time. The messages of any other are ignored.
+//! - A page is sent only under a lease of that session. A revocation or a `Stop` takes effect before
+//!   the session handles its next message.
+//!
+//! Lock order: `applier`, then `state`.
+
+mod indexing;
+mod lease;
+pub(crate) mod registry;
+pub(crate) mod session;
+mod tail;
+mod warming;
+
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use arc_swap::ArcSwap;
+use pagestore_layer_store::{FileMap, FileServices, LayerStore};
+use pagestore_scheduler::{Permit, Resource, TokenBucket};
+use pagestore_types::{
+    ApiError, CommitInfo, DatabaseId, DatabaseLimits, FollowerState, Generation, Lsn, PageSize,
+    ReadTarget,
+};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::{sync::Notify, time::Instant};
+
+use self::{indexing::PendingChange, lease::Lease, tail::LogTail, warming::WarmingState};
+use crate::{
+    Result,
+    feed::{
+        message::{FeedStart, FollowerStatus, ManifestChange},
+        receipt::ReceiptKey,
+    },
+    rate_limit::check_rate,
+    view::{DatabaseView, applier::LogApplier},
+};
+
+/// What the followers of one session share.
+struct Source {
+    lease: Arc<Lease>,
+    /// Asks the session to report before its next interval.
+    report_signal: Notify,
+}
+
+struct State {
+    /// `Err` has the time since which no session feeds the follower.
+    source: Result<Arc<Source>, Instant>,
+    generation: Generation,
+    receipt_key: ReceiptKey,
+    manifest_version: u64,
+    has_backfill: bool,
+    tail: LogTail,
+    /// The manifests that the view lacks.
+    pending_changes: VecDeque<PendingChange>,
+    has_indexing_task: bool,
+    /// Commits are indexed as they are confirmed until this time.
+    eager_indexing_deadline: Option<Instant>,
+    warming: WarmingState,
+    limits: DatabaseLimits,
+    max_reads_per_s: Option<u64>,
+    read_bucket: TokenBucket,
+    /// Covers the follower itself and the handles of its layers.
+    memory: Permit,
+}
+
+/// Serves reads of durable LSNs while the owner of the database grants it a lease.
+pub struct Follower {
+    pub(crate) view: Arc<DatabaseView>,
+    store: Arc<LayerStore>,
+    memory: Resource,
+    lease: ArcSwap<Lease>,
+    token_generation: AtomicU64,
+    has_read_limit: AtomicBool,
+    /// The owner has released the database to this server.
+    is_successor: AtomicBool,
+    /// `None` once the follower has ended.
+    applier: Mutex<Option<LogApplier>>,
+    state: Mutex<State>,
+}
+
+impl Follower {
+    /// The view is empty, and serves nothing but LSN 0 until the first manifest has been applied.
+    fn new(
+        files: &Arc<FileServices>,
+        (resource, memory): (&Resource, Permit),
+        database_id: DatabaseId,
+        start: &FeedStart,
+    ) -> Arc<Self> {
+        // Generation 0 owns no manifest, so a layer that the owner has deleted is not taken for damage.
+        let store = LayerStore::new(files.clone(), database_id, Generation::ZERO, start.page_size);
+        let mut map = FileMap::new(start.page_size, CommitInfo::default(), Lsn::ZERO);
+        map.branch_lsn = start.branch_lsn;
+        let applier = LogApplier::new(store.clone(), map, Vec::new());
+        let state = State {
+            source: Err(Instant::now()),
+            generation: start.generation,
+            receipt_key: start.receipt_key,
+            manifest_version: 0,
+            has_backfill: false,
+            tail: LogTail::new(resource.force_acquire(memory.get_consumer(), 0)),
+            pending_changes: VecDeque::new(),
+            has_indexing_task: false,
+            eager_indexing_deadline: None,
+            warming: WarmingState::default(),
+            limits: DatabaseLimits::default(),
+            max_reads_per_s: None,
+            read_bucket: TokenBucket::default(),
+            memory,
+        };
+        Arc::new(Self {
+            view: applier.get_view().clone(),
+            memory: resource.clone(),
+            lease: ArcSwap::from_pointee(Lease::new(store.process.environment.clone())),
+            store,
+            token_generation: AtomicU64::new(0),
+            has_read_limit: AtomicBool::new(false),
+            is_successor: AtomicBool::new(false),
+            applier: Mutex::new(Some(applier)),
+            state: Mutex::new(state),
+        })
+    }
+
+    /// Makes `source` the one that feeds this follower, unless `start` is older than what it has.
+    fn start_feed(self: &Arc<Self>, source: &Arc<Source>, start: FeedStart) -> bool {
+        let mut state = self.state.lock();
+        if start.generation < state.generation
+            || start.manifest.version < state.manifest_version
+            || !self.view.is_readable()
+        {
+            return false;
+        }
+        state.tail.discard_unconfirmed_entries();
+        (state.generation, state.receipt_key) = (start.generation, start.receipt_key);
+        (state.source, state.has_backfill) = (Ok(source.clone()), false);
+        state.warming.reset_hint_numbers();
+        self.accept_manifest(&mut state, start.manifest, true);
+        self.is_successor.store(false, SeqCst);
+        self.lease.store(source.lease.clone());
+        true
+    }
+
+    /// Returns `None` unless `source` feeds this follower.
+    fn lock_for(&self, source: &Arc<Source>) -> Option<MutexGuard<'_, State>> {
+        Some(self.state.lock())
+            .filter(|it| it.source.as_ref().is_ok_and(|it| Arc::ptr_eq(it, source)))
+    }
+
+    fn accept_manifest(
+        self: &Arc<Self>,
+        state: &mut State,
+        change: ManifestChange,
+        is_whole: bool,
+    ) {
+        self.token_generation.fetch_max(change.settings.token_generation, SeqCst);
+        (state.manifest_version, state.limits) = (change.version, change.settings.limits);
+        state.tail.confirm_lsn(change.flushed.lsn);
+        state.pending_changes.push_back(PendingChange { change, is_whole });
+        self.start_indexing_task(state);
+    }
+
+    /// From now on, no grant renews the lease.
+    fn end_feed(&self, state: &mut State) {
+        self.lease.store(Arc::new(self.lease.load().copy_lease()));
+        state.source = Err(Instant::now());
+    }
+
+    fn get_status(&self, state: &State) -> FollowerStatus {
+        let follower_state = if !state.has_backfill || state.tail.has_gap() || !self.has_lease() {
+            FollowerState::Lagging
+        } else if state.warming.loaded_hint_number == 0 {
+            FollowerState::Warming
+        } else {
+            FollowerState::Ready
+        };
+        FollowerStatus { state: follower_state, hint_number: state.warming.loaded_hint_number }
+    }
+
+    #[inline]
+    fn has_lease(&self) -> bool {
+        // A `Stop` precedes the grants that no longer apply, so the phase is loaded last.
+        self.lease.load().is_valid() && self.view.is_readable()
+    }
+
+    #[inline]
+    pub(crate) fn serves_reads(&self, target: ReadTarget) -> bool {
+        (target != ReadTarget::Owner || self.is_successor.load(SeqCst)) && self.has_lease()
+    }
+
+    pub(crate) fn check_lease(&self) -> Result<()> {
+        if self.has_lease() {
+            return Ok(());
+        }
+        let database_id = self.store.database_id;
+        Err(ApiError::unavailable(format!("the follower of database {database_id} has no lease")))
+    }
+
+    #[inline]
+    pub(crate) fn get_page_size(&self) -> PageSize {
+        self.store.page_size
+    }
+
+    #[inline]
+    pub(crate) fn get_token_generation(&self) -> u64 {
+        self.token_generation.load(SeqCst)
+    }
+
+    #[inline]
+    pub(crate) fn charge_reads(&self, page_count: usize) -> Result<()> {
+        if self.has_read_limit.load(SeqCst) {
+            let State { read_bucket, max_reads_per_s, .. } = &mut *self.state.lock();
+            check_rate(read_bucket, "max_reads_per_s", *max_reads_per_s)?;
+            read_bucket.charge_cost(page_count as u64);
+        }
+        Ok(())
+    }
+
+    /// Ends all reads, and lets no further file or object operation start.
+    fn refuse_reads(&self) {
+        self.view.refuse_requests(false);
+        drop(self.store.cancel_on_drop());
+    }
+
+    /// Ends all file and object operations. Pages that are in memory can still be read.
+    async fn close_files(&self, keeps_local_files: bool) {
+        let stuck_tasks = self.store.close().await;
+        if !stuck_tasks.is_empty() {
+            let database_id = self.store.database_id;
+            tracing::error!(%database_id, ?stuck_tasks, "a follower left stuck tasks behind");
+        }
+        self.store.dispose_of_directory(keeps_local_files).await;
+    }
+
+    /// Connections may keep the follower itself for some seconds.
+    fn release_memory(&self) {
+        // A stuck task may hold the lock.
+        if let Some(mut applier) = self.applier.try_lock() {
+            *applier = None;
+        }
+        let mut state = self.state.lock();
+        state.source = Err(Instant::now());
+        state.pending_changes.clear();
+        state.tail.trim_through(Lsn::MAX);
+        state.memory.set_cost(0);
+    }
+}
