@@ -7,7 +7,6 @@ mod affinity;
 mod backoff;
 mod cluster_clock;
 mod copy_on_write;
-mod cpu_plan;
 mod descriptor_limit;
 mod disk;
 mod environment;
@@ -32,7 +31,9 @@ pub use disk::{
     is_disk_unavailable, shrink_file_gradually,
 };
 pub use environment::Environment;
-pub use executor::{Executor, get_runtime_busy_time};
+pub use executor::{
+    Executor, get_runtime_busy_time, move_to_service_worker, yield_after_time_slice,
+};
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
 pub use network::{AcceptedConnection, Listener, NameResolver, Network, Stream, TcpNetwork};
 pub use process::replace_process_image;

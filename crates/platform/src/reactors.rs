@@ -1,4 +1,4 @@
-//! The threads that serve connections.
+//! Event loops on threads of their own, which run no executor tasks.
 
 use std::{io, thread};
 
@@ -12,7 +12,7 @@ use crate::set_affinity;
 /// Single-threaded runtimes, each on its own thread. Dropping it stops them without waiting.
 pub struct Reactors {
     runtimes: Vec<Handle>,
-    lifetime: watch::Sender<()>,
+    _lifetime: watch::Sender<()>,
 }
 
 impl Reactors {
@@ -24,16 +24,20 @@ impl Reactors {
             let pin_thread = move || cpu.into_iter().for_each(|cpu| set_affinity(None, &[cpu]));
             start_event_loop(format!("reactor-{index}"), pin_thread, lifetime.subscribe())
         };
-        Ok(Self { runtimes: (0..count).map(start).collect::<io::Result<_>>()?, lifetime })
+        Ok(Self {
+            runtimes: (0..count).map(start).collect::<io::Result<_>>()?,
+            _lifetime: lifetime,
+        })
     }
 
-    /// Starts a further single-threaded runtime that stops with the reactors.
-    pub(crate) fn start_companion(
-        &self,
+    /// Starts one runtime on a thread that first calls `prepare_thread`.
+    pub(crate) fn start_single(
         name: &str,
         prepare_thread: impl FnOnce() + Send + 'static,
-    ) -> io::Result<Handle> {
-        start_event_loop(name.to_owned(), prepare_thread, self.lifetime.subscribe())
+    ) -> io::Result<Self> {
+        let lifetime = watch::Sender::new(());
+        let runtime = start_event_loop(name.to_owned(), prepare_thread, lifetime.subscribe())?;
+        Ok(Self { runtimes: vec![runtime], _lifetime: lifetime })
     }
 
     pub fn get_runtimes(&self) -> &[Handle] {

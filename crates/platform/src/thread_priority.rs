@@ -1,18 +1,17 @@
-//! The scheduling priority of the calling thread.
+//! The scheduling priority of a thread.
 
 use std::io;
 
 use rustix::process::{getpriority_process, setpriority_process};
 
-/// About a tenth of the CPU share of a reactor, so that flushes still advance on a saturated core.
-const BACKGROUND_NICE_VALUE: i32 = 10;
+/// About a tenth of the CPU share of a worker, so that a slow task still advances on a saturated core.
+const LOW_PRIORITY_NICE_VALUE: i32 = 10;
 
-/// Gives the calling thread the priority of background work.
-pub(crate) fn lower_thread_priority() {
+pub(crate) fn lower_thread_priority(thread_id: rustix::thread::Pid) {
     // Linux keeps a nice value per thread. Without privileges it can only be raised, so a failure
     // means that the process already runs at a lower priority.
-    if let Err(error) = setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICE_VALUE) {
-        tracing::debug!(%error, "kept the nice value of a background thread");
+    if let Err(error) = setpriority_process(Some(thread_id), LOW_PRIORITY_NICE_VALUE) {
+        tracing::debug!(%error, "kept the nice value of a thread");
     }
 }
 

@@ -26,6 +26,10 @@ impl<T> RunQueue<T> {
         self.items.insert(ticket, item);
     }
 
+    pub fn count_items(&self) -> usize {
+        self.items.len()
+    }
+
     pub fn pop_item(&mut self) -> Option<T> {
         let ticket = self.resource.update_without_grants(|queue| {
             let (consumer, waiter) = queue.grant_next_waiter()?;

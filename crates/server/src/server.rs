@@ -32,7 +32,7 @@ use crate::{
     failpoint_control::FailpointControl,
     membership::{DefaultLimits, LoadReport, LoadSampler, Membership, OwnershipLease},
     metrics::{MetricSources, RequestMetrics, encode_metrics},
-    reactor::{count_primary_reactors, start_reactors},
+    reactor::start_reactors,
     reservations::Reservations,
     settings::MAX_DRAIN_TIMEOUT,
     state::ServerState,
@@ -89,8 +89,7 @@ impl Server {
         let limits_known = CancellationToken::new();
         let foreground_bucket = storage.bucket.clone();
         let disk_time = storage.disk.get_resource();
-        let primary_reactor_count =
-            count_primary_reactors(&settings.primary_reactor_count, reactors.len());
+        let primary_reactor_count = settings.primary_reactor_count.min(reactors.len());
         let advertised = settings.advertise_address.clone();
         let address = ServerAddress {
             id: settings.id.clone(),
@@ -148,7 +147,7 @@ impl Server {
             lease.clone(),
         ));
         let scheduler = engine.get_scheduler().clone();
-        executors.iter().for_each(|executor| executor.register_with(&scheduler));
+        foreground.register_with(&scheduler);
         let mut tasks = JoinSet::new();
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let (report_sender, reports) = watch::channel(LoadReport::default());
@@ -174,7 +173,7 @@ impl Server {
             request_metrics: RequestMetrics::new(reactors.len()),
             reactors: start_reactors(
                 &reactors,
-                executors,
+                foreground.clone(),
                 &settings,
                 &scheduler,
                 disk_time.as_ref(),

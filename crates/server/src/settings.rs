@@ -1,9 +1,6 @@
 //! The inputs of [`Server::start`](crate::Server::start).
 
-use std::{
-    sync::{Arc, atomic::AtomicUsize},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::LogConfig;
@@ -65,8 +62,8 @@ pub struct ServerSettings {
     /// The difference between two reactors, as a fraction of a CPU, from which connections move to
     /// the less busy one. `None` disables that; `run` enables it by default.
     pub balance_threshold: Option<f64>,
-    /// The reactors beyond this changing number share their CPUs, and get connections only under overload.
-    pub primary_reactor_count: Option<Arc<AtomicUsize>>,
+    /// The reactors beyond this number are service workers, and get connections only under overload.
+    pub primary_reactor_count: usize,
     /// Whether an administrator may arm failpoints through control messages.
     pub enable_failpoints: bool,
     /// Whether the server has already run with these settings, so that a rejection by the store can pass.
@@ -96,7 +93,7 @@ impl ServerSettings {
             read_queue_timeout: READ_QUEUE_TIMEOUT,
             busy_poll: DEFAULT_BUSY_POLL,
             balance_threshold: None,
-            primary_reactor_count: None,
+            primary_reactor_count: usize::MAX,
             enable_failpoints: false,
             is_restart: false,
             log: LogConfig {

@@ -24,7 +24,7 @@ use object_store::{
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
 };
-use pagestore_platform::get_descriptor_limit;
+use pagestore_platform::{get_descriptor_limit, move_to_service_worker};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::range::RangeIgnored;
@@ -200,6 +200,10 @@ impl S3Backend {
                 PutMode::Update(UpdateVersion { e_tag: Some(etag.to_string()), version: None })
             }
         });
+        if content.get_byte_count() > MAX_FRAME_BYTES as u64 {
+            // The library computes its digests in one call.
+            move_to_service_worker().await;
+        }
         let frames = content
             .get_chunks()
             .iter()

@@ -35,7 +35,7 @@ impl Layer {
         let Ok(_memory) =
             store.memory.new_files.acquire_within(consumer, memory_bytes, BUFFER_TIMEOUT).await
         else {
-            return self.cache_new_blocks(&content);
+            return self.cache_new_blocks(&content).await;
         };
         self.record_access(store.disk_cache.get_clock_s());
         self.buffer.store(Some(Arc::new(LayerBuffer { content, _memory })));
@@ -47,8 +47,9 @@ impl Layer {
     }
 
     /// The files of a commit that does not fit in memory would only displace other blocks.
-    fn cache_new_blocks(&self, content: &FileContent) {
+    async fn cache_new_blocks(&self, content: &FileContent) {
         if !self.descriptor.name.is_provisional() {
+            pagestore_platform::move_to_service_worker().await;
             self.fill_block_cache(content);
         }
     }
@@ -69,7 +70,7 @@ impl Layer {
                 && !self.is_obsolete(self.store.disk_cache.get_clock_s())
             {
                 let write = self.write_local_file(buffer.content.clone(), Priority::Flush);
-                tokio::join!(biased; write, async { self.cache_new_blocks(&buffer.content) });
+                tokio::join!(biased; write, self.cache_new_blocks(&buffer.content));
             }
             self.buffer.store(None);
         };

@@ -7,6 +7,7 @@ use std::{
 };
 
 use pagestore_layers::{BlockSource, Chunk, IndexEntry};
+use pagestore_platform::yield_after_time_slice;
 use pagestore_types::{Lsn, Operation};
 
 use super::provider::{BlockProvider, ScanProvider};
@@ -81,7 +82,7 @@ impl<'a> ChunkMerger<'a> {
             self.next_pages.push(Reverse((entry.get_page(), index)));
             if entry.get_page() == page {
                 cursor.entries.pop_front();
-                tokio::task::coop::consume_budget().await;
+                yield_after_time_slice().await;
                 if !is_selected(&entry) {
                     continue;
                 }

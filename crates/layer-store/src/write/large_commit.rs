@@ -101,7 +101,6 @@ impl<'a> LargeCommit<'a> {
             while let Some(chunk) = next_chunk.take_if(|chunk| chunk.page == page) {
                 change.add_chunk(chunk, map, &mut base_provider).await?;
                 next_chunk = merger.read_chunk().await?;
-                consume_budget().await;
             }
             if let Some(data) = &change.image {
                 writer.push(page, lsn, Operation::Image { data }).await?;

@@ -8,6 +8,7 @@ use pagestore_layers::{
 };
 use pagestore_lifecycle::{TaskHandle, TaskScope};
 use pagestore_manifest::{LayerDescriptor, LayerKind, ObjectName};
+use pagestore_platform::yield_after_time_slice;
 use pagestore_scheduler::Permit;
 use pagestore_types::{Lsn, Operation};
 use tokio::time::{Instant, timeout};
@@ -23,8 +24,8 @@ use crate::{
     store::{LayerStore, UPLOAD_TASK},
 };
 
-/// A job yields after writing this much, so that it can be cancelled and shares its thread.
-const YIELD_INTERVAL_BYTES: usize = 256 * 1024;
+/// A job checks its time slice after writing this much.
+const YIELD_INTERVAL_BYTES: usize = 4096;
 const MAX_CONCURRENT_UPLOADS: usize = 64;
 /// The records of this many pages are loaded together, so that their CPU cache misses overlap.
 const PAGE_GROUP_LENGTH: usize = 32;
@@ -236,6 +237,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
             }
             if let Some(reads_per_s) = maintained_reads_per_s {
                 writer.maintain_version(page, has_image, reads_per_s);
+                yield_after_time_slice().await;
             }
         }
         writer.end_flush().await
@@ -275,7 +277,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         self.file.push(page, lsn, operation);
         if self.file.get_byte_count() >= self.next_yield_bytes {
             self.next_yield_bytes = self.file.get_byte_count() + YIELD_INTERVAL_BYTES;
-            tokio::task::yield_now().await;
+            yield_after_time_slice().await;
         }
         Ok(())
     }

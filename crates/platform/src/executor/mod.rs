@@ -1,8 +1,13 @@
 //! Runs the tasks of databases, so that they share CPU time fairly and a stuck one delays no other.
 //!
 //! tokio's scheduler offers neither through its stable interface: its queues are FIFO, and the last
-//! task that a stuck task woke cannot be stolen from its worker. See `journal/executor.md`.
+//! task that a stuck task woke cannot be stolen from its worker. See `journal/executor.md` and
+//! `journal/idle-reactors.md`.
 
+mod idle_signal;
+mod supervisor;
+mod time_slice;
+mod worker;
 mod worker_pool;
 
 use std::{sync::Arc, time::Duration};
@@ -11,48 +16,56 @@ use pagestore_lifecycle::Spawner;
 use pagestore_scheduler::{Consumer, Scheduler};
 use tokio::runtime::Handle;
 
-pub(crate) use self::worker_pool::{PoolConfig, WorkerPool, is_worker_thread};
+pub use self::time_slice::{move_to_service_worker, yield_after_time_slice};
+pub(crate) use self::{
+    supervisor::start_workers,
+    time_slice::is_in_executor_task,
+    worker_pool::{WorkerConfig, WorkerPool},
+};
 
-/// A pool of worker threads, and the tokio runtime that serves their timers and sockets.
+/// The worker threads of a server, and the tokio runtimes that serve the timers and sockets of one
+/// kind of task.
 ///
 /// An executor that is made from a [`Handle`] has no threads, and runs its tasks on that runtime.
 /// Tests and the simulation use that.
 #[derive(Clone)]
 pub struct Executor {
-    runtime: Handle,
+    /// Never empty.
+    runtimes: Arc<[Handle]>,
     pool: Option<Arc<WorkerPool>>,
 }
 
 impl Executor {
-    pub(crate) fn with_pool(pool: Arc<WorkerPool>) -> Self {
-        Self { runtime: pool.get_runtime().clone(), pool: Some(pool) }
+    pub(crate) fn with_pool(pool: Arc<WorkerPool>, runtimes: Vec<Handle>) -> Self {
+        Self { runtimes: runtimes.into(), pool: Some(pool) }
     }
 
-    /// Returns a spawner whose tasks are charged to `consumer`.
+    /// Returns a spawner whose tasks are charged to `consumer`. They can run on the thread of an idle
+    /// reactor, so a long computation must call [`yield_after_time_slice`] or [`move_to_service_worker`].
     pub fn create_spawner(&self, consumer: Consumer) -> impl Spawner {
         ConsumerSpawner { executor: self, consumer }
     }
 
-    /// Returns the runtime, which is also where `tokio::spawn` puts a task. Its tasks run ahead of
-    /// the executor's and are not isolated from each other, so they must be short and never block.
+    /// Returns a runtime like the one where `tokio::spawn` puts a task. Its tasks are not isolated
+    /// from each other, so they must be short and never block.
     pub fn get_runtime(&self) -> &Handle {
-        &self.runtime
+        &self.runtimes[0]
     }
 
+    /// Lets `scheduler` report the run queue, which all executors of a server share.
     pub fn register_with(&self, scheduler: &Scheduler) {
         self.pool.iter().for_each(|pool| pool.register_with(scheduler));
     }
 
-    /// Returns the total time that threads have spent in the tasks of this executor and its runtime.
-    pub fn get_busy_time(&self) -> Duration {
-        let task_time = self.pool.as_ref().map_or(Duration::ZERO, |pool| pool.get_task_time());
-        task_time + get_runtime_busy_time(&self.runtime)
+    /// Returns the total time that threads have spent in the tasks of all executors of the server.
+    pub fn get_task_time(&self) -> Duration {
+        self.pool.as_ref().map_or(Duration::ZERO, |pool| pool.get_task_time())
     }
 }
 
 impl From<Handle> for Executor {
     fn from(runtime: Handle) -> Self {
-        Self { runtime, pool: None }
+        Self { runtimes: [runtime].into(), pool: None }
     }
 }
 
@@ -69,9 +82,10 @@ struct ConsumerSpawner<'a> {
 
 impl Spawner for ConsumerSpawner<'_> {
     fn spawn_detached(self, future: impl Future<Output = ()> + Send + 'static) {
-        match &self.executor.pool {
-            Some(pool) => pool.spawn_task(self.consumer, Box::pin(future)),
-            None => self.executor.runtime.spawn_detached(future),
+        let Executor { runtimes, pool } = self.executor;
+        match pool {
+            Some(pool) => pool.spawn_task(self.consumer, runtimes, Box::pin(future)),
+            None => runtimes[0].spawn_detached(future),
         }
     }
 }

@@ -1,12 +1,13 @@
 //! Isolation and fairness among the tasks of an executor.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, Barrier, mpsc},
     time::Duration,
 };
 
 use pagestore_lifecycle::{Spawner, TaskError};
-use pagestore_platform::{RuntimeConfig, Runtimes};
+use pagestore_platform::{RuntimeConfig, Runtimes, move_to_service_worker, yield_after_time_slice};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::DatabaseId;
 use tokio::{
@@ -18,12 +19,8 @@ use tokio::{
 const HANG_TIMEOUT: Duration = Duration::from_secs(60);
 
 fn start_runtimes(thread_count: usize) -> Runtimes {
-    let config = RuntimeConfig {
-        reactor_count: 1,
-        foreground_thread_count: thread_count,
-        background_thread_count: thread_count,
-        pins_threads: false,
-    };
+    let config =
+        RuntimeConfig { reactor_count: 1, worker_count: thread_count, pins_threads: false };
     Runtimes::start(config).unwrap()
 }
 
@@ -91,5 +88,79 @@ async fn task_that_always_yields_starves_no_timer_and_a_panic_ends_one_task() {
     let result: Result<(), _> = create_spawner().spawn_task(async { panic!("injected") }).await;
     assert_eq!(result, Err(TaskError::Panicked));
     let timer = create_spawner().spawn_task(async { sleep(Duration::from_millis(1)).await });
+    timeout(HANG_TIMEOUT, timer).await.unwrap().unwrap();
+}
+
+fn get_thread_name() -> String {
+    std::thread::current().name().unwrap().to_owned()
+}
+
+#[test]
+fn surplus_tasks_use_every_idle_reactor_and_can_return_to_a_service_worker() {
+    let runtimes = start_runtimes(4);
+    let (sender, receiver) = mpsc::sync_channel(1000);
+    for database_index in 0..16 {
+        let (executor, sender) = (runtimes.get_background(), sender.clone());
+        executor.create_spawner(create_consumer(database_index)).spawn_detached(async move {
+            loop {
+                for _ in 0..10_000 {
+                    yield_after_time_slice().await;
+                }
+                let first_name = get_thread_name();
+                move_to_service_worker().await;
+                let _ = sender.try_send((first_name, get_thread_name()));
+            }
+        });
+    }
+    let (mut thread_names, start_time) = (BTreeSet::new(), std::time::Instant::now());
+    while thread_names.len() < 4 {
+        let (first_name, second_name) = receiver.recv_timeout(HANG_TIMEOUT).unwrap();
+        assert_eq!(second_name, "service-3");
+        thread_names.insert(first_name);
+        assert!(start_time.elapsed() < HANG_TIMEOUT, "only {thread_names:?} ran tasks");
+    }
+}
+
+#[tokio::test]
+async fn tasks_finish_while_every_reactor_is_saturated() {
+    for worker_count in [1, 4] {
+        let config =
+            RuntimeConfig { reactor_count: worker_count, worker_count, pins_threads: false };
+        let runtimes = Runtimes::start(config).unwrap();
+        for reactor in runtimes.get_reactors() {
+            reactor.spawn(async {
+                loop {
+                    tokio::task::yield_now().await;
+                }
+            });
+        }
+        let executor = runtimes.get_background();
+        let task = executor.create_spawner(create_consumer(1)).spawn_task(async {
+            for _ in 0..100 {
+                sleep(Duration::from_micros(1)).await;
+                tokio::task::yield_now().await;
+            }
+        });
+        timeout(HANG_TIMEOUT, task).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn task_that_is_stuck_on_a_reactor_does_not_stop_it() {
+    let runtimes = start_runtimes(2);
+    let (stuck_sender, mut stuck_receiver) = tokio::sync::mpsc::unbounded_channel();
+    for database_index in 0..4 {
+        let (executor, stuck_sender) = (runtimes.get_background(), stuck_sender.clone());
+        executor.create_spawner(create_consumer(database_index)).spawn_detached(async move {
+            while get_thread_name() != "reactor-0" {
+                yield_after_time_slice().await;
+            }
+            let (release_sender, release_receiver) = mpsc::channel::<()>();
+            drop(stuck_sender.send(release_sender));
+            let _ = release_receiver.recv();
+        });
+    }
+    let _release_sender = timeout(HANG_TIMEOUT, stuck_receiver.recv()).await.unwrap().unwrap();
+    let timer = runtimes.get_reactors()[0].spawn(async { sleep(Duration::from_millis(1)).await });
     timeout(HANG_TIMEOUT, timer).await.unwrap().unwrap();
 }

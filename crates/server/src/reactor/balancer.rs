@@ -7,14 +7,11 @@
 //!
 //! Three rules prevent oscillation: a small difference is left alone, an order expires with its
 //! interval, and a connection that has moved stays for [`MIGRATION_COOLDOWN`].
-//!
-//! While CPUs are lent, connections are placed on fewer reactors. They spread again in their first turn
-//! after the CPUs have returned, because orders would take seconds for that.
 
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -51,22 +48,9 @@ pub(crate) struct ReactorLoad {
     /// A hint that `order` is set, so that a turn normally takes no lock.
     has_order: AtomicBool,
     order: Mutex<Option<MigrationOrder>>,
-    /// The number of reactors that have their CPUs to themselves, if threads are pinned.
-    primary_count: Option<Arc<AtomicUsize>>,
-    /// Counts the connections that have spread from this reactor, or stayed instead.
-    spread_count: AtomicUsize,
 }
 
 impl ReactorLoad {
-    pub fn new(primary_count: Option<Arc<AtomicUsize>>) -> Self {
-        Self { primary_count, ..Self::default() }
-    }
-
-    #[inline]
-    fn get_primary_count(&self) -> usize {
-        self.primary_count.as_ref().map_or(0, |count| count.load(Relaxed))
-    }
-
     fn replace_order(&self, order: Option<MigrationOrder>) -> Option<MigrationOrder> {
         self.has_order.store(order.is_some(), Relaxed);
         std::mem::replace(&mut self.order.lock(), order)
@@ -89,8 +73,6 @@ impl ReactorLoad {
 /// Measures the load of one connection on its current reactor.
 pub(crate) struct ConnectionLoad {
     reactor: Arc<ReactorLoad>,
-    /// The number of primary reactors among which this one was chosen.
-    candidate_count: usize,
     earliest_migration: Instant,
     window_start: Instant,
     busy_time: Duration,
@@ -101,7 +83,6 @@ impl ConnectionLoad {
         let now = Instant::now();
         let delay = if has_migrated { MIGRATION_COOLDOWN } else { BALANCE_INTERVAL };
         Self {
-            candidate_count: reactor.get_primary_count(),
             reactor,
             earliest_migration: now + delay,
             window_start: now,
@@ -121,13 +102,6 @@ impl ConnectionLoad {
             (window, self.window_start) = (BALANCE_INTERVAL, end - BALANCE_INTERVAL);
         }
         self.busy_time += duration;
-        let primary_count = self.reactor.get_primary_count();
-        if primary_count > self.candidate_count {
-            let index = self.reactor.spread_count.fetch_add(1, Relaxed) % primary_count;
-            if index >= std::mem::replace(&mut self.candidate_count, primary_count) {
-                return Some(index);
-            }
-        }
         if !self.reactor.has_order.load(Relaxed) || end < self.earliest_migration {
             return None;
         }
@@ -135,31 +109,22 @@ impl ConnectionLoad {
     }
 }
 
-pub(crate) fn count_primary_reactors(
-    limit: &Option<Arc<AtomicUsize>>,
-    reactor_count: usize,
-) -> usize {
-    limit.as_ref().map_or(reactor_count, |limit| limit.load(Relaxed).min(reactor_count))
-}
-
-/// Issues migration orders. The reactors beyond `primary_limit` are a reserve, and share their
-/// CPUs with `executors`. It never returns.
+/// Issues migration orders. The reactors beyond `primary_count` are the service workers of `executor`.
+/// It never returns.
 pub(crate) async fn balance_reactors(
     reactors: Vec<Arc<ReactorLoad>>,
     runtimes: Vec<Handle>,
-    primary_limit: Option<Arc<AtomicUsize>>,
-    executors: [Executor; 2],
+    primary_count: usize,
+    executor: Executor,
     threshold: f64,
 ) {
-    let sum_pool_times = || executors.iter().map(Executor::get_busy_time).sum::<Duration>();
     loop {
-        let primary_count = count_primary_reactors(&primary_limit, reactors.len());
-        let reserve_count = (reactors.len() - primary_count).max(1);
+        let service_count = (reactors.len() - primary_count).max(1);
         // Unlike a load, this includes work outside turns, such as submitting disk reads.
         let sum_primary_times =
             || runtimes[..primary_count].iter().map(get_runtime_busy_time).sum::<Duration>();
         let start_time = Instant::now();
-        let (primary_time, pool_time) = (sum_primary_times(), sum_pool_times());
+        let (primary_time, pool_time) = (sum_primary_times(), executor.get_task_time());
         sleep(BALANCE_INTERVAL).await;
         let elapsed = start_time.elapsed();
         let measure_load =
@@ -168,16 +133,16 @@ pub(crate) async fn balance_reactors(
         let demand =
             (sum_primary_times() - primary_time).div_duration_f64(elapsed) / primary_count as f64;
         let pool_demand =
-            (sum_pool_times() - pool_time).div_duration_f64(elapsed) / reserve_count as f64;
-        add_reserve_penalty(&mut loads, primary_count, demand, pool_demand);
+            (executor.get_task_time() - pool_time).div_duration_f64(elapsed) / service_count as f64;
+        add_service_penalty(&mut loads, primary_count, demand, pool_demand);
         issue_orders(&reactors[..loads.len()], &loads, threshold);
     }
 }
 
-/// Makes the reserve reactors look busy, so that they shed their connections, unless the mean busy
+/// Makes the service workers look busy, so that they shed their connections, unless the mean busy
 /// fraction of the others, `demand`, is close to saturation and commits and flushes, which use
-/// `pool_demand` of the reserve's CPUs, leave room. Unused ones are left out.
-fn add_reserve_penalty(loads: &mut Vec<f64>, primary_count: usize, demand: f64, pool_demand: f64) {
+/// `pool_demand` of their CPUs, leave room. Unused ones are left out.
+fn add_service_penalty(loads: &mut Vec<f64>, primary_count: usize, demand: f64, pool_demand: f64) {
     let penalty = ((SATURATION_LOAD - demand) * 12.0)
         .max(pool_demand + 4.0 * pool_demand * pool_demand)
         .clamp(0.0, 1.0);
@@ -239,10 +204,10 @@ mod tests {
     }
 
     #[test]
-    fn reserve_reactors_attract_connections_only_near_saturation() {
+    fn service_workers_attract_connections_only_near_saturation() {
         let adjust = |mut loads: Vec<f64>| {
             let demand = loads[0];
-            add_reserve_penalty(&mut loads, 2, demand, 0.0);
+            add_service_penalty(&mut loads, 2, demand, 0.0);
             loads
         };
         assert_eq!(adjust(vec![0.5, 0.5, 0.0]), [0.5, 0.5]);
@@ -253,18 +218,6 @@ mod tests {
     #[test]
     fn sole_connection_stays_on_its_reactor() {
         assert_eq!(simulate_balancing(vec![(2, 0.9)]), (0.9, None));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn connections_spread_at_once_when_lent_cpus_return() {
-        let primary_count = Arc::new(AtomicUsize::new(1));
-        let reactor = Arc::new(ReactorLoad::new(Some(primary_count.clone())));
-        let mut loads = [(); 3].map(|()| ConnectionLoad::new(reactor.clone(), false));
-        primary_count.store(3, Relaxed);
-        let now = Instant::now();
-        for expected in [[None, Some(1), Some(2)], [None; 3]] {
-            assert_eq!(loads.each_mut().map(|load| load.record_turn(now, now)), expected);
-        }
     }
 
     #[tokio::test(start_paused = true)]

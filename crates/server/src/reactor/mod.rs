@@ -11,9 +11,7 @@ use pagestore_protocol::Response;
 use pagestore_scheduler::{Overloaded, Resource, Scheduler, TurnQueue};
 use tokio::{runtime::Handle, sync::Notify, task::JoinSet};
 
-pub(crate) use self::balancer::{
-    ConnectionLoad, DEFAULT_BALANCE_THRESHOLD, count_primary_reactors,
-};
+pub(crate) use self::balancer::{ConnectionLoad, DEFAULT_BALANCE_THRESHOLD};
 use self::{
     balancer::{ReactorLoad, balance_reactors},
     busy_poll::poll_after_activity,
@@ -46,7 +44,7 @@ impl ReadRefusal {
 /// Describes `runtimes`, and spawns the tasks that `settings` enable for them into `tasks`.
 pub(crate) fn start_reactors(
     runtimes: &[Handle],
-    executors: [Executor; 2],
+    executor: Executor,
     settings: &ServerSettings,
     scheduler: &Scheduler,
     disk_time: Option<&Resource>,
@@ -61,7 +59,7 @@ pub(crate) fn start_reactors(
         let reactor_time = scheduler.create_resource("reactor_cpus", 1);
         reactors.push(Reactor {
             runtime: runtime.clone(),
-            load: Arc::new(ReactorLoad::new(settings.primary_reactor_count.clone())),
+            load: Arc::default(),
             read_refusals: [&reactor_time, disk_time.unwrap_or(&reactor_time)]
                 .map(ReadRefusal::new),
             turns: TurnQueue::new(reactor_time),
@@ -73,8 +71,8 @@ pub(crate) fn start_reactors(
         tasks.spawn(balance_reactors(
             loads,
             runtimes.to_vec(),
-            settings.primary_reactor_count.clone(),
-            executors,
+            settings.primary_reactor_count.min(runtimes.len()),
+            executor,
             threshold,
         ));
     }

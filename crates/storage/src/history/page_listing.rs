@@ -102,7 +102,7 @@ impl PageListings {
                 Some(end_page) => return Ok(WrittenPages { ranges, end_page }),
                 None => first_page = end_page,
             }
-            tokio::task::coop::consume_budget().await;
+            pagestore_platform::yield_after_time_slice().await;
         }
     }
 
@@ -135,7 +135,7 @@ impl PageListings {
                     let end_page = pages.last().map(|page| page + 1);
                     break 'search end_page.unwrap_or(round_end_page(min_end_page, page + 1));
                 }
-                tokio::task::coop::consume_budget().await;
+                pagestore_platform::yield_after_time_slice().await;
             }
             if end_page >= page_count {
                 break u64::MAX;

@@ -26,6 +26,7 @@ use pagestore_layers::{
     BlockSource, CommitTable, CompactionJob, PageVersion, PartitionPlanner, RunPosition,
 };
 use pagestore_manifest::LayerKind;
+use pagestore_platform::yield_after_time_slice;
 use pagestore_scheduler::Permit;
 use pagestore_types::{ErrorCode, Lsn};
 use parking_lot::Mutex;
@@ -180,7 +181,7 @@ impl Compactor {
                 batch
                     .versions
                     .extend(version.filter(|it| it.start_lsn <= *lsn).map(|it| (page, it)));
-                tokio::task::coop::consume_budget().await;
+                yield_after_time_slice().await;
             }
         }
     }
@@ -358,7 +359,7 @@ impl Compactor {
                     entry.insert_maintained_version(&result, lsn, rate);
                 }
                 page_count += 1;
-                tokio::task::coop::consume_budget().await;
+                yield_after_time_slice().await;
                 // The remaining pages are expected to be as large as those of this file.
                 let file_count = (byte_count * total_count / page_count).div_ceil(max_file_bytes);
                 if page_count * file_count >= total_count {

@@ -153,7 +153,7 @@ async fn has_page_edit(
         if !matches!(edit, PageEdit::Keep) {
             return Ok(true);
         }
-        tokio::task::coop::consume_budget().await;
+        pagestore_platform::yield_after_time_slice().await;
     }
     Ok(false)
 }

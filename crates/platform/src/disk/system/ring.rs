@@ -42,7 +42,9 @@ use super::{
     ring_account::RingAccount,
     thread_pool::{STALL_CHECK_INTERVAL, STALL_TIMEOUT, create_stall_error},
 };
-use crate::{OperationGuard, ReadReply, disk::create_revocation_error, executor::is_worker_thread};
+use crate::{
+    OperationGuard, ReadReply, disk::create_revocation_error, executor::is_in_executor_task,
+};
 
 /// About the latency of a fast disk. A read waits for its batch no longer than for the device.
 const MAX_BATCH_DELAY: Duration = Duration::from_micros(50);
@@ -115,6 +117,10 @@ pub(super) fn is_supported() -> bool {
 
 /// Returns the ring of the current runtime, or `None` if reads must use a thread.
 pub(super) fn get_current_ring() -> Option<Arc<SharedRing>> {
+    // The runtime of such a task belongs to another thread.
+    if is_in_executor_task() {
+        return None;
+    }
     let runtime = Handle::current();
     CURRENT_RING.with_borrow_mut(|current| {
         current.take_if(|(runtime_id, _)| *runtime_id != runtime.id());
@@ -158,8 +164,7 @@ fn create_ring() -> io::Result<IoUring> {
 }
 
 fn start_driver(runtime: &Handle) -> Option<Weak<SharedRing>> {
-    // An executor drives its runtime only between tasks, so completed reads would keep their disk time.
-    if runtime.runtime_flavor() != RuntimeFlavor::CurrentThread || is_worker_thread() {
+    if runtime.runtime_flavor() != RuntimeFlavor::CurrentThread {
         return None;
     }
     let ring = create_ring()

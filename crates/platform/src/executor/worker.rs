@@ -1,0 +1,115 @@
+//! The loop of a worker thread, which alternates between its runtime and the run queue.
+//!
+//! One thread per CPU does all the work, so none is preempted while it holds a lock that a read needs.
+//! A task is polled outside the runtime's scheduler. Whatever it wakes goes to a shared queue, and
+//! another thread can take the runtime over if the task is stuck.
+
+use std::{
+    future::poll_fn,
+    ops::ControlFlow::{self, Break, Continue},
+    panic::{AssertUnwindSafe, catch_unwind},
+    pin::{Pin, pin},
+    sync::atomic::Ordering::Relaxed,
+    task::Poll,
+    time::{Duration, Instant},
+};
+
+use tokio::{runtime::Runtime, task::yield_now};
+
+use super::{
+    idle_signal::IdleSignal,
+    time_slice::run_in_time_slice,
+    worker_pool::{Task, ThreadKey, WorkerPool},
+};
+
+/// How long a request can wait for the tasks that its reactor has started while it was idle.
+const REACTOR_TIME_SLICE: Duration = Duration::from_micros(75);
+/// Each switch to the runtime costs two system calls and a pass through the run queue, or about 2%.
+const SERVICE_TIME_SLICE: Duration = Duration::from_micros(200);
+/// The longest time for which a service worker starts tasks without returning to its runtime.
+const MAX_SERVICE_PERIOD: Duration = Duration::from_millis(2);
+
+/// Returns when the pool is stopped or the thread has been replaced.
+pub(super) fn run_worker(pool: &WorkerPool, key: ThreadKey, runtime: &Runtime) {
+    let mut is_stopped = pool.subscribe_to_stop();
+    let stop = pin!(async { drop(is_stopped.wait_for(|&is_stopped| is_stopped).await) });
+    let mut thread = WorkerThread { pool, key, runtime, stop };
+    let _ = match &pool.workers[key.worker_index].idle_signal {
+        Some(idle_signal) => thread.run_reactor(idle_signal),
+        None => thread.run_service_worker(),
+    };
+}
+
+struct WorkerThread<'a> {
+    pool: &'a WorkerPool,
+    key: ThreadKey,
+    runtime: &'a Runtime,
+    stop: Pin<&'a mut dyn Future<Output = ()>>,
+}
+
+impl WorkerThread<'_> {
+    fn run_reactor(&mut self, idle_signal: &IdleSignal) -> ControlFlow<()> {
+        loop {
+            self.drive_runtime(poll_fn(|context| idle_signal.poll_idle(context)))?;
+            self.run_tasks(None, REACTOR_TIME_SLICE)?;
+        }
+    }
+
+    fn run_service_worker(&mut self) -> ControlFlow<()> {
+        let (pool, index) = (self.pool, self.key.worker_index);
+        loop {
+            let next_task = poll_fn(|context| pool.poll_next_task(index, Some(context.waker())));
+            let (mut task, mut duration) = (Some(self.drive_runtime(next_task)?), Duration::ZERO);
+            // If both are saturated, the run queue gets as much time as the runtime.
+            while self.run_tasks(task.take(), duration.max(SERVICE_TIME_SLICE))? {
+                let start_time = Instant::now();
+                // The first yield polls the sockets and timers, and the second runs what they woke.
+                self.drive_runtime(async {
+                    yield_now().await;
+                    yield_now().await;
+                })?;
+                duration = start_time.elapsed().min(MAX_SERVICE_PERIOD);
+            }
+        }
+    }
+
+    /// Runs the tasks of the runtime until `future` is ready.
+    fn drive_runtime<T>(&mut self, future: impl Future<Output = T>) -> ControlFlow<(), T> {
+        let mut future = pin!(future);
+        self.runtime.block_on(poll_fn(|context| match self.stop.as_mut().poll(context) {
+            Poll::Ready(()) => Poll::Ready(Break(())),
+            Poll::Pending => future.as_mut().poll(context).map(Continue),
+        }))
+    }
+
+    /// Polls `first_task` and further tasks for `duration`. Returns `false` if it ran out of tasks.
+    fn run_tasks(&self, mut first_task: Option<Task>, duration: Duration) -> ControlFlow<(), bool> {
+        let index = self.key.worker_index;
+        let is_on_service_worker = self.pool.workers[index].config.is_service_worker;
+        let mut now = Instant::now();
+        let end_time = now + duration;
+        while now < end_time {
+            let task = first_task.take().map(Poll::Ready);
+            let Poll::Ready(task) = task.unwrap_or_else(|| self.pool.poll_next_task(index, None))
+            else {
+                return Continue(false);
+            };
+            let (account, deadline) =
+                (task.metadata().clone(), end_time.min(now + SERVICE_TIME_SLICE));
+            run_in_time_slice(deadline, is_on_service_worker, || {
+                // `Handle::block_on` gives the task the runtime's context and a cooperative budget, but
+                // leaves the runtime's scheduler to others. The panic hook has reported any panic.
+                let _ = catch_unwind(AssertUnwindSafe(|| {
+                    account.runtime.block_on(async { task.run() })
+                }));
+            });
+            let poll_time = now.elapsed();
+            now += poll_time;
+            account.last_poll_ns.store(poll_time.as_nanos() as u64, Relaxed);
+            if !self.pool.finish_poll(self.key, poll_time) {
+                return Break(());
+            }
+        }
+        Continue(true)
+    }
+}
