@@ -30,3 +30,14 @@ const SLAB_BYTES: usize = 256 << 10;
 pub const MAX_EXTENT_BYTES: usize = SLAB_BYTES;
 /// A buffer whose length is a multiple of this is aligned to it, as direct I/O requires.
 pub const BUFFER_ALIGNMENT: usize = 4096;
+
+/// Starts to load the first CPU cache line of `value`, so that several misses can overlap.
+#[inline]
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    let _pointer = std::ptr::from_ref(value).cast::<i8>();
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch changes no content.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(_pointer, std::arch::x86_64::_MM_HINT_T0);
+    }
+}

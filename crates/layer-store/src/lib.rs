@@ -17,6 +17,7 @@ mod config;
 mod disk_cache;
 mod layer;
 mod memory_pool;
+mod page_table;
 mod process;
 mod read;
 mod remote_storage;
@@ -30,6 +31,7 @@ pub use config::{MAX_STREAM_BYTES, StorageConfig};
 pub use disk_cache::prepare_cache_directory;
 pub use layer::{FileMap, Layer};
 pub use memory_pool::MemoryPool;
+pub use page_table::{PageTable, PageTableWriter};
 pub use process::{Priority, Process};
 pub use read::{
     chunk_merger::ChunkMerger,

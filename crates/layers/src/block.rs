@@ -476,6 +476,11 @@ impl Chunk {
         self.image.len() + self.records.len()
     }
 
+    /// Drops the reference to the image, so that a replay can change it without a copy.
+    pub(crate) fn without_image(self) -> Self {
+        Self { image: Bytes::new(), ..self }
+    }
+
     pub fn get_image(&self) -> Option<&Bytes> {
         (!self.image.is_empty()).then_some(&self.image)
     }

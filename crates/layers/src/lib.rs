@@ -48,8 +48,8 @@ pub use layer_file::{
 pub use layer_map::{LayerHandle, LayerMap};
 pub use memory_layer::{AppendOutcome, MemoryContent, MemoryLayer};
 pub use page_replay::PageReplay;
-pub use page_version::{BaseOrigin, PageImage, PageVersion, Reconstruction};
+pub use page_version::{BaseOrigin, PageImage, PageVersion, Reconstruction, has_only_zeros};
 pub use partial_erasure::PageUse;
-pub use reconstruct::{CHUNK_WORK, MIN_WORK_FOR_BASE};
+pub use reconstruct::{CHUNK_WORK, MIN_WORK_FOR_BASE, PageSearch};
 pub use source::{BaseKey, BlockSource};
 pub use validation::validate_descriptors;

@@ -28,8 +28,16 @@ impl PageImage {
     pub fn into_page(self) -> Bytes {
         match self {
             Self::Plain(page) => page,
+            Self::Compressed(_) => self.to_page(),
+        }
+    }
+
+    #[inline]
+    pub fn to_page(&self) -> Bytes {
+        match self {
+            Self::Plain(page) => page.clone(),
             Self::Compressed(stored) => {
-                decompress_chunk(&stored).expect("the chunk was verified").into()
+                decompress_chunk(stored).expect("the chunk was verified").into()
             }
         }
     }
@@ -74,14 +82,14 @@ pub struct Reconstruction {
     pub base: BaseOrigin,
     /// Whether a record was applied to the base.
     pub is_replayed: bool,
+    /// Whether the LSN of the read is at or above the flushed one.
+    pub is_above_files: bool,
     /// The work of the replay, where that of applying one record is 1.
     pub work: usize,
 }
 
-impl Reconstruction {
-    /// If this is `false`, the page is below the page count at the LSN of the read.
-    #[inline]
-    pub fn has_only_zeros(&self) -> bool {
-        self.content == ZEROS[..self.content.len()]
-    }
+/// If this is `false` for the result of a read, its page is below the page count at the LSN of the read.
+#[inline]
+pub fn has_only_zeros(page: &[u8]) -> bool {
+    *page == ZEROS[..page.len()]
 }

@@ -5,18 +5,20 @@
 //!
 //! A version of the page that the caller has cached counts as an image, so the search ends at it.
 //!
+//! A search that lacks only one chunk can be suspended, and replayed once that has been read.
+//!
 //! One attempt replays at most one slice. It hands the rest of a long replay to the source, which
 //! runs it in slices before the next attempt.
 
-use std::sync::Arc;
+use std::{borrow::Borrow, sync::Arc};
 
 use bytes::Bytes;
 use pagestore_types::Lsn;
 use smallvec::SmallVec;
 
 use crate::{
-    BaseKey, BaseOrigin, BlockSource, Chunk, LayerHandle, LayerMap, MemoryLayer, PageReplay,
-    PageVersion, Reconstruction,
+    BaseKey, BaseOrigin, BlockSource, Chunk, LayerHandle, LayerMap, MemoryLayer, PageImage,
+    PageReplay, PageVersion, Reconstruction,
     page_replay::{ChunkRecords, MemoryRecords, PageBuffer, SLICE_WORK, ZEROS},
 };
 
@@ -38,18 +40,24 @@ struct ChunkStep {
 }
 
 /// The search for the changes to `page` above `floor_lsn` through `lsn`. Steps are newest first.
-struct Search<'a> {
+pub struct PageSearch<M = Arc<MemoryLayer>> {
     page: u64,
+    page_size: usize,
+    is_above_files: bool,
     floor_lsn: Lsn,
+    write_lsn: Lsn,
     lsn: Lsn,
-    memory_steps: SmallVec<[MemoryRecords<&'a Arc<MemoryLayer>>; 2]>,
+    memory_steps: SmallVec<[MemoryRecords<M>; 2]>,
     chunk_steps: SmallVec<[ChunkStep; 4]>,
-    base: Option<Bytes>,
+    base: Option<PageImage>,
     base_origin: BaseOrigin,
     /// An upper bound on the LSN of the newest change that was found.
     change_lsn: Option<Lsn>,
     /// Set once older layers cannot affect the page, even if the base itself is still missing.
     has_ended: bool,
+    /// The index of a step whose chunk is missing, and whether that chunk has the base.
+    missing_chunk: Option<(usize, bool)>,
+    /// Set if any other block is missing.
     is_incomplete: bool,
 }
 
@@ -74,6 +82,19 @@ impl<L: LayerHandle> LayerMap<L> {
         lsn: Lsn,
         version: Option<PageVersion>,
     ) -> Option<Reconstruction> {
+        self.search_page(source, page, (lsn, lsn), version).replay(source)
+    }
+
+    /// Finds the base and the records of `page` at `lsn`. No record or shrink may change the page
+    /// above `write_lsn` through `lsn`.
+    #[inline]
+    pub fn search_page(
+        &self,
+        source: &mut impl BlockSource<L>,
+        page: u64,
+        (write_lsn, lsn): (Lsn, Lsn),
+        version: Option<PageVersion>,
+    ) -> PageSearch<&Arc<MemoryLayer>> {
         // Garbage collection may have removed a shrink that dropped the page after an older version.
         let min_version_lsn = self.oldest_lsn.min(self.removed_shrink_lsn);
         let version = version.filter(|it| it.start_lsn <= lsn && it.end_lsn >= min_version_lsn);
@@ -88,8 +109,12 @@ impl<L: LayerHandle> LayerMap<L> {
             false => Some(base_lsn),
         };
         let floor_lsn = shrink_lsn.unwrap_or(base_lsn);
-        let mut search = Search {
+        let mut search = PageSearch {
             page,
+            page_size: self.page_size.as_usize(),
+            is_above_files: lsn >= self.flushed.lsn,
+            missing_chunk: None,
+            write_lsn,
             floor_lsn,
             lsn,
             memory_steps: SmallVec::new(),
@@ -101,19 +126,21 @@ impl<L: LayerHandle> LayerMap<L> {
             is_incomplete: shrink_lsn.is_none(),
         };
 
-        for layer in self.memory_layers.iter().rev().take_while(|_| floor_lsn < lsn) {
-            if !search.has_ended && layer.start_lsn < lsn {
+        // An erasure can move an expired state of the page into a layer that starts above its last write.
+        let write_lsn = write_lsn.max(self.oldest_lsn).min(lsn);
+        for layer in self.memory_layers.iter().rev().take_while(|_| floor_lsn < write_lsn) {
+            if !search.has_ended && layer.start_lsn < write_lsn {
                 search.search_memory_layer(self, layer, source);
             }
         }
-        if let Some(partition) = partition {
-            let deltas = partition.iter_deltas(floor_lsn, lsn);
+        if let Some(partition) = partition.filter(|_| floor_lsn < write_lsn) {
+            let deltas = partition.iter_deltas(floor_lsn, write_lsn);
             for layer in self.recent_deltas.iter().rev().chain(deltas) {
                 if search.has_ended {
                     break;
                 }
                 let descriptor = layer.get_descriptor();
-                if descriptor.start_lsn < lsn && descriptor.end_lsn > floor_lsn {
+                if descriptor.start_lsn < write_lsn && descriptor.end_lsn > floor_lsn {
                     search.search_file(layer, floor_lsn, source);
                 }
             }
@@ -121,17 +148,38 @@ impl<L: LayerHandle> LayerMap<L> {
         if !search.has_ended {
             if let Some(version) = version.filter(|_| version_lsn == Some(floor_lsn)) {
                 search.change_lsn.get_or_insert(version.start_lsn);
-                search.base = (!search.is_incomplete).then(|| version.image.into_page());
+                search.base = Some(version.image);
                 search.base_origin = BaseOrigin::Version;
             } else if let Some(image) = image.filter(|_| floor_lsn == image_lsn) {
                 search.search_file(image, Lsn::ZERO, source);
             }
         }
-        (!search.is_incomplete).then(|| search.replay(self.page_size.as_usize(), source))?
+        search
     }
 }
 
-impl<'a> Search<'a> {
+impl<'a> PageSearch<&'a Arc<MemoryLayer>> {
+    /// Makes the search independent of its map. Returns `None` unless it lacks exactly one chunk.
+    #[inline]
+    pub fn suspend(self) -> Option<PageSearch> {
+        (self.missing_chunk.is_some() && !self.is_incomplete).then(|| PageSearch {
+            page: self.page,
+            page_size: self.page_size,
+            is_above_files: self.is_above_files,
+            floor_lsn: self.floor_lsn,
+            write_lsn: self.write_lsn,
+            lsn: self.lsn,
+            memory_steps: self.memory_steps.iter().map(MemoryRecords::to_owned).collect(),
+            chunk_steps: self.chunk_steps,
+            base: self.base,
+            base_origin: self.base_origin,
+            change_lsn: self.change_lsn,
+            has_ended: self.has_ended,
+            missing_chunk: self.missing_chunk,
+            is_incomplete: false,
+        })
+    }
+
     fn search_memory_layer<L: LayerHandle>(
         &mut self,
         map: &LayerMap<L>,
@@ -148,12 +196,12 @@ impl<'a> Search<'a> {
             }
             self.change_lsn.get_or_insert(record.lsn);
             if record.is_image() {
-                self.base = content.get_image(record, map.page_size);
+                self.base = content.get_image(record, map.page_size).map(PageImage::Plain);
             } else if layer.is_image_position(start) {
-                self.base = layer.get_replayed_image(self.page, start);
+                self.base = layer.get_replayed_image(self.page, start).map(PageImage::Plain);
             } else if start % MEMORY_BASE_INTERVAL == 0 {
                 let key = BaseKey { layer_id: layer.id, page: self.page, position: start as u64 };
-                self.base = source.get_base(None, key);
+                self.base = source.get_base(None, key).map(PageImage::Plain);
             }
             if self.base.is_some() {
                 (self.has_ended, self.base_origin) = (true, BaseOrigin::MemoryLayer);
@@ -198,7 +246,8 @@ impl<'a> Search<'a> {
             true => BaseKey { layer_id, page, position: lsn.0 },
             false => BaseKey::for_file(layer_id, page),
         });
-        self.base = base_key.and_then(|key| source.get_base(Some(layer), key));
+        self.base =
+            base_key.and_then(|key| source.get_base(Some(layer), key)).map(PageImage::Plain);
         let create_origin =
             |key| BaseOrigin::File { key, is_inherited: descriptor.origin.is_some() };
         if let Some(key) = base_key.filter(|_| self.base.is_some()) {
@@ -211,29 +260,45 @@ impl<'a> Search<'a> {
             self.change_lsn.get_or_insert(lsn);
             if entry.has_image() && first_lsn > floor_lsn {
                 self.base_origin = create_origin(BaseKey::for_block(layer_id, entry.get_address()));
-                self.base = chunk.as_ref().and_then(Chunk::get_image).cloned();
+                self.base =
+                    chunk.as_ref().and_then(Chunk::get_image).cloned().map(PageImage::Plain);
                 self.has_ended = true;
             }
-            match chunk {
-                Some(chunk) => {
-                    let records =
-                        ChunkRecords { chunk, first_lsn, floor_lsn, lsn, applied_count: 0 };
-                    self.chunk_steps.push(ChunkStep { records, base_key: base_key.take() });
-                }
-                None => self.is_incomplete = true,
+            if chunk.is_none() {
+                let missing_chunk = (self.chunk_steps.len(), self.has_ended);
+                self.is_incomplete |= self.missing_chunk.replace(missing_chunk).is_some();
             }
+            let chunk = chunk.map_or_else(Chunk::default, Chunk::without_image);
+            let records = ChunkRecords { chunk, first_lsn, floor_lsn, lsn, applied_count: 0 };
+            self.chunk_steps.push(ChunkStep { records, base_key: base_key.take() });
             !self.has_ended && first_lsn > floor_lsn
         });
         self.is_incomplete |= outcome.is_none();
     }
+}
 
-    fn replay<L: LayerHandle>(
-        mut self,
-        page_size: usize,
+impl PageSearch {
+    /// Adds the chunk that the search lacked when it was suspended.
+    pub fn supply_chunk(&mut self, chunk: Chunk) {
+        let (index, has_base) = self.missing_chunk.take().expect("the search lacks a chunk");
+        if has_base {
+            self.base = chunk.get_image().cloned().map(PageImage::Plain);
+        }
+        self.chunk_steps[index].records.chunk = chunk.without_image();
+    }
+}
+
+impl<M: Borrow<Arc<MemoryLayer>>> PageSearch<M> {
+    /// Returns `None` if a block is missing, the replay needs another attempt, or this is a second call.
+    pub fn replay<L: LayerHandle>(
+        &mut self,
         source: &mut impl BlockSource<L>,
     ) -> Option<Reconstruction> {
-        let mut page =
-            PageBuffer::new(self.base.unwrap_or(Bytes::from_static(&ZEROS[..page_size])));
+        if std::mem::replace(&mut self.is_incomplete, true) || self.missing_chunk.is_some() {
+            return None;
+        }
+        let zeros = Bytes::from_static(&ZEROS[..self.page_size]);
+        let mut page = PageBuffer::new(self.base.take().map_or(zeros, PageImage::into_page));
         let newest_base_index = self.chunk_steps.iter().position(|step| step.base_key.is_some());
         let (mut work, mut remaining_slice_work) = (0, SLICE_WORK);
         let mut is_replayed = !self.memory_steps.is_empty();
@@ -260,8 +325,9 @@ impl<'a> Search<'a> {
             }
         }
         while let Some(records) = self.memory_steps.last_mut() {
-            let (layer_id, end) = (records.layer.id, records.indexes.end);
-            let min_base_position = end.saturating_sub(2 * records.layer.get_image_interval());
+            let (layer_id, end) = (records.layer.borrow().id, records.indexes.end);
+            let min_base_position =
+                end.saturating_sub(2 * records.layer.borrow().get_image_interval());
             let last_base_position = end - end % MEMORY_BASE_INTERVAL;
             let offer_base = |position, has_image_base: bool, content: &[u8]| {
                 work += 1;
@@ -283,11 +349,14 @@ impl<'a> Search<'a> {
             }
             self.memory_steps.pop();
         }
+        let is_unchanged = self.base_origin == BaseOrigin::Version && !is_replayed;
+        let max_start_lsn = if is_unchanged { self.floor_lsn } else { self.write_lsn };
         Some(Reconstruction {
             content: page.into_bytes(),
-            start_lsn: self.change_lsn.unwrap_or(self.floor_lsn),
+            start_lsn: self.change_lsn.unwrap_or(self.floor_lsn).min(max_start_lsn),
             base: self.base_origin,
             is_replayed,
+            is_above_files: self.is_above_files,
             work,
         })
     }

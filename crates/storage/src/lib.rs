@@ -63,6 +63,9 @@ pub use prefetch::HotSet;
 pub use replica::Replica;
 pub use revocation::{TokenPermit, TokenRevocations};
 pub use services::SigningKeyCheck;
-pub use view::DatabaseView;
+pub use view::{
+    DatabaseView,
+    lookup::{PageLookup, PlannedRead},
+};
 
 type Result<T, E = pagestore_types::ApiError> = std::result::Result<T, E>;

@@ -134,11 +134,19 @@ pub trait CachedLayer: LayerHandle {
     fn get_identity(&self) -> LayerIdentity;
 }
 
+/// A verified chunk that a read has fetched, and that has not been cached yet.
+pub struct FetchedChunk<'a> {
+    pub(super) key: BaseKey,
+    pub(super) entry: Entry,
+    _stored: &'a [u8],
+}
+
 pub struct BlockCache {
     pub(super) entries: SampledCache<BaseKey, Entry>,
     /// The summaries that layer handles hold.
     pinned_memory: Arc<ByteBudget>,
     max_pinned_bytes: u64,
+    page_table_memory: Arc<ByteBudget>,
     pub(super) is_page_cache_enabled: bool,
     pub(super) keeps_pages_compressed: bool,
     shrinks_by_address: bool,
@@ -149,6 +157,7 @@ impl BlockCache {
         Self {
             entries: SampledCache::new(config.shared_memory_bytes),
             pinned_memory: Arc::default(),
+            page_table_memory: Arc::default(),
             max_pinned_bytes: config.shared_memory_bytes / 32,
             is_page_cache_enabled: config.is_page_cache_enabled,
             keeps_pages_compressed: config.keeps_pages_compressed,
@@ -211,6 +220,21 @@ impl BlockCache {
             self.create_entry(address, block, stored),
             reads_per_s,
         );
+    }
+
+    pub fn describe_chunk<'a>(
+        &self,
+        layer_id: LayerId,
+        address: BlockAddress,
+        block: &Block,
+        stored: &'a [u8],
+    ) -> FetchedChunk<'a> {
+        let entry = self.create_entry(address, block.clone(), Some(stored));
+        FetchedChunk { key: BaseKey::for_block(layer_id, address), entry, _stored: stored }
+    }
+
+    pub fn insert_chunk(&self, chunk: FetchedChunk, page_reads_per_s: f32) {
+        self.insert_entry(chunk.key, chunk.entry, page_reads_per_s.max(MIN_FETCHED_READS_PER_S));
     }
 
     /// Adds a reconstructed page that saves each of its reads `work`, unless the entries that it
@@ -352,13 +376,21 @@ impl BlockCache {
         self.pinned_memory.try_reserve(block.get_byte_count() as u64, self.max_pinned_bytes)
     }
 
+    /// One table gets at most a quarter of what is left, so that later databases still get theirs.
+    pub fn reserve_page_table_bytes(&self, byte_count: u64) -> Option<Reservation> {
+        let limit_bytes = (self.max_pinned_bytes / 2).checked_sub(3 * byte_count)?;
+        self.page_table_memory.try_reserve(byte_count, limit_bytes)
+    }
+
     /// Sets the time since the start of the engine.
     pub fn set_clock(&self, elapsed: Duration) {
         self.entries.set_clock(elapsed);
     }
 
     pub async fn set_capacity(&self, capacity_bytes: u64) {
-        let capacity_bytes = capacity_bytes.saturating_sub(self.pinned_memory.get_used_bytes());
+        let capacity_bytes = capacity_bytes.saturating_sub(
+            self.pinned_memory.get_used_bytes() + self.page_table_memory.get_used_bytes(),
+        );
         match self.shrinks_by_address {
             true => {
                 self.entries.set_capacity_by_address(capacity_bytes).await;

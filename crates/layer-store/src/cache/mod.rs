@@ -5,5 +5,5 @@ mod chunk_group;
 mod page_versions;
 mod sampled_cache;
 
-pub use block_cache::{BlockCache, CachedLayer};
+pub use block_cache::{BlockCache, CachedLayer, FetchedChunk};
 pub use page_versions::VersionEntry;

@@ -13,19 +13,19 @@
 
 use bytes::Bytes;
 use pagestore_layers::{
-    BaseKey, BaseOrigin, CHUNK_WORK, MIN_WORK_FOR_BASE, PageImage, PageVersion, Reconstruction,
+    BaseKey, BaseOrigin, MIN_WORK_FOR_BASE, PageImage, PageVersion, Reconstruction,
 };
 use pagestore_manifest::LayerId;
 use pagestore_types::Lsn;
 
 use super::{
     BlockCache,
-    block_cache::{Entry, MIN_FETCHED_READS_PER_S, convert_work_to_disk_reads, create_estimate},
+    block_cache::{
+        Entry, FetchedChunk, MIN_FETCHED_READS_PER_S, convert_work_to_disk_reads, create_estimate,
+    },
     sampled_cache::Estimate,
 };
 
-/// Replacing a version costs about as much as applying this many records of a memory layer does.
-const MIN_WORK_FOR_REPLACEMENT: usize = CHUNK_WORK / 2;
 /// A page that was overwritten between two reads will probably be overwritten before the next.
 const OVERWRITTEN_RATE_FACTOR: f32 = 0.25;
 
@@ -113,26 +113,25 @@ impl VersionEntry<'_> {
         self.lsns.is_some_and(|(start_lsn, _)| start_lsn > lsn)
     }
 
-    /// Records the result of a client's read at `lsn`.
+    /// Records the result of a client's read at `lsn`, for which the page table had `write_lsn`.
     #[inline]
     pub fn record_read(
         &self,
         page: &Reconstruction,
-        lsn: Lsn,
-        flushed_lsn: Lsn,
+        (write_lsn, lsn): (Lsn, Lsn),
         page_reads_per_s: f32,
+        fetched: &mut Option<FetchedChunk>,
     ) {
         let reads_per_s = page_reads_per_s.max(MIN_FETCHED_READS_PER_S);
         let Some((_, end_lsn)) = self.lsns else {
-            return self.insert_version(page, lsn, reads_per_s);
+            return self.insert_version(page, lsn, reads_per_s, fetched);
         };
-        if page.base == BaseOrigin::Version && page.work < MIN_WORK_FOR_REPLACEMENT {
-            // No file has changed the page. Only that is worth recording.
-            if end_lsn < lsn.min(flushed_lsn) {
-                self.extend_version(lsn.min(flushed_lsn));
+        if page.base == BaseOrigin::Version && !page.is_replayed {
+            if end_lsn < write_lsn {
+                self.extend_version(page, lsn);
             }
         } else if self.advance_version(page, lsn) {
-            self.insert_version(page, lsn, reads_per_s * OVERWRITTEN_RATE_FACTOR);
+            self.insert_version(page, lsn, reads_per_s * OVERWRITTEN_RATE_FACTOR, fetched);
         }
     }
 
@@ -146,7 +145,7 @@ impl VersionEntry<'_> {
             return self.cache.entries.remove_entry(&self.key).is_some();
         }
         if !page.is_replayed {
-            self.extend_version(lsn);
+            self.extend_version(page, lsn);
             return false;
         }
         let image = self.create_image(page);
@@ -163,11 +162,12 @@ impl VersionEntry<'_> {
         false
     }
 
-    fn extend_version(&self, end_lsn: Lsn) {
+    /// `page` must be the result of a read at `end_lsn`.
+    fn extend_version(&self, page: &Reconstruction, end_lsn: Lsn) {
         self.cache.entries.update_entry(&self.key, |entry| {
-            // Another read may have replaced the version, even by an older one after an eviction.
+            // Another read may have replaced the version. It has the same content if the LSNs overlap.
             if let Entry::Version(cached) = entry
-                && self.lsns.is_some_and(|(start_lsn, _)| start_lsn == cached.start_lsn)
+                && page.start_lsn <= cached.end_lsn
             {
                 cached.end_lsn = cached.end_lsn.max(end_lsn);
             }
@@ -175,12 +175,29 @@ impl VersionEntry<'_> {
         });
     }
 
-    fn insert_version(&self, page: &Reconstruction, lsn: Lsn, mut reads_per_s: f32) {
+    fn insert_version(
+        &self,
+        page: &Reconstruction,
+        lsn: Lsn,
+        mut reads_per_s: f32,
+        fetched: &mut Option<FetchedChunk>,
+    ) {
         let entries = &self.cache.entries;
         let base = match page.base {
             _ if !self.cache.is_page_cache_enabled => return,
             // Branches share the entries of an inherited file.
-            BaseOrigin::File { key, is_inherited: false } => entries.supersede_entry(&key),
+            BaseOrigin::File { key, is_inherited: false } => {
+                match fetched.take_if(|it| it.key == key && !entries.has_room_for(0)) {
+                    Some(chunk) => Some(chunk.entry),
+                    None => {
+                        fetched
+                            .take()
+                            .into_iter()
+                            .for_each(|it| self.cache.insert_chunk(it, reads_per_s));
+                        entries.supersede_entry(&key)
+                    }
+                }
+            }
             _ => {
                 reads_per_s *= convert_work_to_disk_reads(page.work);
                 let is_worthwhile = page.is_replayed

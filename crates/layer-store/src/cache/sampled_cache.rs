@@ -185,7 +185,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
                 > f32::from_bits(self.usage.victim_score.load(Relaxed))
     }
 
-    fn has_room_for(&self, byte_count: u32) -> bool {
+    pub fn has_room_for(&self, byte_count: u32) -> bool {
         // The capacity of a full cache fluctuates, and misses fill a small gap within milliseconds.
         let capacity_bytes = self.get_capacity_bytes();
         self.get_needed_bytes() + u64::from(byte_count) <= capacity_bytes - capacity_bytes / 16

@@ -8,10 +8,10 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use pagestore_layer_store::{FileMap, Layer, LayerStore};
+use pagestore_layer_store::{FileMap, Layer, LayerStore, PageTableWriter};
 use pagestore_layers::{AppendOutcome, MemoryLayer};
 use pagestore_manifest::Manifest;
-use pagestore_types::{Commit, CommitInfo, Lsn, Timestamp, WriterEpochStart};
+use pagestore_types::{Commit, CommitInfo, Lsn, Record, Timestamp, WriterEpochStart};
 use tokio::task::yield_now;
 
 use super::{DatabaseView, durable_state::DurableState, epoch_history::record_writer_epoch};
@@ -63,6 +63,14 @@ fn create_commit_info(commit: &Commit, time: Timestamp) -> CommitInfo {
     CommitInfo { lsn: commit.lsn, time, page_count: commit.page_count }
 }
 
+/// Returns the page of each record of a validated commit.
+fn iter_pages(commit: &Commit) -> impl Iterator<Item = u64> {
+    commit.batches.iter().flat_map(|batch| {
+        let mut input = &batch.0[..];
+        std::iter::from_fn(move || Some(Record::decode(&mut input).ok()?.page))
+    })
+}
+
 impl DatabaseView {
     /// Indexes a commit that follows the durable LSN. It yields between slices, and changes nothing.
     pub(crate) async fn index_commit(
@@ -90,17 +98,16 @@ pub(crate) struct LogApplier {
     /// Includes the entries that have not been published.
     state: DurableState,
     open_layer: Option<Arc<MemoryLayer>>,
+    page_table: PageTableWriter,
 }
 
 impl LogApplier {
     /// Creates a view of `map`, which must have no memory layer, and returns its applier.
     pub fn new(store: Arc<LayerStore>, map: FileMap, writer_epochs: Vec<WriterEpochStart>) -> Self {
         let state = DurableState { commit: map.flushed, writer_epochs: Arc::new(writer_epochs) };
-        Self {
-            view: Arc::new(DatabaseView::new(store, map, state.clone())),
-            state,
-            open_layer: None,
-        }
+        let page_table = PageTableWriter::new(map.flushed.lsn);
+        let view = DatabaseView::new(store, map, page_table.get_table().clone(), state.clone());
+        Self { view: Arc::new(view), page_table, state, open_layer: None }
     }
 
     pub fn get_view(&self) -> &Arc<DatabaseView> {
@@ -129,7 +136,14 @@ impl LogApplier {
                     .get_or_insert_with(|| add_layer(view.create_memory_layer(self.state.commit)));
                 let now = view.store.process.environment.get_cluster_time().latest;
                 let outcome = layer.append(commit, time, now);
-                self.state.commit = create_commit_info(commit, time);
+                let commit_info = create_commit_info(commit, time);
+                self.page_table.record_commit(
+                    &view.store,
+                    self.state.commit,
+                    commit_info,
+                    iter_pages(commit),
+                );
+                self.state.commit = commit_info;
                 Ok(Some(outcome))
             }
             DurableEntry::IndexedCommit(IndexedCommit { commit, layer, outcome }) => {
@@ -151,6 +165,7 @@ impl LogApplier {
     /// Makes the applied entries visible to reads, by raising the durable LSN.
     pub fn publish_entries(&self) -> Publication<'_> {
         let (view, lsn) = (&*self.view, self.state.commit.lsn);
+        self.page_table.advance_to(lsn);
         view.durable.send_modify(|durable| {
             view.durable_lsn.store(lsn.0, Ordering::Release);
             *durable = self.state.clone();

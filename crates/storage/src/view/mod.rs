@@ -7,12 +7,13 @@
 //! Invariants:
 //! - The layer map changes only in [`DatabaseView::update_map`], by one atomic swap, and a read uses
 //!   one version throughout (I4). After shutdown there is no map, rather than an empty one.
-//! - The durable LSN is published after the map has its commit, and a read loads the LSN first.
+//! - The durable LSN is published after the map and the page table have its commit, and a read loads the LSN first.
 //! - The phase only advances.
 
 pub(crate) mod applier;
 pub(crate) mod durable_state;
 pub(crate) mod epoch_history;
+pub(crate) mod lookup;
 mod lsn_waiters;
 pub(crate) mod read;
 #[cfg(test)]
@@ -28,7 +29,7 @@ use std::{
 };
 
 use arc_swap::{ArcSwapOption, Guard};
-use pagestore_layer_store::{FileMap, Layer, LayerStore};
+use pagestore_layer_store::{FileMap, Layer, LayerStore, PageTable};
 use pagestore_lifecycle::TaskScope;
 use pagestore_manifest::Manifest;
 use pagestore_types::{CommitInfo, Lsn};
@@ -55,6 +56,9 @@ pub struct DatabaseView {
     map: ArcSwapOption<FileMap>,
     /// Serializes the writers of `map`.
     map_lock: Mutex<()>,
+    /// A copy of the map's `oldest_lsn`, for reads that need no map.
+    oldest_lsn: AtomicU64,
+    page_table: Arc<PageTable>,
     /// A copy of the LSN in `durable` that reads load without a lock.
     durable_lsn: AtomicU64,
     durable: watch::Sender<DurableState>,
@@ -63,11 +67,18 @@ pub struct DatabaseView {
 }
 
 impl DatabaseView {
-    fn new(store: Arc<LayerStore>, map: FileMap, durable: DurableState) -> Self {
+    fn new(
+        store: Arc<LayerStore>,
+        map: FileMap,
+        page_table: Arc<PageTable>,
+        durable: DurableState,
+    ) -> Self {
         Self {
             request_scope: store.scope.create_child(),
             store,
             phase: AtomicU8::new(Phase::Active as u8),
+            oldest_lsn: AtomicU64::new(map.oldest_lsn.0),
+            page_table,
             map: ArcSwapOption::from_pointee(map),
             map_lock: Mutex::new(()),
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),
@@ -150,6 +161,11 @@ impl DatabaseView {
     }
 
     #[inline]
+    fn get_oldest_lsn(&self) -> Lsn {
+        Lsn(self.oldest_lsn.load(Ordering::SeqCst))
+    }
+
+    #[inline]
     pub(crate) fn ensure_active(&self) -> Result<()> {
         if self.is_active() { Ok(()) } else { Err(self.store.create_refusal()) }
     }
@@ -167,6 +183,7 @@ impl DatabaseView {
             if cfg!(debug_assertions) {
                 map.check_invariants();
             }
+            self.oldest_lsn.store(map.oldest_lsn.0, Ordering::SeqCst);
             self.map.store(Some(Arc::new(map)));
         }
     }

@@ -6,15 +6,12 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use pagestore_layer_store::{
-    Attempt, BlockProvider, CacheProvider, FileMap, LayerStore, Priority, ScanProvider,
-    VersionEntry,
-};
-use pagestore_layers::{BaseOrigin, PageVersion};
+use pagestore_layer_store::{BlockProvider, CacheProvider, FileMap, Priority, ScanProvider};
 use pagestore_types::{ApiError, ChangeSet, CommitInfo, Lsn, VersionQuery, WriterEpoch};
 use tokio::{sync::oneshot, time::timeout};
 
 use super::DatabaseView;
+pub(crate) use super::lookup::create_expired_error;
 use crate::Result;
 
 /// A change set with more pages than this has no page list.
@@ -22,74 +19,7 @@ const MAX_CHANGED_PAGE_COUNT: usize = 16_384;
 /// A change set has the records of its commits if they are at most this large.
 const MAX_CHANGE_RECORD_BYTES: usize = 16 << 10;
 
-pub(crate) fn create_expired_error(lsn: Lsn, oldest_lsn: Lsn) -> ApiError {
-    ApiError::lsn_expired(format!("lsn {lsn} is below oldest_lsn {oldest_lsn}"))
-}
-
-/// Returns `None` if `source` lacks a block. `lsn` must be durable.
-#[inline]
-fn search_page(
-    store: &LayerStore,
-    map: &FileMap,
-    source: &mut Attempt<CacheProvider>,
-    (entry, version): (&VersionEntry, Option<PageVersion>),
-    page: u64,
-    lsn: Lsn,
-) -> Option<Result<Bytes>> {
-    if lsn < map.oldest_lsn {
-        return Some(Err(create_expired_error(lsn, map.oldest_lsn)));
-    }
-    let maintained_reads_per_s = store.get_maintained_page_reads_per_s();
-    source.keeps_bases = entry.is_newer_than(lsn) || maintained_reads_per_s.is_some();
-    let result = map.reconstruct_from_version(source, page, lsn, version);
-    // A pruned delta can have an image of zeros for a page that a shrink has dropped.
-    let is_known_to_exist =
-        result.as_ref().is_some_and(|it| it.base == BaseOrigin::Version && !it.has_only_zeros());
-    if !is_known_to_exist && page >= map.get_min_page_count(lsn) {
-        let page_count = map.find_commit(source, |commit_lsn, _| commit_lsn <= lsn)?.page_count;
-        if page >= page_count {
-            let message = format!("page {page} is not below page_count {page_count} at lsn {lsn}");
-            return Some(Err(ApiError::page_out_of_range(message)));
-        }
-    }
-    let result = result?;
-    if !source.keeps_bases {
-        entry.record_read(&result, lsn, map.flushed.lsn, store.get_page_reads_per_s());
-    } else if let Some(rate) =
-        maintained_reads_per_s.filter(|_| entry.is_vacant() && lsn >= map.flushed.lsn)
-    {
-        entry.insert_maintained_version(&result, lsn, rate);
-    }
-    Some(Ok(result.content))
-}
-
 impl DatabaseView {
-    #[inline]
-    fn ensure_readable(&self) -> Result<()> {
-        self.store.activity.record_request();
-        if self.is_readable() { Ok(()) } else { Err(self.store.create_refusal()) }
-    }
-
-    /// Returns the page if it is in memory, or `None` if it needs I/O or `lsn` is not durable yet.
-    #[inline]
-    pub fn try_read_page(&self, page: u64, lsn: Lsn) -> Result<Option<Bytes>> {
-        self.ensure_readable()?;
-        if lsn > self.get_durable_lsn() {
-            return Ok(None);
-        }
-        let map = self.map.load();
-        let map = map.as_ref().ok_or_else(|| self.store.create_refusal())?;
-        let provider = CacheProvider::for_client(&self.store);
-        let (entry, version) = self.store.find_version(page, true);
-        let content = provider.try_resolve(|source| {
-            search_page(&self.store, map, source, (&entry, version), page, lsn)
-        });
-        if content.is_some() {
-            self.traffic.read_count.add(1);
-        }
-        content.transpose()
-    }
-
     /// Returns `page` as of `lsn`, which must be durable: see [`Self::wait_for_lsn`].
     pub async fn read_page(&self, page: u64, lsn: Lsn) -> Result<Bytes> {
         self.ensure_readable()?;
@@ -97,16 +27,19 @@ impl DatabaseView {
             return Err(self.create_not_durable_error(lsn));
         }
         let map = self.load_map()?;
-        self.traffic.read_count.add(1);
-        self.traffic.raise_read_rate(&self.store, || self.get_durable_commit().page_count);
-        self.store.counters.uncached_page_reads.add(1);
+        self.count_uncached_read();
         self.store.reach_failpoint("read.after_map_load").await?;
-        let (entry, version) = self.store.find_version(page, true);
-        CacheProvider::for_client(&self.store)
-            .resolve(|source| {
-                search_page(&self.store, &map, source, (&entry, version.clone()), page, lsn)
-            })
-            .await?
+        let (store, query) = (&*self.store, self.create_query(page, lsn));
+        let (entry, version) = store.find_version(page, true);
+        let mut provider = CacheProvider::for_client(store);
+        let read =
+            provider.resolve(|source| match query.search_map(&map, source, version.clone())? {
+                Ok(mut search) => {
+                    query.replay_search(store, source, &entry, |it| search.replay(it)).map(Ok)
+                }
+                Err(error) => Some(Err(error)),
+            });
+        Ok(self.check_page(query, read.await??))
     }
 
     /// Reads `page` at the durable `lsn` for the server itself, so the database's usage does not count it.

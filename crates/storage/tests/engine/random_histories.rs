@@ -1,16 +1,17 @@
 //! Compares random histories with the reference replay at every LSN.
 
-use std::{collections::VecDeque, mem::replace, time::Duration};
+use std::{collections::VecDeque, mem::replace, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use pagestore_manifest::LayerCatalog;
 use pagestore_reference::{Commit, Operation, Record};
-use pagestore_storage::{ChangeQuery, StorageConfig};
+use pagestore_storage::{ChangeQuery, DatabaseView, PageLookup, PlannedRead, StorageConfig};
 use pagestore_types::{Lsn, WriterToken};
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::{Instant, sleep};
 
-use crate::support::{Database, PAGE_BYTES, create_small_config, start_cluster};
+use crate::support::{Cluster, Database, PAGE_BYTES, create_small_config, start_cluster};
 
 /// The pages that histories use: a dense range, and a few that are far apart.
 fn list_pages() -> Vec<u64> {
@@ -166,11 +167,52 @@ async fn verify_written_pages(database: &Database) {
     }
 }
 
+/// A disk read that completes some steps after its lookup.
+struct PendingRead {
+    view: Arc<DatabaseView>,
+    read: PlannedRead,
+    stored: Bytes,
+    expected: Vec<u8>,
+}
+
+/// Looks up pages at recent LSNs, and completes some of the disk reads that this and earlier calls have planned.
+fn look_up_pages(
+    cluster: &Cluster,
+    database: &Database,
+    pending_reads: &mut Vec<PendingRead>,
+    random: &mut SmallRng,
+) {
+    let view = &database.attachment.view;
+    for page in list_pages() {
+        let Some(age) = [0, 0, 0, 1, 5].get(random.random_range(0..12)) else { continue };
+        let lsn = database.history.get_last_lsn().saturating_sub(*age);
+        match view.look_up_page(page, Lsn(lsn)) {
+            Ok(PageLookup::Hit(content)) => database.check_read(page, lsn, Ok(content)),
+            Ok(PageLookup::DiskRead(read)) => {
+                let object = cluster.store.get_object(&read.get_layer().get_key()).unwrap();
+                let range = read.get_range();
+                let stored = object.slice(range.start as usize..range.end as usize);
+                let expected = database.history.read_page(page, lsn).expect("the page exists");
+                pending_reads.push(PendingRead { view: view.clone(), read, stored, expected });
+            }
+            Ok(PageLookup::Slow) => {}
+            Err(error) => database.check_read(page, lsn, Err(error)),
+        }
+    }
+    for pending in pending_reads.extract_if(.., |_| random.random_bool(0.4)) {
+        match pending.view.complete_read(pending.read, &pending.stored) {
+            Some(content) => assert_eq!(content, pending.expected),
+            None => assert!(!pending.view.is_readable()),
+        }
+    }
+}
+
 async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: bool) {
     let (mut cluster, mut owner, mut other, mut database) = start_cluster(config).await;
     // For each commit, when it was submitted; and the shortest retention there has been.
     let (mut submissions, mut min_retention_s) = (Vec::new(), None);
     let (mut idle_databases, mut branch_lsn) = (VecDeque::new(), 0);
+    let (mut pending_reads, mut random) = (Vec::new(), SmallRng::seed_from_u64(steps.len() as u64));
     for (step_index, step) in steps.iter().enumerate() {
         match *step {
             Step::Commit { seed, .. } => {
@@ -231,6 +273,10 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: b
             }
             Step::Verify => database.verify(&list_pages()).await,
         }
+        // The other histories keep their caches cold.
+        if !steps.len().is_multiple_of(3) {
+            look_up_pages(&cluster, &database, &mut pending_reads, &mut random);
+        }
         let oldest_lsn = database.attachment.describe().status.oldest_lsn;
         if let Some((_, submission_time)) =
             submissions.iter().find(|(lsn, _)| *lsn == oldest_lsn.0 && *lsn > branch_lsn)
@@ -240,6 +286,7 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: b
             assert_eq!(oldest_lsn, Lsn(branch_lsn));
         }
     }
+    drop(pending_reads);
     database.verify(&list_pages()).await;
     verify_changes(&database).await;
     verify_written_pages(&database).await;
