@@ -24,6 +24,11 @@ enum LogFormat {
 }
 
 impl LogOptions {
+    /// Adds a filter directive that `--log-level` can override.
+    pub fn add_default_directive(&mut self, directive: &str) {
+        self.log_level = format!("{directive},{}", self.log_level);
+    }
+
     pub fn install_subscriber(&self) -> Result<()> {
         let filter = parse_filter(&self.log_level)
             .with_context(|| format!("--log-level {:?}", self.log_level))?;

@@ -187,7 +187,7 @@ fn collect_file_flags(
 }
 
 /// Returns the first nonempty line. An empty file must not select a secret from another source.
-fn read_secret_file(path: &Path, allows_more_lines: bool) -> Result<String> {
+pub fn read_secret_file(path: &Path, allows_more_lines: bool) -> Result<String> {
     let content = fs::read_to_string(path)?;
     let lines = content.trim_start_matches('\u{feff}').lines().map(str::trim);
     match lines.filter(|line| !line.is_empty()).collect::<Vec<_>>()[..] {

@@ -16,6 +16,7 @@ mod node;
 mod store;
 mod transfer;
 mod versions;
+mod volume;
 
 use std::{io, process::ExitCode};
 
@@ -49,6 +50,8 @@ pub enum Cli {
     ObjectServer(NodeOptions<pagestore_object_server::ObjectServerConfig>),
     /// Create, inspect, move and delete databases
     Db(ClientCommand<database::DatabaseCommand>),
+    /// Run PostgreSQL or another program on a file system that a database holds
+    Volume(ClientCommand<volume::VolumeCommand>),
     /// List, drain, activate and remove page servers
     Node(ClientCommand<node::NodeCommand>),
     /// Finalize an upgrade, or recover from damaged object storage
@@ -116,6 +119,7 @@ impl Cli {
             Self::Db(ClientCommand { output, .. }) | Self::Node(ClientCommand { output, .. }) => {
                 output.json
             }
+            Self::Volume(command) => command.output.json,
             Self::Cluster(command) => command.is_json_requested(),
             Self::Backup(options) => options.output.json,
             _ => false,
@@ -146,6 +150,9 @@ impl Cli {
             }
             Self::Node(ClientCommand { command, output, connection }) => {
                 run_async(async { command.run(&connection.connect().await?, output).await })?;
+            }
+            Self::Volume(ClientCommand { command, output, connection }) => {
+                return command.run(&connection, output);
             }
             Self::Cluster(command) => return run_async(command.run()),
             Self::Backup(options) => {

@@ -43,7 +43,7 @@ async fn list_layer_keys(bucket: &Bucket, database: &Value) -> Vec<String> {
 }
 
 /// Returns a command for `cluster` that uses the backup bucket of `backup_owner`.
-fn create_backup_command(
+pub fn create_backup_command(
     cluster: &TestCluster,
     backup_owner: &TestCluster,
     arguments: &str,

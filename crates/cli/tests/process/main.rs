@@ -21,3 +21,4 @@ mod support;
 mod thread_limit;
 mod transfer;
 mod upgrade;
+mod volumes;

@@ -1,0 +1,207 @@
+//! Files and directories in the pages of one database, as a state machine without I/O.
+//!
+//! A request is a closure over a [`Transaction`]. If it lacks a page or space, it aborts without any
+//! effect, and the caller repeats it. All metadata is read on demand, so opening takes constant time.
+//!
+//! Invariants:
+//! - A commit consists of whole transactions in their order of execution. So every LSN holds the result
+//!   of a prefix of the requests.
+//! - Extents are allocated only below the durable page count, which commits raise in advance. So no
+//!   size limit can refuse the records of a request that has succeeded.
+
+mod directories;
+mod extents;
+mod files;
+pub mod format;
+mod inodes;
+mod names;
+mod page_cache;
+#[cfg(test)]
+mod tests;
+mod transaction;
+
+use std::num::NonZeroUsize;
+
+use nix::{errno::Errno, libc::S_IFDIR};
+use pagestore_client::{Commit, Lsn};
+use rustc_hash::FxHashMap;
+
+pub use self::{
+    directories::DirectoryEntry,
+    files::FileContent,
+    names::NewFile,
+    page_cache::{Fetch, PageCache, ZERO_PAGE},
+    transaction::{Abort, Outcome, Transaction},
+};
+use self::{
+    format::{
+        FORMAT_VERSION, Inode, InodeNumber, MAGIC, MAX_PAGE_COUNT, PAGE_SIZE, PAGES_PER_EXTENT,
+        ROOT_INODE, SUPERBLOCK_PAGE, Superblock, get_first_page,
+    },
+    transaction::PageKind,
+};
+
+/// The most file content that one transaction may allocate.
+pub const MAX_ALLOCATION_SIZE: u64 = 4 << 20;
+/// The page count is one to two of these steps above the allocated extents.
+const GROWTH_PAGE_COUNT: u64 = 2 * MAX_ALLOCATION_SIZE / PAGE_SIZE as u64;
+/// Changes wait while the open commit has this size, or while this many pages are dirty.
+const MAX_COMMIT_SIZE: usize = 4 << 20;
+const MAX_DIRTY_PAGE_COUNT: usize = 8192;
+/// Writes to a file wait once it has this share of the open commit. A bulk write therefore neither
+/// blocks a write to the WAL, nor adds much to the commit that its sync waits for.
+const MAX_COMMIT_SIZE_PER_FILE: usize = 1 << 20;
+
+pub struct FileSystem {
+    pub cache: PageCache,
+    /// The result of the last transaction.
+    superblock: Superblock,
+    max_page_count: u64,
+    reference_counts: FxHashMap<InodeNumber, u64>,
+    open_commit_sizes: FxHashMap<InodeNumber, usize>,
+}
+
+/// The space of a volume, in extents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SpaceUsage {
+    pub used_extent_count: u64,
+    pub free_extent_count: u64,
+}
+
+impl FileSystem {
+    pub fn new(cache: PageCache) -> Self {
+        Self {
+            cache,
+            superblock: Superblock::default(),
+            max_page_count: MAX_PAGE_COUNT,
+            reference_counts: FxHashMap::default(),
+            open_commit_sizes: FxHashMap::default(),
+        }
+    }
+
+    /// Returns the first commit of a volume, which holds an empty root directory.
+    pub fn create_first_commit(name_hash_seed: u64, time_ns: i64) -> Commit {
+        let mut cache = PageCache::new(NonZeroUsize::MAX, Lsn::ZERO, 0);
+        let mut transaction = Transaction::new(&mut cache, u32::MAX, time_ns);
+        transaction.replace_page(SUPERBLOCK_PAGE, ZERO_PAGE.clone(), PageKind::Metadata);
+        transaction.superblock = Superblock {
+            magic: MAGIC,
+            format_version: FORMAT_VERSION,
+            extent_count: 1,
+            name_hash_seed,
+            inode_count: ROOT_INODE,
+            ..Superblock::default()
+        };
+        let mode = S_IFDIR as u16 | 0o700;
+        let root = Inode { mode, link_count: 2, parent: ROOT_INODE, ..Inode::default() };
+        transaction.allocate_inode(root).expect("all pages are new");
+        let page_count = get_first_page(transaction.superblock.extent_count);
+        transaction.apply_changes().expect("all pages are new");
+        cache.begin_commit(page_count)
+    }
+
+    /// Executes `request` atomically. After an [`Abort`], no change of it is visible.
+    pub fn execute<T>(
+        &mut self,
+        time_ns: i64,
+        request: impl FnOnce(&mut Transaction<'_>) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let outcome = self.run_transaction(time_ns, request);
+        match outcome {
+            Err(Abort::NeedsTrim(number)) => self.run_transaction(0, |it| it.trim_file(number))?,
+            Err(Abort::NeedsExtent) if !self.reclaim_space()? => {
+                let can_grow = self.compute_page_count() > self.cache.get_durable_page_count();
+                return Err(if can_grow { Abort::NeedsCommit } else { Errno::ENOSPC.into() });
+            }
+            _ => {}
+        }
+        outcome
+    }
+
+    /// Frees some space of deleted and truncated files. Returns `false` if nothing was left to do.
+    pub fn reclaim_space(&mut self) -> Outcome<bool> {
+        let reference_counts = std::mem::take(&mut self.reference_counts);
+        let is_referenced = |number| reference_counts.contains_key(&number);
+        let outcome = self.run_transaction(0, |it| it.reclaim_space(is_referenced));
+        self.reference_counts = reference_counts;
+        outcome
+    }
+
+    pub fn has_unreclaimed_files(&self) -> bool {
+        self.superblock.first_reclaim_inode != 0
+    }
+
+    /// Drops `count` references of [`Transaction::reference_inode`].
+    pub fn release_inode(&mut self, number: InodeNumber, count: u64) {
+        match self.reference_counts.get_mut(&number) {
+            Some(reference_count) if *reference_count > count => *reference_count -= count,
+            _ => _ = self.reference_counts.remove(&number),
+        }
+    }
+
+    pub fn set_size_limit(&mut self, max_size_bytes: Option<u64>) {
+        let page_count = max_size_bytes.unwrap_or(u64::MAX) / PAGE_SIZE as u64;
+        self.max_page_count = MAX_PAGE_COUNT.min(page_count - page_count % PAGES_PER_EXTENT);
+    }
+
+    pub fn get_space_usage(&self) -> SpaceUsage {
+        let Superblock { extent_count, free_extent_count, .. } = self.superblock;
+        let total_count = (self.max_page_count / PAGES_PER_EXTENT).max(extent_count.into());
+        let used_extent_count = u64::from(extent_count - free_extent_count);
+        SpaceUsage { used_extent_count, free_extent_count: total_count - used_extent_count }
+    }
+
+    /// Returns the next commit, unless it would change nothing. The caller may lower its page count
+    /// to the durable one, and reports its result to [`PageCache::end_commit`].
+    pub fn begin_commit(&mut self) -> Option<Commit> {
+        let page_count = self.compute_page_count();
+        self.open_commit_sizes.clear();
+        (self.cache.get_open_commit_size() > 0 || page_count > self.cache.get_durable_page_count())
+            .then(|| self.cache.begin_commit(page_count))
+    }
+
+    fn compute_page_count(&self) -> u64 {
+        (get_first_page(self.superblock.extent_count) + GROWTH_PAGE_COUNT)
+            .next_multiple_of(GROWTH_PAGE_COUNT)
+            .min(self.max_page_count)
+            .max(self.cache.get_durable_page_count())
+    }
+
+    fn run_transaction<T>(
+        &mut self,
+        time_ns: i64,
+        request: impl FnOnce(&mut Transaction<'_>) -> Outcome<T>,
+    ) -> Outcome<T> {
+        let page_count = self.cache.get_durable_page_count();
+        let commit_size = self.cache.get_open_commit_size();
+        let is_commit_full = commit_size >= MAX_COMMIT_SIZE
+            || self.cache.get_dirty_page_count() >= MAX_DIRTY_PAGE_COUNT;
+        let max_extent_count = (page_count.min(self.max_page_count) / PAGES_PER_EXTENT) as u32;
+        let mut transaction = Transaction::new(&mut self.cache, max_extent_count, time_ns);
+        transaction.load_superblock()?;
+        let used_page_count = get_first_page(transaction.superblock.extent_count);
+        if used_page_count > page_count {
+            let message =
+                format!("it uses {used_page_count} pages, but page_count is {page_count}");
+            return Err(Abort::Damaged(message));
+        }
+
+        let result = request(&mut transaction)?;
+        let Transaction { superblock, referenced_inode, written_inode, .. } = transaction;
+        let file_share = written_inode.map(|it| self.open_commit_sizes.entry(it).or_default());
+        if transaction.has_changes()
+            && (is_commit_full || file_share.as_deref() >= Some(&MAX_COMMIT_SIZE_PER_FILE))
+        {
+            return Err(Abort::NeedsCommit);
+        }
+        transaction.apply_changes()?;
+        self.superblock = superblock;
+        if let Some(file_share) = file_share {
+            *file_share += self.cache.get_open_commit_size() - commit_size;
+        }
+        if let Some(number) = referenced_inode {
+            *self.reference_counts.entry(number).or_default() += 1;
+        }
+        Ok(result)
+    }
+}

@@ -1,0 +1,101 @@
+//! Mounts a volume for the lifetime of a command.
+//!
+//! This process never accesses its own mount: if it were killed during such a system call, the call
+//! would wait forever for its reply.
+
+mod attributes;
+mod fuse;
+mod lock_files;
+mod mount_point;
+mod process_tree;
+mod supervisor;
+
+use std::{ffi::OsString, panic, path::PathBuf, process, sync::Arc};
+
+use nix::unistd::{User, getegid, geteuid};
+use pagestore_client::Database;
+use tokio::task::block_in_place;
+
+use self::{fuse::FuseAdapter, supervisor::Supervisor};
+use crate::{
+    Result, VolumeError, VolumeOptions,
+    file_system::format::ROOT_INODE,
+    storage::{Backend, Volume},
+};
+
+/// Holds the pages of many concurrent requests.
+const MIN_CACHE_SIZE: u64 = 16 << 20;
+
+#[derive(Clone, Debug)]
+pub struct RunOptions {
+    pub volume: VolumeOptions,
+    pub mount_point: PathBuf,
+    /// The name or id of the user who runs the command and owns the root directory.
+    pub user: Option<String>,
+    pub program: OsString,
+    pub arguments: Vec<OsString>,
+}
+
+/// Mounts the volume, runs the command, makes its changes durable and unmounts. Returns the command's
+/// exit code, or 128 plus the number of the signal that ended it.
+///
+/// It takes over the panics, signals and children of the process. Call it on the main thread of a
+/// multi-threaded runtime, because the command is killed when the calling thread ends.
+pub async fn run_command(database: &Database, options: RunOptions) -> Result<u8> {
+    let cache_size_bytes = options.volume.cache_size_bytes;
+    if cache_size_bytes < MIN_CACHE_SIZE {
+        return Err(VolumeError::InvalidArgument(format!(
+            "the cache size is {cache_size_bytes} bytes; the minimum is {} MiB",
+            MIN_CACHE_SIZE >> 20
+        )));
+    }
+    abort_on_panic();
+    let user = options.user.as_deref().map(process_tree::find_user).transpose()?;
+    // The mount comes first, so that a node which cannot mount fences nobody.
+    let volume_slot = Arc::default();
+    let adapter = FuseAdapter::new(Arc::clone(&volume_slot));
+    let session = mount_point::mount_file_system(adapter, &options.mount_point)?;
+    let mut supervisor = Supervisor::new()?;
+    let open_volume = async {
+        let backend = Backend::open(database, options.volume).await?;
+        let volume = Volume::start(backend, cache_size_bytes).await?;
+        prepare_volume(&volume, user.as_ref()).await.map(|()| volume)
+    };
+    let volume = supervisor.run_until_terminated("open the volume", open_volume).await?;
+    volume_slot.get_or_init(|| volume.clone());
+    let session = session.spawn().map_err(VolumeError::wrap_io("start the FUSE threads"))?;
+
+    let result = supervisor.run_command(&volume, &options, user.as_ref()).await;
+    // The kernel writes the dirty pages of memory mappings during the unmount at the latest.
+    block_in_place(|| drop(session));
+    let sync_result =
+        supervisor.run_until_terminated("sync the last changes", volume.sync_changes()).await;
+    volume.backend.release_hold().await;
+    sync_result.and(result)
+}
+
+/// A panic could leave a transaction half applied, which no commit may then include.
+fn abort_on_panic() {
+    let report_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        process::abort();
+    }));
+}
+
+async fn prepare_volume(volume: &Volume, user: Option<&User>) -> Result<()> {
+    volume.describe_result("remove lock files", lock_files::remove_lock_files(volume).await)?;
+    let (user_id, group_id) = match user {
+        Some(user) => (user.uid.as_raw(), user.gid.as_raw()),
+        None if geteuid().is_root() => return Ok(()),
+        None => (geteuid().as_raw(), getegid().as_raw()),
+    };
+    let change_owner = volume.execute(|transaction| {
+        if transaction.read_inode(ROOT_INODE)?.user_id != user_id {
+            transaction
+                .update_inode(ROOT_INODE, |it| (it.user_id, it.group_id) = (user_id, group_id))?;
+        }
+        Ok(())
+    });
+    volume.describe_result("change the owner of the root directory", change_owner.await)
+}

@@ -1,0 +1,235 @@
+//! The requests of a volume to its database. They wait through outages, so every error is final.
+
+use std::time::Duration;
+
+use pagestore_client::{
+    ApiError, Commit, Database, DatabaseStatus, ErrorCode, Lsn, VersionQuery, WriterEpoch,
+};
+use pagestore_session::Page;
+use pagestore_transfer::HeldVersion;
+use parking_lot::Mutex;
+use tokio::{
+    task::block_in_place,
+    time::{Instant, sleep},
+};
+
+use super::overlay::Overlay;
+use crate::{
+    Result, VolumeError,
+    file_system::format::{PAGE_SIZE, SUPERBLOCK_PAGE, check_format},
+};
+
+/// The client has its own backoff within a request's timeout.
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug)]
+pub struct VolumeOptions {
+    /// A past version, whose changes are discarded. `None` makes the caller the volume's writer.
+    pub version: Option<VersionQuery>,
+    pub cache_size_bytes: u64,
+    /// Whether requests wait for `Client::set_token` after the token has been refused.
+    pub is_token_renewable: bool,
+}
+
+enum Destination {
+    /// `connection` is separate, so that no acknowledgement queues behind pages.
+    Database {
+        connection: Database,
+        epoch: WriterEpoch,
+    },
+    Overlay {
+        overlay: Overlay,
+        version: HeldVersion,
+    },
+}
+
+pub struct Backend {
+    database: Database,
+    destination: Destination,
+    is_token_renewable: bool,
+    /// The start of the last request that has shown the writer epoch to be current.
+    confirmation_time: Mutex<Instant>,
+    pub start_lsn: Lsn,
+    pub start_page_count: u64,
+    pub start_size_limit: Option<u64>,
+}
+
+/// Fails unless the latest version of `database` is a volume in a known format. It changes nothing.
+pub async fn check_volume(database: &Database) -> Result<()> {
+    loop {
+        let status = database.get_status().await?;
+        match check_version(database, status.durable_lsn, status.page_count).await {
+            Err(VolumeError::Api(error)) if error.code == ErrorCode::LsnExpired => {}
+            result => return result,
+        }
+    }
+}
+
+async fn check_version(database: &Database, lsn: Lsn, page_count: u64) -> Result<()> {
+    let page_size = database.get_page_size().as_usize();
+    if page_size != PAGE_SIZE {
+        Err(VolumeError::NotVolume(format!("page_size is {page_size}; expected {PAGE_SIZE}")))
+    } else if page_count == 0 {
+        Err(VolumeError::NotVolume("it is empty; run `pagestore volume create`".to_owned()))
+    } else {
+        check_format(&database.read_page(SUPERBLOCK_PAGE, lsn).await?)
+    }
+}
+
+impl Backend {
+    /// Unless `options` selects a past version, this fences the former writer of a valid volume.
+    pub async fn open(database: &Database, options: VolumeOptions) -> Result<Self> {
+        let (database, start_time) = (database.with_retry_budget(false), Instant::now());
+        let (destination, start_lsn, start_page_count, start_size_limit);
+        if options.version.is_some() {
+            let version = HeldVersion::acquire(&database, options.version).await?;
+            let commit = version.get_commit();
+            if let Err(error) = check_version(&database, commit.lsn, commit.page_count).await {
+                version.release().await;
+                return Err(error);
+            }
+            let overlay = Overlay::create(commit.page_count)
+                .map_err(VolumeError::wrap_io("create a temporary file in TMPDIR"))?;
+            destination = Destination::Overlay { overlay, version };
+            (start_lsn, start_page_count, start_size_limit) = (commit.lsn, commit.page_count, None);
+        } else {
+            check_volume(&database).await?;
+            let connection = database.with_bulk_connection();
+            let epoch = connection.open_writer().await?.get_epoch();
+            let status = database.get_status().await?;
+            check_epoch(&status, epoch)?;
+            // The former writer may have changed the format before it was fenced.
+            check_version(&database, status.durable_lsn, status.page_count).await?;
+            destination = Destination::Database { connection, epoch };
+            (start_lsn, start_page_count) = (status.durable_lsn, status.page_count);
+            start_size_limit = status.limits.max_size_bytes;
+        }
+        Ok(Self {
+            database,
+            destination,
+            is_token_renewable: options.is_token_renewable,
+            confirmation_time: Mutex::new(start_time),
+            start_lsn,
+            start_page_count,
+            start_size_limit,
+        })
+    }
+
+    pub fn is_past_version(&self) -> bool {
+        matches!(self.destination, Destination::Overlay { .. })
+    }
+
+    /// Returns for how long another writer may have existed unnoticed.
+    pub fn get_unconfirmed_duration(&self) -> Duration {
+        if self.is_past_version() {
+            Duration::ZERO
+        } else {
+            self.confirmation_time.lock().elapsed()
+        }
+    }
+
+    /// Returns no pages if the caller must repeat the read at a later LSN.
+    pub async fn read_pages(&self, pages: &[u64], lsn: Lsn) -> Result<Vec<Page>> {
+        let Destination::Overlay { overlay, .. } = &self.destination else {
+            return match self.read_stored_pages(pages, lsn).await {
+                Err(error) if error.code == ErrorCode::LsnExpired => {
+                    self.confirm_epoch().await.map(|_| Vec::new())
+                }
+                result => Ok(result?),
+            };
+        };
+        let changed_pages: Vec<Option<Page>> = (pages.iter().map(|&page| overlay.read_page(page)))
+            .collect::<Result<_, _>>()
+            .map_err(VolumeError::wrap_io("read the temporary file in TMPDIR"))?;
+        let unchanged_pages: Vec<u64> = (pages.iter().zip(&changed_pages))
+            .filter_map(|(&page, content)| content.is_none().then_some(page))
+            .collect();
+        let mut stored_pages =
+            self.read_stored_pages(&unchanged_pages, self.start_lsn).await?.into_iter();
+        Ok(changed_pages.into_iter().filter_map(|it| it.or_else(|| stored_pages.next())).collect())
+    }
+
+    /// Makes `commit` durable, and returns its page count. That is `previous_page_count` if the size
+    /// limit refuses a higher one. A past version stores `dirty_pages` instead of the records.
+    pub async fn store_commit(
+        &self,
+        mut commit: Commit,
+        previous_page_count: u64,
+        dirty_pages: Vec<(u64, Page)>,
+    ) -> Result<u64> {
+        let (connection, epoch) = match &self.destination {
+            Destination::Database { connection, epoch } => (connection, *epoch),
+            Destination::Overlay { overlay, .. } => {
+                let write_page = |(page, content): &(u64, Page)| overlay.write_page(*page, content);
+                block_in_place(|| dirty_pages.iter().try_for_each(write_page))
+                    .map_err(VolumeError::wrap_io("write the temporary file in TMPDIR"))?;
+                return Ok(commit.page_count);
+            }
+        };
+        let start_time = Instant::now();
+        while let Err(error) = self.retry_request(|| connection.commit(epoch, commit.clone())).await
+        {
+            if error.code != ErrorCode::TooLarge || commit.page_count == previous_page_count {
+                return Err(error.into());
+            }
+            commit.page_count = previous_page_count;
+        }
+        self.record_confirmation(start_time);
+        Ok(commit.page_count)
+    }
+
+    /// Fails if this is a writer that has been fenced.
+    pub async fn confirm_epoch(&self) -> Result<DatabaseStatus> {
+        let start_time = Instant::now();
+        let status = self.retry_request(|| self.database.get_status()).await?;
+        if let Destination::Database { epoch, .. } = self.destination {
+            check_epoch(&status, epoch)?;
+        }
+        self.record_confirmation(start_time);
+        Ok(status)
+    }
+
+    pub async fn release_hold(&self) {
+        if let Destination::Overlay { version, .. } = &self.destination {
+            version.clone().release().await;
+        }
+    }
+
+    fn record_confirmation(&self, start_time: Instant) {
+        let mut confirmation_time = self.confirmation_time.lock();
+        *confirmation_time = start_time.max(*confirmation_time);
+    }
+
+    async fn read_stored_pages(&self, pages: &[u64], lsn: Lsn) -> Result<Vec<Page>, ApiError> {
+        if pages.is_empty() {
+            return Ok(Vec::new());
+        }
+        let response = self.retry_request(|| self.database.read_pages(pages, lsn)).await?;
+        Ok(response.iter().map(Page::from).collect())
+    }
+
+    async fn retry_request<T, Attempt: Future<Output = Result<T, ApiError>>>(
+        &self,
+        send_request: impl Fn() -> Attempt,
+    ) -> Result<T, ApiError> {
+        let mut logged_code = None;
+        loop {
+            match send_request().await {
+                Err(error)
+                    if error.is_retryable()
+                        || self.is_token_renewable && error.code == ErrorCode::Unauthenticated =>
+                {
+                    if logged_code.replace(error.code) != Some(error.code) {
+                        tracing::warn!(%error, "a request of the volume failed, and is repeated");
+                    }
+                    sleep(RETRY_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+}
+
+fn check_epoch(status: &DatabaseStatus, epoch: WriterEpoch) -> Result<()> {
+    if status.writer_epoch == epoch { Ok(()) } else { Err(VolumeError::Fenced) }
+}

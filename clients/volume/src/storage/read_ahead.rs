@@ -1,0 +1,80 @@
+//! Detects sequential reads. The kernel reads only 128 KiB ahead, which does not cover a round trip.
+
+use std::{num::NonZeroUsize, ops::Range};
+
+use lru::LruCache;
+use rustc_hash::FxBuildHasher;
+
+use crate::file_system::format::InodeNumber;
+
+/// The size of one read-ahead request.
+pub const CHUNK_SIZE: u64 = 512 << 10;
+const MAX_WINDOW_SIZE: u64 = 16 << 20;
+/// The kernel's concurrent requests arrive out of order by up to this distance.
+const MAX_REORDER_DISTANCE: u64 = 512 << 10;
+/// A shorter read is sequential only if it starts exactly at the end of the previous one.
+const MIN_REORDERED_READ_SIZE: u64 = 64 << 10;
+const MAX_STREAM_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+
+#[derive(Default)]
+struct Stream {
+    read_size: u64,
+    read_end: u64,
+    requested_end: u64,
+}
+
+pub struct ReadAhead {
+    streams: LruCache<InodeNumber, Stream, FxBuildHasher>,
+    max_window_size: u64,
+}
+
+impl ReadAhead {
+    pub fn new(cache_size_bytes: u64) -> Self {
+        Self {
+            streams: LruCache::with_hasher(MAX_STREAM_COUNT, FxBuildHasher),
+            max_window_size: MAX_WINDOW_SIZE.min(cache_size_bytes / 16),
+        }
+    }
+
+    /// Returns the range to fetch in advance. The window is as large as the sequence so far.
+    pub fn record_read(&mut self, number: InodeNumber, range: &Range<u64>) -> Option<Range<u64>> {
+        let stream = self.streams.get_or_insert_mut(number, Stream::default);
+        let size = range.end - range.start;
+        let max_distance = if size < MIN_REORDERED_READ_SIZE { 0 } else { MAX_REORDER_DISTANCE };
+        if range.start.abs_diff(stream.read_end) > max_distance {
+            *stream = Stream::default();
+        }
+        stream.read_size += size;
+        stream.read_end = stream.read_end.max(range.end);
+        let start = stream.requested_end.max(stream.read_end);
+        let window_end = stream.read_end + stream.read_size.min(self.max_window_size);
+        stream.requested_end = start + window_end.saturating_sub(start) / CHUNK_SIZE * CHUNK_SIZE;
+        (stream.requested_end > start).then_some(start..stream.requested_end)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const READ_SIZE: u64 = 128 << 10;
+
+    fn list_requests(read_indexes: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+        let mut read_ahead = ReadAhead::new(1 << 30);
+        let ranges = read_indexes.map(|index| index * READ_SIZE..(index + 1) * READ_SIZE);
+        ranges.filter_map(|range| read_ahead.record_read(2, &range)).collect()
+    }
+
+    #[test]
+    fn reordered_scan_is_requested_once_and_a_window_ahead() {
+        let requests = list_requests((0..1000).map(|index| index ^ 1));
+        assert!(requests.windows(2).all(|pair| pair[0].end == pair[1].start));
+        let distance = requests.last().unwrap().end - 1000 * READ_SIZE;
+        assert!((MAX_WINDOW_SIZE - CHUNK_SIZE..=MAX_WINDOW_SIZE).contains(&distance));
+    }
+
+    #[test]
+    fn random_reads_request_nothing() {
+        assert_eq!(list_requests((0..1000).map(|index| index * 7919 % 10_007)), []);
+    }
+}

@@ -1,0 +1,144 @@
+//! The arguments, errors, signals and exit codes of the commands.
+
+use std::{fs, path::Path};
+
+use rustix::process::Signal;
+use serde_json::json;
+use tokio::process::Command;
+
+use super::support::{ComputeNode, get_durable_lsn, start_cluster};
+use crate::support::{EXECUTABLE, TestCluster, expect_failure, wait_until};
+
+async fn overwrite_page(cluster: &TestCluster, name: &str, page: u64, offset: u32) {
+    let writer = cluster
+        .call(
+            &format!("POST /v1/databases/{name}/writers"),
+            json!({"token": format!("{:x}", rand::random::<u64>())}),
+        )
+        .await;
+    let lsn = get_durable_lsn(cluster, name).await;
+    let commit = json!({
+        "epoch": writer["epoch"], "previous_lsn": lsn, "lsn": lsn + 1, "page_count": 2048,
+        "records": [{"op": "add", "page": page, "offset": offset, "value": 1}],
+    });
+    cluster.call(&format!("POST /v1/databases/{name}/commits"), commit).await;
+}
+
+#[tokio::test]
+async fn creating_a_volume_is_repeatable_and_overwrites_nothing() {
+    let cluster = TestCluster::start(1).await;
+    let first = cluster.run_json_command("volume create data").await;
+    assert_eq!(first["retention_s"], 86_400);
+    cluster.run_command("cluster defaults --retention 7d").await;
+    assert_eq!(cluster.run_json_command("volume create data").await, first);
+    assert_eq!(cluster.run_json_command("volume create second").await["retention_s"], 604_800);
+    let unlimited = cluster.run_json_command("volume create third --retention unlimited").await;
+    assert_eq!(unlimited["retention_s"], json!(null));
+
+    cluster.run_command("db create other").await;
+    overwrite_page(&cluster, "other", 0, 0).await;
+    let epoch = cluster.get_writer_epoch("other").await;
+    expect_failure(&mut cluster.create_command("volume create other"), "is not a volume").await;
+    assert_eq!(cluster.get_writer_epoch("other").await, epoch);
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn refused_start_fences_nobody() {
+    let cluster = start_cluster().await;
+    let (mut running_node, node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    running_node.mount_volume("data").await;
+    cluster.run_command("db create empty").await;
+    cluster.run_command("db create small --page-size 512").await;
+    cluster.run_command("db create other").await;
+    overwrite_page(&cluster, "other", 0, 0).await;
+    let epochs = [cluster.get_writer_epoch("data").await, cluster.get_writer_epoch("other").await];
+    for (arguments, expected_text) in [
+        ("absent", "absent"),
+        ("empty", "not a volume: it is empty"),
+        ("small", "not a volume: page_size is 512"),
+        ("other", "not a volume: page 0 is not a superblock"),
+        ("other --lsn 1", "not a volume"),
+        ("data --lsn 1000000", "is above durable_lsn"),
+        ("data --time 2001-01-01T00:00:00Z", "before the earliest version"),
+        ("data --user absent", "user absent does not exist"),
+        ("data --cache-size 1MiB", "the minimum is 16 MiB"),
+    ] {
+        expect_failure(&mut node.create_command(arguments, "true"), expected_text).await;
+    }
+    expect_failure(&mut running_node.create_command("data", "true"), "is mounted there").await;
+
+    let script = "mount -t tmpfs tmpfs /dev && exec \"$0\" volume run data \"$1\" -- true";
+    let mut without_device = Command::new("unshare");
+    without_device.args(["--mount", "sh", "-c", script, EXECUTABLE]).arg(&node.mount_point);
+    without_device.env("PAGESTORE_URL", &cluster.url).env("PAGESTORE_TOKEN", &cluster.token);
+    expect_failure(&mut without_device, "cannot open /dev/fuse").await;
+
+    fs::write(node.mount_point.join("local"), "content").unwrap();
+    expect_failure(&mut node.create_command("data", "true"), "Directory not empty").await;
+    assert_eq!(cluster.get_writer_epoch("data").await, epochs[0]);
+    assert_eq!(cluster.get_writer_epoch("other").await, epochs[1]);
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn damaged_volume_is_refused_until_it_is_rewound() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    node.run_script("data", "echo content | dd of=mount/file bs=1M seek=2").await;
+    let valid_lsn = get_durable_lsn(&cluster, "data").await;
+    for (page, offset, expected_text) in [
+        (0, 16, "format version 2, which needs a later release"),
+        (0, 20, "damaged: metadata page 0 has a wrong checksum"),
+        (8, 200, "damaged: metadata page 8 has a wrong checksum"),
+        // The index of the file is first read while the command runs.
+        (24, 0, "damaged: metadata page 24 has a wrong checksum"),
+    ] {
+        overwrite_page(&cluster, "data", page, offset).await;
+        let damaged_lsn = get_durable_lsn(&cluster, "data").await;
+        let script = "cat mount/file || echo other > mount/file || sleep infinity";
+        expect_failure(&mut node.create_command("data", script), expected_text).await;
+        assert_eq!(get_durable_lsn(&cluster, "data").await, damaged_lsn);
+        cluster.run_command(&format!("db rewind data --lsn {valid_lsn}")).await;
+        assert_eq!(node.run_script("data", "tail -c 8 mount/file").await, "content\n");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn command_gets_signals_and_its_user_but_no_token() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let script = "touch mount/file; stat -c %U mount mount/file; echo ${PAGESTORE_TOKEN-unset}";
+    assert_eq!(node.run_script("data --user nobody", script).await, "nobody\nnobody\nunset\n");
+
+    let script = "trap 'echo reloaded' HUP; trap 'echo unsynced > mount/file; exit 7' TERM; \
+                  echo started; while true; do sleep 0.05; done";
+    node.spawn_process(node.create_command("data", script));
+    node.wait_for_output("started").await;
+    node.send_signal(Signal::HUP);
+    node.wait_for_output("reloaded").await;
+    assert_eq!(node.stop_process(Signal::TERM).await, Some(7));
+    assert_eq!(node.read_log(), "started\nreloaded\n");
+    assert_eq!(fs::read_dir(&node.mount_point).unwrap().count(), 0);
+    assert_eq!(node.run_script("data", "cat mount/file").await, "unsynced\n");
+
+    node.mount_volume("data").await;
+    assert_eq!(node.stop_process(Signal::TERM).await, Some(128 + libc::SIGTERM));
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn second_instance_stops_every_process_of_an_idle_first_one() {
+    let cluster = start_cluster().await;
+    let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let script = "(setsid sleep infinity & echo $! > mount/id); sync mount/id; echo started; \
+                  sleep infinity";
+    first.spawn_process(first.create_command("data", script));
+    first.wait_for_output("started").await;
+    let daemon_id = second.run_script("data", "cat mount/id").await;
+    assert_eq!(first.wait_for_exit().await, Some(1));
+    assert!(first.read_log().contains("this instance is fenced"));
+    let daemon_path = Path::new("/proc").join(daemon_id.trim());
+    wait_until("the daemon has ended", async || (!daemon_path.exists()).then_some(())).await;
+}

@@ -1,0 +1,157 @@
+//! System calls on a mounted volume.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{ErrorKind, Write},
+    os::unix::{
+        fs::{FileExt, MetadataExt, OpenOptionsExt, PermissionsExt, symlink},
+        net::UnixListener,
+    },
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use rustix::{
+    fs::{FallocateFlags, fallocate, statvfs},
+    process::Signal,
+};
+
+use super::support::{ComputeNode, start_cluster};
+use crate::support::wait_until;
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn names_and_attributes_survive_a_remount() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    node.mount_volume("data").await;
+    let root = node.mount_point.clone();
+    fs::create_dir_all(root.join("old/directory")).unwrap();
+    (0..2000).for_each(|index| fs::write(root.join(format!("old/directory/{index}")), "").unwrap());
+    fs::rename(root.join("old/directory"), root.join("directory")).unwrap();
+    fs::remove_dir(root.join("old")).unwrap();
+    symlink("directory/7", root.join("symbolic")).unwrap();
+    fs::hard_link(root.join("directory/7"), root.join("hard")).unwrap();
+    drop(UnixListener::bind(root.join("socket")).unwrap());
+    let time = UNIX_EPOCH - Duration::new(5, 6);
+    let mut file = File::create(root.join("symbolic")).unwrap();
+    file.write_all(b"content").unwrap();
+    file.set_modified(time).unwrap();
+    file.set_permissions(Permissions::from_mode(0o640)).unwrap();
+    drop(file);
+    node.stop_process(Signal::TERM).await;
+
+    node.mount_volume("data").await;
+    assert_eq!(fs::read_dir(root.join("directory")).unwrap().count(), 2000);
+    assert_eq!(fs::read(root.join("hard")).unwrap(), b"content");
+    let metadata = fs::metadata(root.join("symbolic")).unwrap();
+    assert_eq!((metadata.nlink(), metadata.mode()), (2, libc::S_IFREG | 0o640));
+    assert_eq!(metadata.modified().unwrap(), time);
+    let error = fs::remove_dir(root.join("directory")).unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::DirectoryNotEmpty);
+    fs::remove_dir_all(root.join("directory")).unwrap();
+    node.stop_process(Signal::TERM).await;
+    let output = node.run_script("data --user nobody", "ls -aF mount; ! cat mount/hard").await;
+    assert_eq!(output, "./\n../\nhard\nsocket=\nsymbolic@\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn each_kind_of_sync_makes_all_earlier_writes_durable() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let root = node.mount_point.clone();
+    let write_with_flags = |flags| {
+        let mut options = File::options();
+        options
+            .append(true)
+            .create(true)
+            .custom_flags(flags)
+            .open(root.join("log"))?
+            .write_all(b"a")
+    };
+    let syncs: [&dyn Fn() -> std::io::Result<()>; 5] = [
+        &|| write_with_flags(libc::O_DSYNC),
+        &|| write_with_flags(libc::O_SYNC | libc::O_DIRECT),
+        &|| File::open(root.join("log"))?.sync_all(),
+        &|| File::open(root.join("log"))?.sync_data(),
+        &|| File::open(&root)?.sync_all(),
+    ];
+    node.mount_volume("data").await;
+    for (index, sync_file) in syncs.iter().enumerate() {
+        fs::write(root.join("file"), index.to_string()).unwrap();
+        sync_file().unwrap();
+        node.stop_process(Signal::KILL).await;
+        node.mount_volume("data").await;
+        assert_eq!(fs::read_to_string(root.join("file")).unwrap(), index.to_string());
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn concurrent_direct_io_beyond_the_cache_size_reads_its_writes() {
+    const FILE_SIZE: usize = 8 << 20;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    for arguments in ["data --cache-size 16MiB", "data --cache-size 16MiB --lsn 1"] {
+        node.mount_volume(arguments).await;
+        let exercise_file = |seed: u64| {
+            let mut options = File::options();
+            options.read(true).write(true).create_new(true).custom_flags(libc::O_DIRECT);
+            let file = options.open(node.mount_point.join(seed.to_string())).unwrap();
+            let (mut random, mut expected) = (StdRng::seed_from_u64(seed), vec![0; FILE_SIZE]);
+            random.fill(&mut expected[..]);
+            file.write_all_at(&expected, 0).unwrap();
+            for index in 0..600 {
+                let start = random.random_range(0..FILE_SIZE);
+                let range = start..FILE_SIZE.min(start + random.random_range(1..100_000));
+                if index % 2 == 0 {
+                    random.fill(&mut expected[range.clone()]);
+                    file.write_all_at(&expected[range], start as u64).unwrap();
+                } else {
+                    let range = if index % 200 == 199 { 0..FILE_SIZE } else { range };
+                    let mut actual = vec![0; range.len()];
+                    file.read_exact_at(&mut actual, range.start as u64).unwrap();
+                    assert!(actual == expected[range], "seed {seed}, request {index}");
+                }
+            }
+        };
+        thread::scope(|scope| (0..6).for_each(|seed| _ = scope.spawn(move || exercise_file(seed))));
+        node.stop_process(Signal::TERM).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn full_volume_refuses_writes_but_no_sync() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    node.mount_volume("data").await;
+    let (path, chunk) = (node.mount_point.join("file"), vec![1; 1 << 20]);
+    let fill_volume = || {
+        let mut file = File::create(&path).unwrap();
+        let error = std::iter::repeat_with(|| file.write_all(&chunk)).find_map(Result::err);
+        assert_eq!(error.unwrap().kind(), ErrorKind::StorageFull);
+        file.sync_all().unwrap();
+        assert_eq!(file.metadata().unwrap().len() >> 20, 19);
+        file
+    };
+    // The writes usually begin before the volume has polled the new limit.
+    cluster.run_command("db update data --max-size 20MiB").await;
+    drop(fill_volume());
+    fs::remove_file(&path).unwrap();
+    let file = fill_volume();
+
+    fs::remove_file(&path).unwrap();
+    assert_eq!(fs::write(&path, "a").unwrap_err().kind(), ErrorKind::StorageFull);
+    let result = fallocate(&file, FallocateFlags::empty(), 0, 30 << 20);
+    assert_eq!(result, Err(rustix::io::Errno::NOSPC));
+    cluster.run_command("db update data --max-size 40MiB").await;
+    wait_until("the new limit applies", async || {
+        let status = statvfs(&path).unwrap();
+        (status.f_bavail * status.f_frsize == 20 << 20).then_some(())
+    })
+    .await;
+    fallocate(&file, FallocateFlags::empty(), 0, 30 << 20).unwrap();
+}

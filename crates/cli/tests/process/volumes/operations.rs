@@ -1,0 +1,84 @@
+//! The operations on databases also work on volumes.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use super::support::{ComputeNode, get_durable_lsn, start_cluster};
+use crate::{
+    backups::create_backup_command,
+    support::{expect_failure, expect_success},
+};
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn past_versions_branches_rewinds_and_backups_have_the_earlier_files() {
+    let cluster = start_cluster().await;
+    let (mut writer, node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    node.run_script("data", "echo first > mount/file; seq 1000000 > mount/numbers").await;
+    let lsn = get_durable_lsn(&cluster, "data").await;
+    expect_success(&mut create_backup_command(&cluster, &cluster, "create")).await;
+    node.run_script("data", "echo second > mount/file; rm mount/numbers").await;
+
+    writer.mount_volume("data").await;
+    let script = "seq 1000000 | cmp - mount/numbers; cat mount/file; echo changed > mount/file";
+    for _ in 0..2 {
+        assert_eq!(node.run_script(&format!("data --lsn {lsn}"), script).await, "first\n");
+    }
+    cluster.run_command(&format!("db branch data branch --lsn {lsn}")).await;
+    assert_eq!(node.run_script("branch", script).await, "first\n");
+    assert_eq!(node.run_script("branch", script).await, "changed\n");
+    assert_eq!(fs::read_to_string(writer.mount_point.join("file")).unwrap(), "second\n");
+
+    cluster.run_command(&format!("db rewind data --lsn {lsn}")).await;
+    assert_eq!(writer.wait_for_exit().await, Some(1));
+    assert_eq!(node.run_script("data", script).await, "first\n");
+
+    let usage = cluster.run_json_command("db usage").await;
+    assert!(usage["databases"][1]["ingested_bytes"].as_u64().unwrap() > 6_000_000, "{usage}");
+    cluster.run_command("db delete data --yes").await;
+    expect_success(&mut create_backup_command(&cluster, &cluster, "restore latest")).await;
+    assert_eq!(node.run_script("data", script).await, "first\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn database_token_mounts_the_volume_and_is_renewed_from_its_file() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let read_token = cluster.run_command("db token data").await;
+    let mut command = node.create_command("data --lsn 1", "touch mount/file");
+    expect_success(command.env("PAGESTORE_TOKEN", read_token.trim())).await;
+    let mut command = node.create_command("data", "true");
+    expect_failure(command.env("PAGESTORE_TOKEN", read_token.trim()), "permission_denied").await;
+
+    let token_path = node.directory.path().join("token");
+    fs::write(&token_path, cluster.run_command("db token data --write").await).unwrap();
+    node.mount_volume("data --token-file token").await;
+    cluster.run_command("db revoke-tokens data").await;
+    node.wait_for_output("unauthenticated").await;
+    let token = cluster.run_command("db token data --write").await;
+    fs::write(&token_path, &token).unwrap();
+    fs::write(node.mount_point.join("file"), "renewed").unwrap();
+    assert_eq!(node.stop_process(Signal::TERM).await, Some(128 + libc::SIGTERM));
+
+    let mut command = node.create_command("data", "cat mount/file; sleep infinity");
+    command.env("PAGESTORE_TOKEN", token.trim());
+    node.spawn_process(command);
+    node.wait_for_output("renewed").await;
+    cluster.run_command("db revoke-tokens data").await;
+    assert_eq!(node.wait_for_exit().await, Some(1));
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn deleting_the_volume_stops_the_command() {
+    let cluster = start_cluster().await;
+    let mut nodes = [ComputeNode::new(&cluster), ComputeNode::new(&cluster)];
+    nodes[0].mount_volume("data").await;
+    nodes[1].mount_volume("data --lsn 1").await;
+    cluster.run_command("db delete data --yes").await;
+    for node in &mut nodes {
+        assert_eq!(node.wait_for_exit().await, Some(1));
+    }
+}

@@ -1,0 +1,176 @@
+//! Unmodified PostgreSQL on a volume. Its programs must be on `PATH`.
+//!
+//! `VOLUME_CRASH_COUNT` sets the number of kills, and of starts from random LSNs.
+
+use std::{fs, process::Stdio, time::Duration};
+
+use pagestore_local_cluster::Role;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::{
+    process::{Child, Command},
+    time::sleep,
+};
+
+use super::support::{ComputeNode, get_durable_lsn, start_cluster};
+use crate::support::{TestCluster, expect_success, wait_until};
+
+/// Small buffers and frequent checkpoints make table writes concurrent with the crashes.
+const SERVER_SCRIPT: &str = "postgres -D mount/data -k \"$PWD\" -c listen_addresses= \
+    -c shared_buffers=2MB -c min_wal_size=2MB -c max_wal_size=8MB -c log_checkpoints=off \
+    -c checkpoint_warning=0; pg_checksums mount/data";
+/// Each transaction of pgbench adds one amount to all four tables.
+const BALANCE_QUERY: &str = "SELECT count(DISTINCT total) FROM (VALUES \
+    ((SELECT sum(abalance) FROM pgbench_accounts)), ((SELECT sum(tbalance) FROM pgbench_tellers)), \
+    ((SELECT sum(bbalance) FROM pgbench_branches)), \
+    ((SELECT coalesce(sum(delta), 0) FROM pgbench_history))) AS sums (total)";
+
+struct Server<'a> {
+    node: ComputeNode<'a>,
+}
+
+impl<'a> Server<'a> {
+    async fn start(cluster: &'a TestCluster, arguments: &str) -> Self {
+        let mut node = ComputeNode::new(cluster);
+        let arguments = format!("{arguments} --user postgres --cache-size 16MiB");
+        node.spawn_process(node.create_command(&arguments, SERVER_SCRIPT));
+        node.wait_for_output("ready to accept connections").await;
+        Self { node }
+    }
+
+    async fn initialize(cluster: &'a TestCluster) -> Self {
+        let script = "initdb --data-checksums --wal-segsize 1 --no-locale mount/data";
+        ComputeNode::new(cluster).run_script("data --user postgres", script).await;
+        let server = Self::start(cluster, "data --timeout 3s").await;
+        expect_success(server.create_client("pgbench").args(["--initialize", "--scale=2"])).await;
+        server.run_query("CREATE EXTENSION amcheck; CREATE TABLE markers (id bigserial)").await;
+        server
+    }
+
+    fn create_client(&self, program: &str) -> Command {
+        let (mut command, directory) = (Command::new(program), self.node.directory.path());
+        command.env("PGHOST", directory).env("PGUSER", "postgres").env("PGPORT", "5432");
+        command.current_dir(directory).kill_on_drop(true);
+        command
+    }
+
+    async fn run_query(&self, query: &str) -> String {
+        let output = expect_success(self.create_client("psql").args(["-XAtc", query])).await;
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    }
+
+    /// Starts pgbench, and a client that prints the id of each marker once it is committed.
+    fn start_load(&self) -> [Child; 2] {
+        let directory = self.node.directory.path();
+        let script = "INSERT INTO markers DEFAULT VALUES RETURNING id \\watch 0.001\n";
+        fs::write(directory.join("markers.sql"), script).unwrap();
+        let [mut pgbench, mut psql] = ["pgbench", "psql"].map(|name| self.create_client(name));
+        pgbench.args(["--no-vacuum", "--client=4", "--time=3600"]).stdout(Stdio::null());
+        psql.args(["-XAtqf", "markers.sql"]);
+        psql.stdout(fs::File::create(directory.join("markers")).unwrap());
+        let error_file = fs::File::create(directory.join("client-errors")).unwrap();
+        [pgbench, psql].map(|mut it| it.stderr(error_file.try_clone().unwrap()).spawn().unwrap())
+    }
+
+    fn list_acknowledged_markers(&self) -> Vec<u64> {
+        let text = fs::read_to_string(self.node.directory.path().join("markers")).unwrap();
+        text.split_whitespace().map(|line| line.parse().unwrap()).collect()
+    }
+
+    async fn wait_for_commits(&self) {
+        let expected_count = self.list_acknowledged_markers().len() + 20;
+        wait_until("transactions have committed", async || {
+            (self.list_acknowledged_markers().len() >= expected_count).then_some(())
+        })
+        .await;
+    }
+
+    /// `markers` are the consecutive ids of one load.
+    async fn check_data(&self, markers: &[u64]) {
+        let (first, last) = (markers[0], markers[markers.len() - 1]);
+        let query = format!("SELECT count(*) FROM markers WHERE id BETWEEN {first} AND {last}");
+        assert_eq!(self.run_query(&query).await, markers.len().to_string());
+        assert_eq!(self.run_query(BALANCE_QUERY).await, "1");
+        let options = ["--heapallindexed", "--parent-check", "--jobs=4"];
+        expect_success(self.create_client("pg_amcheck").args(options)).await;
+    }
+
+    async fn stop_and_verify_checksums(mut self) {
+        let lock_file = fs::read_to_string(self.node.mount_point.join("data/postmaster.pid"));
+        let process_id = lock_file.unwrap().lines().next().unwrap().parse().unwrap();
+        kill_process(Pid::from_raw(process_id).unwrap(), Signal::INT).unwrap();
+        assert_eq!(self.node.wait_for_exit().await, Some(0));
+        assert!(self.node.read_log().contains("Bad checksums:  0"));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+async fn postgresql_keeps_every_acknowledged_transaction_after_kills_and_at_every_lsn() {
+    let crash_count = std::env::var("VOLUME_CRASH_COUNT").map_or(3, |text| text.parse().unwrap());
+    let cluster = start_cluster().await;
+    let mut server = Server::initialize(&cluster).await;
+    for crash_index in 0..crash_count + crash_count / 3 {
+        let clients = server.start_load();
+        server.wait_for_commits().await;
+        let early_markers = server.list_acknowledged_markers();
+        let early_lsn = get_durable_lsn(&cluster, "data").await;
+        sleep(Duration::from_millis(rand::random_range(0..1500))).await;
+        // In the other rounds, the next server fences this one.
+        if crash_index < crash_count {
+            server.node.send_signal(Signal::KILL);
+        }
+        let next_server = Server::start(&cluster, "data").await;
+        assert_ne!(server.node.wait_for_exit().await, Some(0));
+        for mut client in clients {
+            client.wait().await.unwrap();
+        }
+        // The range includes the recovery, so that it is interrupted too.
+        let lsn = rand::random_range(early_lsn..=get_durable_lsn(&cluster, "data").await);
+        let markers = server.list_acknowledged_markers();
+        println!("crash {crash_index}: {} markers, past version at LSN {lsn}", markers.len());
+        let check_past_version = async {
+            let past_server = Server::start(&cluster, &format!("data --lsn {lsn}")).await;
+            past_server.check_data(&early_markers).await;
+            past_server.stop_and_verify_checksums().await;
+        };
+        tokio::join!(next_server.check_data(&markers), check_past_version);
+        server = next_server;
+    }
+    server.stop_and_verify_checksums().await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+async fn moves_failovers_and_outages_only_delay_the_queries_of_postgresql() {
+    let cluster = start_cluster().await;
+    let mut server = Server::initialize(&cluster).await;
+    let clients = server.start_load();
+    server.wait_for_commits().await;
+    cluster.run_command("db move data server-1").await;
+    server.wait_for_commits().await;
+    cluster.processes.get_server(1).kill().await.unwrap();
+    server.wait_for_commits().await;
+
+    let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
+    object_server.kill().await.unwrap();
+    sleep(Duration::from_secs(4)).await;
+    object_server.start().await.unwrap();
+    server.wait_for_commits().await;
+
+    cluster.processes.get_server(1).start().await.unwrap();
+    cluster.kill_all_nodes().await;
+    server.node.wait_for_output("the command is paused").await;
+    let mut cached_query = server.create_client("psql").args(["-Xc", ""]).spawn().unwrap();
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(cached_query.try_wait().unwrap(), None);
+    cluster.start_all_nodes().await;
+    assert!(cached_query.wait().await.unwrap().success());
+    server.wait_for_commits().await;
+
+    assert_eq!(fs::read_to_string(server.node.directory.path().join("client-errors")).unwrap(), "");
+    drop(clients);
+    server.node.stop_process(Signal::KILL).await;
+    let next_server = Server::start(&cluster, "data").await;
+    next_server.check_data(&server.list_acknowledged_markers()).await;
+    next_server.stop_and_verify_checksums().await;
+}

@@ -1,0 +1,112 @@
+//! Compute nodes: processes of `pagestore volume run`.
+
+use std::{
+    fs::{self, Permissions},
+    os::unix::fs::PermissionsExt,
+    path::PathBuf,
+    process::Stdio,
+};
+
+use pagestore_local_cluster::NodeConfig;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio::{
+    process::{Child, Command},
+    time::timeout,
+};
+
+use crate::support::{HANG_TIMEOUT, TestCluster, expect_success, wait_until};
+
+/// Starts a cluster with log servers, and the volume `data` on `server-0`.
+pub async fn start_cluster() -> TestCluster {
+    let cluster = TestCluster::start_with(2, |config| {
+        config.log_servers = vec![NodeConfig::default(); 3];
+        config.has_backup_bucket = true;
+    });
+    let cluster = cluster.await;
+    cluster.run_command("volume create data --server server-0").await;
+    cluster
+}
+
+pub async fn get_durable_lsn(cluster: &TestCluster, name: &str) -> u64 {
+    cluster.run_json_command(&format!("db version {name}")).await["lsn"].as_u64().unwrap()
+}
+
+pub struct ComputeNode<'a> {
+    cluster: &'a TestCluster,
+    pub directory: TempDir,
+    pub mount_point: PathBuf,
+    process: Option<Child>,
+}
+
+impl<'a> ComputeNode<'a> {
+    pub fn new(cluster: &'a TestCluster) -> Self {
+        let directory = TempDir::new().unwrap();
+        fs::set_permissions(&directory, Permissions::from_mode(0o777)).unwrap();
+        Self { cluster, mount_point: directory.path().join("mount"), directory, process: None }
+    }
+
+    /// Returns the command that runs a shell script in the parent of the mount point, `mount`.
+    pub fn create_command(&self, arguments: &str, script: &str) -> Command {
+        let mut command = self.cluster.create_command(&format!("volume run {arguments}"));
+        command.current_dir(&self.directory).args(["mount", "--", "sh", "-ec", script]);
+        command
+    }
+
+    /// Returns the standard output of a script that must succeed.
+    pub async fn run_script(&self, arguments: &str, script: &str) -> String {
+        let output = expect_success(&mut self.create_command(arguments, script)).await;
+        String::from_utf8(output.stdout).unwrap()
+    }
+
+    pub fn spawn_process(&mut self, mut command: Command) {
+        let log_file = fs::File::create(self.directory.path().join("log")).unwrap();
+        command.stdout(log_file.try_clone().unwrap()).stderr(log_file);
+        self.process = Some(command.spawn().unwrap());
+    }
+
+    /// Keeps the volume mounted until the process gets a signal.
+    pub async fn mount_volume(&mut self, arguments: &str) {
+        self.spawn_process(self.create_command(arguments, "echo mounted; exec sleep infinity"));
+        self.wait_for_output("mounted").await;
+    }
+
+    pub async fn wait_for_output(&mut self, text: &str) {
+        wait_until(&format!("the output has {text:?}"), async || {
+            let (status, log) =
+                (self.process.as_mut().unwrap().try_wait().unwrap(), self.read_log());
+            assert!(status.is_none() || log.contains(text), "{status:?}: {log}");
+            log.contains(text).then_some(())
+        })
+        .await;
+    }
+
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(self.directory.path().join("log")).unwrap_or_default()
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        let process_id = self.process.as_ref().unwrap().id().unwrap();
+        kill_process(Pid::from_raw(process_id as i32).unwrap(), signal).unwrap();
+    }
+
+    pub async fn wait_for_exit(&mut self) -> Option<i32> {
+        timeout(HANG_TIMEOUT, self.process.take().unwrap().wait()).await.unwrap().unwrap().code()
+    }
+
+    pub async fn stop_process(&mut self, signal: Signal) -> Option<i32> {
+        self.send_signal(signal);
+        self.wait_for_exit().await
+    }
+}
+
+impl Drop for ComputeNode<'_> {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            eprintln!("output of the compute node:\n{}", self.read_log());
+        }
+        self.process = None;
+        let mut unmount = std::process::Command::new("umount");
+        _ = unmount.arg("--lazy").arg(&self.mount_point).stderr(Stdio::null()).status();
+    }
+}
