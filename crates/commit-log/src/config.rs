@@ -25,14 +25,24 @@ pub struct LogConfig {
     /// Applies while segments go only to log servers, which group their syncs themselves.
     pub replicated_segment_policy: BatchPolicy,
     pub bulk_policy: BatchPolicy,
-    /// The commits of a database that appends faster than this are bulk data. That goes into packs,
-    /// so that it does not delay other databases' segments.
+    /// A database that appends faster than this is *busy*. Without log servers its commits are bulk
+    /// data, which goes into packs, so that it does not delay other databases' segments.
     pub max_inline_bytes_per_s: u64,
-    /// While more than one full segment is waiting, a commit is also bulk data if its database has
-    /// more bytes than this waiting to become durable.
+    /// While more than one full segment is waiting, a database is also busy if it has more bytes than
+    /// this waiting to become durable.
     pub max_inline_backlog_bytes: usize,
-    /// A commit larger than this is always bulk data.
+    /// A commit larger than this is bulk data, unless it is split for log servers.
     pub max_inline_commit_bytes: usize,
+    /// With log servers, a database's commits are bulk data while more bytes than this are in flight.
+    pub max_awaited_bytes: usize,
+    /// So are those of a busy database with more commits than this in flight, unless it has been seen
+    /// to wait for them.
+    pub max_awaited_commit_count: usize,
+    /// Small commits overtake one that is larger than this, between fragments of about this size.
+    pub large_fragment_bytes: usize,
+    /// The bytes of such commits and of busy databases that are in flight ahead of a small commit, on
+    /// log servers with a short round trip.
+    pub large_window_bytes: usize,
     /// A checkpoint starts at most this long after a change.
     pub checkpoint_interval: Duration,
     /// The same while segments go to log servers. A seal must copy what no checkpoint has.
@@ -66,7 +76,7 @@ impl Default for LogConfig {
             },
             replicated_segment_policy: BatchPolicy {
                 min_interval: Duration::ZERO,
-                target_bytes: 1 << 20,
+                target_bytes: 256 << 10,
                 max_in_flight_count: 16,
                 hedge_factor: None,
             },
@@ -79,6 +89,10 @@ impl Default for LogConfig {
             max_inline_bytes_per_s: 4 << 20,
             max_inline_backlog_bytes: 64 << 10,
             max_inline_commit_bytes: 512 << 10,
+            max_awaited_bytes: 16 << 20,
+            max_awaited_commit_count: 8,
+            large_fragment_bytes: 32 << 10,
+            large_window_bytes: 256 << 10,
             checkpoint_interval: Duration::from_secs(5),
             replicated_checkpoint_interval: Duration::from_secs(2),
             max_tail_bytes: 256 << 20,

@@ -15,6 +15,8 @@ pub const MAX_SEGMENT_BYTES: usize = MAX_REQUEST_FRAME_BYTES - 64;
 
 const REQUEST_KIND: u32 = 64;
 const RESPONSE_KIND: u32 = 192;
+/// The index of [`MemberRequest::Append`].
+const APPEND_TAG: u32 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberRequest {
@@ -37,6 +39,9 @@ pub enum MemberRequest {
     /// -> `Segments`, starting at `position`. Fences like `Fence`. A segment that the member cannot
     /// supply is an error, and no evidence that it never existed.
     Read { log_id: LogId, position: u64 },
+    /// -> `Space`, at once and whenever it has changed. Only for an opened connection, and only from
+    /// format level 4.
+    WatchSpace,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +57,10 @@ pub enum MemberResponse {
     Fenced(ReplicaSummary),
     /// One or more consecutive segments.
     Segments(Vec<Bytes>),
+    /// The space that is left in the journal, which all logs share.
+    Space {
+        free_bytes: u64,
+    },
 }
 
 /// What a fenced member holds of one log.
@@ -97,7 +106,19 @@ impl MemberRequest {
     }
 
     pub(crate) fn push_to(&self, output: &mut FrameWriter) {
-        push_message(output, REQUEST_KIND, self);
+        let Self::Append { position, content } = self else {
+            return push_message(output, REQUEST_KIND, self);
+        };
+        // The three members' connections share the content, which ends the message.
+        let mut prefix = [0; 32];
+        let prefix = postcard::to_slice(&(APPEND_TAG, position, content.len()), &mut prefix)
+            .expect("three varints fit in 32 bytes");
+        output.push_frame(
+            REQUEST_KIND,
+            RequestId::CONNECTION,
+            &[prefix],
+            std::slice::from_ref(content),
+        );
     }
 }
 

@@ -105,23 +105,40 @@ impl Connection {
         log_id: LogId,
         mut changes: watch::Receiver<()>,
     ) -> Result<Infallible, MemberError> {
-        let mut reported_end = None;
+        let (mut reported_end, mut reported_free_bytes, mut reports_space) = (None, None, false);
         loop {
             let progress = self.node.replicas.lock().get_progress(log_id)?;
-            if reported_end.replace(progress.synced_end) != Some(progress.synced_end) {
-                self.send_response(MemberResponse::Synced { end: progress.synced_end }).await?;
+            let end = progress.synced_end;
+            if reported_end.replace(end) != Some(end) {
+                push_member_result(&mut self.output, &Ok(MemberResponse::Synced { end }));
+            }
+            let free_bytes =
+                self.node.settings.disk_limit_bytes.saturating_sub(progress.used_bytes);
+            if reports_space && reported_free_bytes.replace(free_bytes) != Some(free_bytes) {
+                push_member_result(&mut self.output, &Ok(MemberResponse::Space { free_bytes }));
+            }
+            if self.output.get_queued_bytes() > 0 {
+                self.flush_responses().await?;
             }
             let request = tokio::select! {
                 biased;
                 _ = changes.changed() => continue,
                 request = self.receive_request(), if progress.accepts_appends => request?,
             };
-            if let MemberRequest::Append { position, content } = request {
-                self.node.replicas.lock().accept_record(Record { log_id, position, content })?;
-                self.node.journal_wakeup.notify_one();
-            } else {
-                let response = Box::pin(answer_query(&self.node, request)).await?;
-                self.send_response(response).await?;
+            match request {
+                MemberRequest::Append { position, content } => {
+                    self.node.replicas.lock().accept_record(Record {
+                        log_id,
+                        position,
+                        content,
+                    })?;
+                    self.node.journal_wakeup.notify_one();
+                }
+                MemberRequest::WatchSpace => reports_space = true,
+                request => {
+                    let response = Box::pin(answer_query(&self.node, request)).await?;
+                    self.send_response(response).await?;
+                }
             }
         }
     }
@@ -152,6 +169,10 @@ impl Connection {
 
     async fn send_response(&mut self, response: MemberResponse) -> Result<(), ApiError> {
         push_member_result(&mut self.output, &Ok(response));
+        self.flush_responses().await
+    }
+
+    async fn flush_responses(&mut self) -> Result<(), ApiError> {
         timeout(IDLE_TIMEOUT, self.output.flush(&mut self.stream)).await.map_err(|_| {
             ApiError::unavailable(format!("the peer read no response for {IDLE_TIMEOUT:?}"))
         })?
@@ -187,8 +208,9 @@ async fn answer_query(node: &Node, request: MemberRequest) -> MemberResult {
             fence_log(node, log_id).await?;
             read_segments(node, log_id, position).await.map(MemberResponse::Segments)
         }
-        MemberRequest::Open { .. } | MemberRequest::Append { .. } => {
-            let message = "a connection must send Open exactly once, and before any Append";
+        MemberRequest::Open { .. } | MemberRequest::Append { .. } | MemberRequest::WatchSpace => {
+            let message =
+                "a connection must send Open exactly once, and before any Append or WatchSpace";
             Err(ApiError::invalid_argument(message).into())
         }
     }

@@ -15,7 +15,7 @@ use tokio::sync::watch;
 
 use crate::{
     file_table::FileTable,
-    format::{Batch, FileNumber, Record},
+    format::{Batch, FileNumber, JOURNAL_FILE_BYTES, Record},
 };
 
 /// A log's connection is not read while this much waits for the disk. A log that catches up thus
@@ -65,6 +65,8 @@ impl Replica {
 pub(crate) struct Progress {
     pub synced_end: u64,
     pub accepts_appends: bool,
+    /// The size of the journal files that have untrimmed segments of any log.
+    pub used_bytes: u64,
 }
 
 #[derive(Default)]
@@ -161,9 +163,10 @@ impl Replicas {
     }
 
     pub fn get_progress(&mut self, log_id: LogId) -> Result<Progress, MemberError> {
+        let used_bytes = (self.files.count_used_files() * JOURNAL_FILE_BYTES) as u64;
         let replica = self.get_writable_replica(log_id)?;
         let accepts_appends = replica.unsynced_bytes < MAX_UNSYNCED_BYTES_PER_LOG;
-        Ok(Progress { synced_end: replica.synced_end, accepts_appends })
+        Ok(Progress { synced_end: replica.synced_end, accepts_appends, used_bytes })
     }
 
     pub fn accept_record(&mut self, record: Record) -> Result<(), MemberError> {

@@ -242,6 +242,9 @@ fn generate_server_settings(random: &Random) -> ServerSettings {
     log.bulk_policy.target_bytes = random.choose_one(&[2048, 4 << 20]);
     log.max_inline_backlog_bytes = random.choose_one(&[512, 64 << 10]);
     log.max_inline_commit_bytes = random.choose_one(&[1024, 512 << 10]);
+    log.max_awaited_commit_count = random.choose_one(&[1, 8]);
+    log.large_fragment_bytes = random.choose_one(&[128, 32 << 10]);
+    log.large_window_bytes = random.choose_one(&[1024, 256 << 10]);
     log.checkpoint_interval = random.generate_duration(100..=5000);
     log.checkpoint_segment_count = random.choose_one(&[3, 16, 512]);
     log.rewritten_pack_bytes = random.choose_one(&[2048, 4 << 20]);

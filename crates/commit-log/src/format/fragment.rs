@@ -2,7 +2,9 @@
 //! span objects.
 
 use bytes::Bytes;
-use pagestore_types::{Lsn, Timestamp, WriterEpochStart, envelope::FormatError};
+use pagestore_types::{
+    Commit, Lsn, Record, RecordBatch, Timestamp, WriterEpochStart, envelope::FormatError,
+};
 use serde::{Deserialize, Serialize};
 
 use super::RunBounds;
@@ -77,6 +79,24 @@ impl Fragment {
         *input = input.slice(input.len() - rest.len()..);
         Ok(Self { header, data: input.split_to(byte_count as usize) })
     }
+}
+
+/// Returns `commit` with batches that end with the first record that takes them to `target_bytes`. No
+/// records are copied. Malformed records stay in one batch.
+pub(crate) fn split_batches(commit: &Commit, target_bytes: usize) -> Commit {
+    let mut batches = Vec::new();
+    for RecordBatch(content) in &commit.batches {
+        let (mut start, mut rest) = (0, &content[..]);
+        while Record::decode(&mut rest).is_ok() && !rest.is_empty() {
+            let end = content.len() - rest.len();
+            if end - start >= target_bytes {
+                batches.push(RecordBatch(content.slice(start..end)));
+                start = end;
+            }
+        }
+        batches.push(RecordBatch(content.slice(start..)));
+    }
+    Commit { batches, ..*commit }
 }
 
 /// Returns the fragments of `payload`, of which there is at least one. No records are copied.

@@ -14,7 +14,9 @@ mod watermark;
 pub(crate) use container::{Container, ContainerBuilder, ContainerKind, EncodedContainer};
 pub(crate) use decoder::EntryDecoder;
 pub use describe::{ObjectDescription, describe_object, is_log_object};
-pub(crate) use fragment::{Fragment, FragmentHeader, decode_fragments, split_payload};
+pub(crate) use fragment::{
+    Fragment, FragmentHeader, decode_fragments, split_batches, split_payload,
+};
 pub(crate) use header::{HeaderCas, StoredHeader};
 pub use header::{LogHeader, LogState};
 pub(crate) use keys::{ObjectName, get_log_prefix};

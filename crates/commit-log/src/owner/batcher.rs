@@ -1,13 +1,13 @@
 //! Group commit policy: decides which object each entry goes into, and when that object is written.
 //!
-//! An entry takes one of three paths to a segment:
-//! - *inline*: it is queued for the next segment.
-//! - *bulk*: it is written to a pack, and the stored pack is queued for the next segment.
-//! - *follower*: it is inline, but waits until a pack with earlier entries of its stream is queued.
+//! An entry takes one of three paths to `segment_queue`, according to its [`EntryClass`]:
+//! - *small*: directly, unless earlier fragments of its stream have not reached it.
+//! - *large*: through its stream's queue, as the [`LargeWindow`] allows.
+//! - *bulk*: through its stream's queue into a pack, which is queued once it is stored.
 //!
 //! Invariant: the fragments of one stream reach `segment_queue` in the order of their appends.
-//! It holds because packs are queued in the order in which they were cut, each directly before
-//! its followers, and because a fragment never passes a non-empty `bulk_queue`.
+//! It holds because packs are queued in the order in which they were cut, and because a fragment
+//! passes neither its stream's queue nor a pack in flight with fragments of its stream.
 //!
 //! The queues hold what callers have appended, so the callers' memory budget bounds them.
 
@@ -17,7 +17,9 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::{
-    senders::{SegmentLoad, SenderClassifier},
+    large_window::LargeWindow,
+    pacer::Pacer,
+    senders::{Arrival, DestinationStatus, EntryClass, SenderClassifier},
     ticket::TicketCompleter,
 };
 use crate::{
@@ -30,9 +32,10 @@ const MAX_INTERVAL_FACTOR: u32 = 8;
 /// How many times their minimum the interval and the size of packs become, at most.
 const MAX_PACK_FACTOR: f64 = 2.0;
 
-/// For this long after an inline entry, packs start at a limited rate. A burst of them would occupy
-/// the CPU and the store's queue for tens of milliseconds. See `journal/log-group-commit.md`.
-const PACK_PACING_TIME: Duration = Duration::from_millis(100);
+/// For this long after a small entry, large entries and packs leave capacity for the next one.
+const PACING_TIME: Duration = Duration::from_millis(100);
+/// The rate of packs during that time. A burst of them would occupy the CPU and the store's queue for
+/// tens of milliseconds. See `journal/log-group-commit.md`.
 const PACED_BYTES_PER_S: f64 = 1e9;
 /// Packs may be this far ahead of that rate, which allows for the resolution of timers.
 const PACK_BURST_TIME: Duration = Duration::from_millis(2);
@@ -43,6 +46,7 @@ pub(super) struct PendingFragment {
     pub fragment: Fragment,
     /// Present in the last fragment of an entry.
     pub completer: Option<TicketCompleter>,
+    is_in_window: bool,
 }
 
 pub(super) struct StoredPack {
@@ -66,82 +70,28 @@ impl SegmentItem {
     }
 }
 
-/// Applies a [`BatchPolicy`] to one queue.
-struct Pacer {
-    policy: BatchPolicy,
-    queued_bytes: usize,
-    /// The size of each write in flight, oldest first.
-    in_flight_bytes: VecDeque<usize>,
-    is_suspended: bool,
-    interval: Duration,
-    interval_end: Instant,
-    /// No write starts before this time.
-    pause_end: Instant,
-}
-
-impl Pacer {
-    fn new(policy: BatchPolicy) -> Self {
-        Self {
-            policy,
-            queued_bytes: 0,
-            in_flight_bytes: VecDeque::new(),
-            is_suspended: false,
-            interval: policy.min_interval,
-            interval_end: Instant::now(),
-            pause_end: Instant::now(),
-        }
-    }
-
-    /// Returns when the next write is due, or `None` if that depends on an append or a completion.
-    fn get_due_time(&self, now: Instant) -> Option<Instant> {
-        let is_full = self.in_flight_bytes.len() >= self.policy.max_in_flight_count.max(1);
-        if self.queued_bytes == 0 || is_full || self.is_suspended {
-            return None;
-        }
-        let is_immediate =
-            self.in_flight_bytes.is_empty() || self.queued_bytes >= self.policy.target_bytes;
-        Some(self.pause_end.max(if is_immediate { now } else { self.interval_end }))
-    }
-
-    fn is_due(&self, now: Instant) -> bool {
-        self.get_due_time(now).is_some_and(|due_time| due_time <= now)
-    }
-
-    /// Returns whether the writer must be woken, either to write or to set its timer. Under load,
-    /// appends thus end an interval more precisely than a timer with 1 ms resolution can.
-    fn record_append(&mut self, byte_count: usize, now: Instant) -> bool {
-        self.queued_bytes += byte_count;
-        self.queued_bytes == byte_count || self.is_due(now)
-    }
-
-    /// If a write is due, calls `pop` until the queue is empty or the batch is full.
-    fn cut_batch<T>(
-        &mut self,
-        now: Instant,
-        mut pop: impl FnMut() -> Option<(T, usize)>,
-    ) -> Option<Vec<T>> {
-        if !self.is_due(now) {
-            return None;
-        }
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        while batch_bytes < self.policy.target_bytes.max(1)
-            && let Some((item, byte_count)) = pop()
-        {
-            batch.push(item);
-            batch_bytes += byte_count;
-        }
-        self.queued_bytes -= batch_bytes;
-        self.in_flight_bytes.push_back(batch_bytes);
-        self.interval_end = now + self.interval;
-        Some(batch)
-    }
+/// What the fragments in a stream's queue wait for.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum QueueState {
+    #[default]
+    Empty,
+    /// The stream is in `bulk_streams`.
+    NextPack,
+    /// The pack with `last_pack_index`, and then the window.
+    PackInFlight,
+    /// The stream is in `large_streams`.
+    Window,
 }
 
 /// Exists while a stream has fragments that are not durable.
 #[derive(Default)]
 struct StreamBacklog {
+    entry_count: usize,
     byte_count: usize,
-    bulk_queue: VecDeque<PendingFragment>,
+    queue: VecDeque<PendingFragment>,
+    queue_state: QueueState,
+    /// The bytes that have entered the window since the stream reached the front of `large_streams`.
+    quantum_bytes: usize,
     /// The index, among all packs ever cut, of the last one with a fragment of this stream.
     last_pack_index: Option<u64>,
     /// `Coverage::All` arrived, and must be applied again once the backlog is durable.
@@ -151,17 +101,18 @@ struct StreamBacklog {
 pub(super) struct Batcher {
     config: LogConfig,
     senders: SenderClassifier,
-    tail_bytes: u64,
+    destination: DestinationStatus,
     backlogs: FxHashMap<StreamId, StreamBacklog>,
     segment_pacer: Pacer,
     segment_queue: VecDeque<SegmentItem>,
+    large_window: LargeWindow,
+    /// In round-robin order, as is `bulk_streams`.
+    large_streams: VecDeque<StreamId>,
     bulk_pacer: Pacer,
-    /// The streams with a non-empty `bulk_queue`, in round-robin order.
     bulk_streams: VecDeque<StreamId>,
-    /// The followers of each pack in flight, oldest pack first.
-    followers: VecDeque<Vec<PendingFragment>>,
+    cut_pack_count: u64,
     stored_pack_count: u64,
-    /// Until when packs are paced.
+    /// [`PACING_TIME`] after the last small entry.
     pacing_end: Instant,
     /// When the packs so far would have been sent at the paced rate.
     paced_time: Instant,
@@ -172,13 +123,19 @@ impl Batcher {
         Self {
             config: config.clone(),
             senders: SenderClassifier::new(config),
-            tail_bytes: 0,
+            destination: DestinationStatus {
+                store_queueing_delay: Some(Duration::ZERO),
+                free_tail_bytes: config.max_tail_bytes,
+                ..DestinationStatus::default()
+            },
             backlogs: FxHashMap::default(),
             segment_pacer: Pacer::new(config.segment_policy),
             segment_queue: VecDeque::new(),
+            large_window: LargeWindow::new(config.large_window_bytes),
+            large_streams: VecDeque::new(),
             bulk_pacer: Pacer::new(config.bulk_policy),
             bulk_streams: VecDeque::new(),
-            followers: VecDeque::new(),
+            cut_pack_count: 0,
             stored_pack_count: 0,
             pacing_end: Instant::now(),
             paced_time: Instant::now(),
@@ -193,41 +150,91 @@ impl Batcher {
         completer: TicketCompleter,
         now: Instant,
     ) -> bool {
-        let (fragment_count, byte_count) = split_payload(payload)
-            .fold((0, 0), |(count, bytes), next| (count + 1, bytes + next.estimate_byte_count()));
-        let mut completer = Some(completer);
-        let fragments = split_payload(payload).enumerate().map(|(index, fragment)| {
+        let (byte_count, max_fragment_bytes) = split_payload(payload)
+            .map(|fragment| fragment.estimate_byte_count())
+            .fold((0, 0), |(total, max), next| (total + next, next.max(max)));
+        let (fragments, mut completer) = (split_payload(payload), Some(completer));
+        let fragment_count = fragments.len();
+        let fragments = fragments.enumerate().map(|(index, fragment)| {
             let completer = completer.take_if(|_| index + 1 == fragment_count);
-            PendingFragment { stream, fragment, completer }
+            PendingFragment { stream, fragment, completer, is_in_window: false }
         });
 
         let backlog = self.backlogs.entry(stream).or_default();
-        let Pacer { queued_bytes, in_flight_bytes, .. } = &self.segment_pacer;
-        let load = SegmentLoad {
+        let arrival = Arrival {
+            byte_count,
+            max_fragment_bytes,
+            stream_backlog_count: backlog.entry_count,
             stream_backlog_bytes: backlog.byte_count,
-            segment_backlog_bytes: queued_bytes + in_flight_bytes.iter().sum::<usize>(),
-            tail_bytes: self.tail_bytes,
+            segment_backlog_bytes: self.segment_pacer.count_backlog_bytes(),
         };
-        let is_bulk = self.senders.classify_entry(stream, byte_count, load, now)
-            || !backlog.bulk_queue.is_empty();
+        let class = self.senders.classify_entry(stream, arrival, &self.destination, now);
+        backlog.entry_count += 1;
         backlog.byte_count += byte_count;
-        if is_bulk {
-            if backlog.bulk_queue.is_empty() {
-                self.bulk_streams.push_back(stream);
+        let has_pack_in_flight = backlog.last_pack_index >= Some(self.stored_pack_count);
+        match (class, backlog.queue_state) {
+            (_, QueueState::NextPack) => {
+                backlog.queue.extend(fragments);
+                self.bulk_pacer.record_append(byte_count, now)
             }
-            backlog.bulk_queue.extend(fragments);
-            return self.bulk_pacer.record_append(byte_count, now);
-        }
-        match backlog.last_pack_index.and_then(|index| index.checked_sub(self.stored_pack_count)) {
-            Some(in_flight_index) => {
-                self.followers[in_flight_index as usize].extend(fragments);
+            (EntryClass::Bulk, queue_state) => {
+                if queue_state == QueueState::Window {
+                    self.large_streams.retain(|other| *other != stream);
+                }
+                self.bulk_streams.push_back(stream);
+                backlog.queue_state = QueueState::NextPack;
+                backlog.queue.extend(fragments);
+                self.bulk_pacer.record_append(count_bytes(&backlog.queue), now)
+            }
+            (_, QueueState::PackInFlight | QueueState::Window) => {
+                backlog.queue.extend(fragments);
                 false
             }
-            None => {
-                self.pacing_end = now + PACK_PACING_TIME;
+            (_, QueueState::Empty) if has_pack_in_flight => {
+                backlog.queue_state = QueueState::PackInFlight;
+                backlog.queue.extend(fragments);
+                false
+            }
+            (EntryClass::Large, QueueState::Empty) => {
+                self.large_streams.push_back(stream);
+                backlog.queue_state = QueueState::Window;
+                backlog.queue.extend(fragments);
+                self.fill_window(now);
+                self.segment_pacer.is_due(now)
+            }
+            (EntryClass::Small, QueueState::Empty) => {
+                self.pacing_end = now + PACING_TIME;
                 self.segment_queue.extend(fragments.map(SegmentItem::Inline));
                 self.segment_pacer.record_append(byte_count, now)
             }
+        }
+    }
+
+    /// Moves fragments to `segment_queue` by deficit round robin, so that the streams get equal bytes.
+    /// Object storage has no window.
+    fn fill_window(&mut self, now: Instant) {
+        let quantum_bytes = self.config.large_fragment_bytes.max(1);
+        while let Some(stream) = self.large_streams.front()
+            && (!self.destination.is_replicated()
+                || self.large_window.is_open(now < self.pacing_end))
+        {
+            let backlog = self.backlogs.get_mut(stream).expect("a queued stream has a backlog");
+            if backlog.quantum_bytes >= quantum_bytes {
+                backlog.quantum_bytes -= quantum_bytes;
+                self.large_streams.rotate_left(1);
+                continue;
+            }
+            let pending = backlog.queue.pop_front().expect("a listed queue is not empty");
+            let byte_count = pending.fragment.estimate_byte_count();
+            backlog.quantum_bytes += byte_count;
+            if backlog.queue.is_empty() {
+                backlog.queue_state = QueueState::Empty;
+                self.large_streams.pop_front();
+            }
+            self.large_window.add_bytes(byte_count);
+            self.segment_pacer.queued_bytes += byte_count;
+            let pending = PendingFragment { is_in_window: true, ..pending };
+            self.segment_queue.push_back(SegmentItem::Inline(pending));
         }
     }
 
@@ -236,26 +243,21 @@ impl Batcher {
         [&self.segment_pacer, &self.bulk_pacer].iter().filter_map(|p| p.get_due_time(now)).min()
     }
 
-    /// Selects the segment policy. `store_queueing_delay` is `None` while segments go only to log
-    /// servers.
+    /// Selects the segment policy.
     ///
     /// Segments become fewer and larger while the store queues requests. At a fixed rate the queue
     /// would grow to the limit on writes in flight. See `journal/log-group-commit.md`.
-    pub fn adapt_segment_policy(
-        &mut self,
-        store_queueing_delay: Option<Duration>,
-        tail_bytes: u64,
-    ) {
+    pub fn set_destination_status(&mut self, destination: DestinationStatus) {
         let pacer = &mut self.segment_pacer;
-        pacer.policy = match store_queueing_delay {
-            Some(_) => self.config.segment_policy,
-            None => self.config.replicated_segment_policy,
+        pacer.policy = match destination.is_replicated() {
+            true => self.config.replicated_segment_policy,
+            false => self.config.segment_policy,
         };
         let min_interval = pacer.policy.min_interval;
-        pacer.interval = (store_queueing_delay.unwrap_or_default() / 2)
+        pacer.interval = (destination.store_queueing_delay.unwrap_or_default() / 2)
             .clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
-        pacer.is_suspended = tail_bytes >= self.config.max_tail_bytes;
-        self.tail_bytes = tail_bytes;
+        pacer.is_suspended = destination.tail_bytes >= self.config.max_tail_bytes;
+        self.destination = destination;
     }
 
     /// On a slow store, fewer and larger packs save requests and add little to a commit's latency:
@@ -271,7 +273,7 @@ impl Batcher {
     }
 
     pub fn get_tail_bytes(&self) -> u64 {
-        self.tail_bytes
+        self.destination.tail_bytes
     }
 
     pub fn record_trim(&mut self) {
@@ -288,54 +290,69 @@ impl Batcher {
 
     /// Takes fragments from the streams in turn, so that a 1 GiB commit delays no other database.
     pub fn cut_pack(&mut self, now: Instant) -> Option<Vec<PendingFragment>> {
-        let pack_index = self.stored_pack_count + self.followers.len() as u64;
         let fragments = self.bulk_pacer.cut_batch(now, || {
             let stream = self.bulk_streams.pop_front()?;
             let backlog = self.backlogs.get_mut(&stream).expect("a queued stream has a backlog");
-            let pending = backlog.bulk_queue.pop_front().expect("a listed queue is not empty");
-            backlog.last_pack_index = Some(pack_index);
-            if !backlog.bulk_queue.is_empty() {
-                self.bulk_streams.push_back(stream);
+            let pending = backlog.queue.pop_front().expect("a listed queue is not empty");
+            backlog.last_pack_index = Some(self.cut_pack_count);
+            match backlog.queue.is_empty() {
+                true => backlog.queue_state = QueueState::Empty,
+                false => self.bulk_streams.push_back(stream),
             }
             let byte_count = pending.fragment.estimate_byte_count();
             Some((pending, byte_count))
         })?;
         if now < self.pacing_end {
-            let byte_count: usize =
-                fragments.iter().map(|pending| pending.fragment.estimate_byte_count()).sum();
+            let byte_count = count_bytes(&fragments);
             self.paced_time = self.paced_time.max(now)
                 + Duration::from_secs_f64(byte_count as f64 / PACED_BYTES_PER_S);
             self.bulk_pacer.pause_end = self.paced_time - PACK_BURST_TIME;
         }
-        self.followers.push_back(Vec::new());
+        self.cut_pack_count += 1;
         Some(fragments)
     }
 
     /// Queues the oldest pack in flight, which has been stored, for the next segment.
-    pub fn complete_pack(&mut self, pack: StoredPack) {
-        self.bulk_pacer.in_flight_bytes.pop_front();
-        self.stored_pack_count += 1;
-        let followers = self.followers.pop_front().expect("a pack is in flight");
-        let followers = followers.into_iter().map(SegmentItem::Inline);
-        for item in std::iter::once(SegmentItem::Pack(pack)).chain(followers) {
-            self.segment_pacer.queued_bytes += item.estimate_byte_count();
-            self.segment_queue.push_back(item);
+    pub fn complete_pack(&mut self, pack: StoredPack, now: Instant) {
+        let latency = self.bulk_pacer.complete_write(now);
+        for &Run { stream, .. } in &pack.runs {
+            self.senders.record_stored_pack(stream, latency, now);
+            let backlog = self.backlogs.get_mut(&stream).expect("a pending stream has a backlog");
+            if backlog.queue_state == QueueState::PackInFlight
+                && backlog.last_pack_index == Some(self.stored_pack_count)
+            {
+                backlog.queue_state = QueueState::Window;
+                self.large_streams.push_back(stream);
+            }
         }
+        self.stored_pack_count += 1;
+        let item = SegmentItem::Pack(pack);
+        self.segment_pacer.queued_bytes += item.estimate_byte_count();
+        self.segment_queue.push_back(item);
+        self.fill_window(now);
     }
 
     /// Records that a segment with `fragments` is durable. Returns the streams that were marked by
     /// [`Self::mark_covered`] and now have no backlog.
-    pub fn complete_segment(&mut self, fragments: &[PendingFragment]) -> Vec<StreamId> {
-        self.segment_pacer.in_flight_bytes.pop_front();
+    pub fn complete_segment(
+        &mut self,
+        fragments: &[PendingFragment],
+        now: Instant,
+    ) -> Vec<StreamId> {
+        let latency = self.segment_pacer.complete_write(now);
+        let window_bytes = count_bytes(fragments.iter().filter(|pending| pending.is_in_window));
+        self.large_window.complete_segment(window_bytes, latency, now);
         let mut covered_streams = Vec::new();
-        for PendingFragment { stream, fragment, .. } in fragments {
+        for PendingFragment { stream, fragment, completer, .. } in fragments {
             let backlog = self.backlogs.get_mut(stream).expect("a pending stream has a backlog");
+            backlog.entry_count -= usize::from(completer.is_some());
             backlog.byte_count -= fragment.estimate_byte_count();
             if backlog.byte_count == 0 {
                 covered_streams.extend(backlog.is_covered.then_some(*stream));
                 self.backlogs.remove(stream);
             }
         }
+        self.fill_window(now);
         covered_streams
     }
 
@@ -357,4 +374,8 @@ impl Batcher {
     pub fn count_backlog_bytes(&self) -> usize {
         self.backlogs.values().map(|backlog| backlog.byte_count).sum()
     }
+}
+
+fn count_bytes<'a>(fragments: impl IntoIterator<Item = &'a PendingFragment>) -> usize {
+    fragments.into_iter().map(|pending| pending.fragment.estimate_byte_count()).sum()
 }

@@ -12,8 +12,10 @@
 mod batcher;
 mod checkpointer;
 mod confirmer;
+mod large_window;
 mod ledger;
 mod merger;
+mod pacer;
 mod replication;
 mod rewrite;
 mod senders;
@@ -50,8 +52,9 @@ pub use self::{
     ticket::DurabilityTicket,
 };
 use crate::{
-    Coverage, EntryReader, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogRecovery,
-    format::{HeaderCas, StoredHeader, StreamId},
+    Coverage, EntryReader, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogPayload,
+    LogRecovery,
+    format::{HeaderCas, StoredHeader, StreamId, split_batches},
     recovery::{RunSource, discard_sealed_log},
 };
 
@@ -140,11 +143,19 @@ impl CommitLog {
     ///
     /// The entries of one generation become durable in call order, and recovery never returns one
     /// without its uncovered predecessors. The log retries through an outage without limit, so the
-    /// caller must bound the bytes that are not durable yet.
-    pub fn append(&self, entry: LogEntry) -> DurabilityTicket {
+    /// caller must bound the bytes that are not durable yet. Recovery may return a commit's records in
+    /// smaller batches.
+    pub fn append(&self, mut entry: LogEntry) -> DurabilityTicket {
         let stream = StreamId { database_id: entry.database_id, generation: entry.generation };
         let (ticket, completer) = DurabilityTicket::new();
         let (shared, now) = (&self.0.shared, Instant::now());
+        let LogConfig { large_fragment_bytes, max_awaited_bytes, .. } = shared.config;
+        if let LogPayload::Commit { commit, .. } = &mut entry.payload
+            && (2 * large_fragment_bytes..=max_awaited_bytes).contains(&commit.get_byte_count())
+            && self.uses_log_servers()
+        {
+            *commit = Arc::new(split_batches(commit, large_fragment_bytes));
+        }
         let needs_wakeup =
             shared.update_batcher(|batcher| batcher.append(stream, &entry.payload, completer, now));
         if needs_wakeup == Some(true) {

@@ -1,8 +1,9 @@
-//! Decides whether a commit is small, and goes into a segment, or is bulk data and goes into a pack.
+//! Chooses the path of each entry from the behavior of its sender.
 //!
 //! Segments are shared: all commits wait for them, and the owner keeps them in memory until a
-//! checkpoint has copied them. A database that would take too much of either is sent through packs,
-//! where it waits only for itself.
+//! checkpoint has copied them. Packs cost less, but wait for the store. A busy sender therefore gets a
+//! share of the log servers if it waits for its commits, and packs if it does not. The protocol has no
+//! such flag, so the number of commits in flight decides. See `journal/waiting-writers.md`.
 
 use std::time::Duration;
 
@@ -14,35 +15,91 @@ use crate::{LogConfig, format::StreamId};
 /// The time constant of the average byte rate.
 const RATE_WINDOW: Duration = Duration::from_millis(125);
 
-/// One stream may have this fraction of what is still free of `max_tail_bytes`. While the tail fills,
-/// the heaviest senders therefore leave it first.
+/// One stream may have this fraction of what is still free for the tail. While the tail fills, the
+/// heaviest senders therefore leave it first.
 const TAIL_SHARE_DIVISOR: u64 = 4;
 
+/// How long a sender that has waited for a pack may have any number of commits in flight on the log
+/// servers. The period grows by `EXEMPTION_GROWTH_FACTOR` each time that it waits again.
+const MIN_EXEMPTION_PERIOD: Duration = Duration::from_secs(1);
+const MAX_EXEMPTION_PERIOD: Duration = Duration::from_secs(64);
+const EXEMPTION_GROWTH_FACTOR: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum EntryClass {
+    /// Goes into the next segment.
+    Small,
+    /// Goes into segments a few fragments at a time, so that small entries overtake it.
+    Large,
+    /// Goes into packs.
+    Bulk,
+}
+
 struct SenderUsage {
-    /// All appended bytes, each weighted by `exp(-age / RATE_WINDOW)` as of `update_time`.
+    /// All appended bytes, each weighted by `exp(-age / RATE_WINDOW)` as of `append_time`.
     recent_bytes: f64,
-    update_time: Instant,
+    append_time: Instant,
     /// The bytes that went into segments since the trim with the number `trim_count`.
     tail_bytes: u64,
     trim_count: u64,
+    /// The last entry was bulk data only because of the number of commits in flight.
+    is_pipelined: bool,
+    exemption_end: Instant,
+    next_exemption_period: Duration,
 }
 
 impl SenderUsage {
-    fn advance_to(&mut self, now: Instant) {
-        let age = now.saturating_duration_since(self.update_time);
-        self.recent_bytes *= (-age.div_duration_f64(RATE_WINDOW)).exp();
-        self.update_time = self.update_time.max(now);
+    fn new(now: Instant) -> Self {
+        Self {
+            recent_bytes: 0.0,
+            append_time: now,
+            tail_bytes: 0,
+            trim_count: 0,
+            is_pipelined: false,
+            exemption_end: now,
+            next_exemption_period: MIN_EXEMPTION_PERIOD,
+        }
+    }
+
+    /// Returns whether the rate before this append exceeds `max_bytes_per_s`.
+    fn record_append(&mut self, byte_count: usize, max_bytes_per_s: u64, now: Instant) -> bool {
+        let age = now.saturating_duration_since(self.append_time);
+        let recent_bytes = self.recent_bytes * (-age.div_duration_f64(RATE_WINDOW)).exp();
+        let max_bytes = max_bytes_per_s as f64 * RATE_WINDOW.as_secs_f64();
+        // One large commit must not make its sender count as busy for long.
+        self.recent_bytes = (2.0 * max_bytes).min(recent_bytes + byte_count as f64);
+        self.append_time = self.append_time.max(now);
+        recent_bytes > max_bytes
     }
 }
 
-/// How full the path through segments is when a commit arrives.
+/// An entry, and how full the path through segments is when it arrives.
 #[derive(Clone, Copy)]
-pub(super) struct SegmentLoad {
-    /// The bytes of the commit's stream that are not durable.
+pub(super) struct Arrival {
+    pub byte_count: usize,
+    pub max_fragment_bytes: usize,
+    /// The earlier entries of the stream that are not durable, and their bytes.
+    pub stream_backlog_count: usize,
     pub stream_backlog_bytes: usize,
     /// The bytes that are queued for segments or in segments that are not durable.
     pub segment_backlog_bytes: usize,
+}
+
+/// What the classes depend on besides the senders.
+#[derive(Clone, Copy, Default)]
+pub(super) struct DestinationStatus {
+    /// `None` while segments go only to log servers.
+    pub store_queueing_delay: Option<Duration>,
+    pub is_store_failing: bool,
     pub tail_bytes: u64,
+    /// What the tail can grow by, in this process's memory and in the journals.
+    pub free_tail_bytes: u64,
+}
+
+impl DestinationStatus {
+    pub fn is_replicated(&self) -> bool {
+        self.store_queueing_delay.is_none()
+    }
 }
 
 pub(super) struct SenderClassifier {
@@ -63,43 +120,65 @@ impl SenderClassifier {
         }
     }
 
-    /// Records an entry of `byte_count` bytes, and returns whether it is bulk data.
+    /// Records an entry, and returns its class.
     pub fn classify_entry(
         &mut self,
         stream: StreamId,
-        byte_count: usize,
-        load: SegmentLoad,
+        arrival: Arrival,
+        destination: &DestinationStatus,
         now: Instant,
-    ) -> bool {
-        let config = &self.config;
-        let idle_usage =
-            SenderUsage { recent_bytes: 0.0, update_time: now, tail_bytes: 0, trim_count: 0 };
-        let usage = self.senders.entry(stream).or_insert(idle_usage);
-        usage.advance_to(now);
+    ) -> EntryClass {
+        let (config, byte_count) = (&self.config, arrival.byte_count);
+        let usage = self.senders.entry(stream).or_insert_with(|| SenderUsage::new(now));
         if usage.trim_count != self.trim_count {
             (usage.tail_bytes, usage.trim_count) = (0, self.trim_count);
         }
-        let bytes_per_s = usage.recent_bytes / RATE_WINDOW.as_secs_f64();
-        let free_tail_bytes = config.max_tail_bytes.saturating_sub(load.tail_bytes);
-        let is_bulk = byte_count > config.max_inline_commit_bytes
-            || bytes_per_s > config.max_inline_bytes_per_s as f64
-            || (load.segment_backlog_bytes > config.segment_policy.target_bytes
-                && load.stream_backlog_bytes > config.max_inline_backlog_bytes)
-            || usage.tail_bytes > free_tail_bytes / TAIL_SHARE_DIVISOR;
-        // One large commit must not keep the small ones after it on the bulk path.
-        let max_recent_bytes =
-            2.0 * config.max_inline_bytes_per_s as f64 * RATE_WINDOW.as_secs_f64();
-        usage.recent_bytes = max_recent_bytes.min(usage.recent_bytes + byte_count as f64);
-        if !is_bulk {
-            usage.tail_bytes += byte_count as u64;
+        let is_busy = usage.record_append(byte_count, config.max_inline_bytes_per_s, now)
+            || (arrival.segment_backlog_bytes > config.segment_policy.target_bytes
+                && arrival.stream_backlog_bytes > config.max_inline_backlog_bytes);
+        let is_over_limit = usage.tail_bytes > destination.free_tail_bytes / TAIL_SHARE_DIVISOR
+            || match destination.is_replicated() {
+                true => {
+                    arrival.max_fragment_bytes > config.max_inline_commit_bytes
+                        || arrival.stream_backlog_bytes + byte_count > config.max_awaited_bytes
+                }
+                false => is_busy || byte_count > config.max_inline_commit_bytes,
+            };
+        usage.is_pipelined = !is_over_limit
+            && is_busy
+            && arrival.stream_backlog_count >= config.max_awaited_commit_count
+            && now >= usage.exemption_end
+            && !destination.is_store_failing;
+        if is_over_limit || usage.is_pipelined {
+            return EntryClass::Bulk;
         }
-        is_bulk
+        usage.tail_bytes += byte_count as u64;
+        match destination.is_replicated() && (is_busy || byte_count > config.large_fragment_bytes) {
+            true => EntryClass::Large,
+            false => EntryClass::Small,
+        }
+    }
+
+    /// Records that a pack with fragments of `stream` has taken `latency`. A sender that has appended
+    /// nothing in the second half of that time is waiting, however many commits it has in flight.
+    pub fn record_stored_pack(&mut self, stream: StreamId, latency: Duration, now: Instant) {
+        let Some(usage) = self.senders.get_mut(&stream).filter(|usage| usage.is_pipelined) else {
+            return;
+        };
+        if now.saturating_duration_since(usage.append_time) < latency / 2 {
+            usage.next_exemption_period = MIN_EXEMPTION_PERIOD;
+            return;
+        }
+        usage.is_pipelined = false;
+        usage.exemption_end = now + usage.next_exemption_period;
+        usage.next_exemption_period =
+            MAX_EXEMPTION_PERIOD.min(usage.next_exemption_period * EXEMPTION_GROWTH_FACTOR);
     }
 
     pub fn record_trim(&mut self, now: Instant) {
         self.trim_count += 1;
         if self.senders.len() > 2 * self.retained_count {
-            self.senders.retain(|_, usage| now - usage.update_time < RATE_WINDOW * 8);
+            self.senders.retain(|_, usage| now - usage.append_time < RATE_WINDOW * 8);
             self.retained_count = self.senders.len();
         }
     }

@@ -9,7 +9,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -43,6 +43,8 @@ pub(super) struct StoreCheck {
     pub stored_object_count: AtomicU64,
     /// The attempts that are running, or that have ended without a success and may still land.
     unconfirmed_attempt_count: AtomicU64,
+    /// Whether the attempt that ended last has failed.
+    is_failing: AtomicBool,
     /// Each write that is waiting for the store holds a clone.
     pending_writes: Arc<()>,
 }
@@ -56,6 +58,7 @@ impl StoreCheck {
             valid_until_us: 0.into(),
             stored_object_count: 0.into(),
             unconfirmed_attempt_count: 0.into(),
+            is_failing: false.into(),
             pending_writes: Arc::default(),
         }
     }
@@ -83,6 +86,10 @@ impl StoreCheck {
 
     pub fn may_have_late_writes(&self) -> bool {
         self.unconfirmed_attempt_count.load(SeqCst) > 0
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.is_failing.load(SeqCst)
     }
 
     fn is_valid(&self) -> bool {
@@ -201,10 +208,14 @@ impl SharedState {
                 (_, Err(LogError::Closed(_) | LogError::HeaderLost { .. })) => {
                     return Err(LogClosed);
                 }
-                (Ok(value), Ok(())) => return Ok(value),
+                (Ok(value), Ok(())) => {
+                    self.store_check.is_failing.store(false, SeqCst);
+                    return Ok(value);
+                }
                 (Ok(_), Err(error)) => error,
                 (Err(error), _) => error.into(),
             };
+            self.store_check.is_failing.store(true, SeqCst);
             self.store_check.set_valid_for(Duration::ZERO);
             if Instant::now() >= warning_time {
                 tracing::warn!(%error, "retrying a commit log request");

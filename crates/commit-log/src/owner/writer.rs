@@ -93,9 +93,9 @@ impl Writer {
     fn start_due_writes(&mut self) -> Option<Instant> {
         loop {
             let now = Instant::now();
+            let destination = self.replicator.get_destination_status();
             let (items, fragments, due_time) = self.shared.update_batcher(|batcher| {
-                let queueing_delay = self.replicator.estimate_store_queueing_delay();
-                batcher.adapt_segment_policy(queueing_delay, self.replicator.get_tail_bytes());
+                batcher.set_destination_status(destination);
                 (batcher.cut_segment(now), batcher.cut_pack(now), batcher.get_due_time(now))
             })?;
             if let Some(items) = items {
@@ -147,7 +147,9 @@ impl Writer {
         let SegmentWrite { segment, mut fragments } =
             self.segment_writes.pop_front().expect("a durable segment was in flight");
         let durable_position = self.shared.ledger.lock().record_segment(segment);
-        let complete = self.shared.update_batcher(|batcher| batcher.complete_segment(&fragments));
+        let now = Instant::now();
+        let complete =
+            self.shared.update_batcher(|batcher| batcher.complete_segment(&fragments, now));
         for stream in complete.unwrap_or_default() {
             self.shared.ledger.lock().remove_covered_runs(stream, Coverage::All);
         }
@@ -170,7 +172,7 @@ impl Writer {
         self.shared.ledger.lock().statistics.hedged_request_count += u64::from(result.was_hedged);
         self.shared.update_batcher(|batcher| {
             batcher.adapt_bulk_policy(self.pack_hedge.get_median_latency());
-            batcher.complete_pack(pack);
+            batcher.complete_pack(pack, Instant::now());
         });
     }
 }

@@ -54,6 +54,15 @@ pub async fn advance_until_idle() {
     sleep(Duration::from_secs(60)).await;
 }
 
+/// Appends `next` to `previous` if the log has split them from one batch of [`create_commit`].
+fn join_split_batch(next: &mut RecordBatch, previous: &mut RecordBatch) -> bool {
+    let is_split = !next.0.is_empty() && next.0.first() == previous.0.first();
+    if is_split {
+        previous.0 = [&previous.0[..], &next.0].concat().into();
+    }
+    is_split
+}
+
 /// Reads a stream in four batches, and joins the parts of its commits.
 pub async fn read_payloads(reader: EntryReader) -> Result<Vec<LogPayload>, LogError> {
     let (batch_bytes, mut batches) = (reader.get_byte_count() / 4, Vec::new());
@@ -61,6 +70,7 @@ pub async fn read_payloads(reader: EntryReader) -> Result<Vec<LogPayload>, LogEr
         RecoveredEntry::WriterEpoch(start) => Some(LogPayload::WriterEpoch(start)),
         RecoveredEntry::CommitPart(mut part) => {
             batches.append(&mut part.commit.batches);
+            batches.dedup_by(join_split_batch);
             part.is_last.then(|| {
                 part.commit.batches = std::mem::take(&mut batches);
                 LogPayload::Commit { commit: Arc::new(part.commit), time: part.time }
@@ -103,6 +113,7 @@ impl Fixture {
         create_cluster_at_level(&store.connect(), &environment, FormatLevel::LATEST).await.unwrap();
         let server_id = "server".parse().unwrap();
         let bucket = store.connect_as("owner");
+        bucket.raise_format_level(FormatLevel::LATEST);
         let log = CommitLog::create(bucket, environment.clone(), server_id, config).await.unwrap();
         Self { store, network, environment, log }
     }

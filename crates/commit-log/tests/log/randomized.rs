@@ -89,6 +89,10 @@ pub fn generate_config(random: &mut StdRng) -> LogConfig {
         max_inline_bytes_per_s: random.random_range(0..200_000),
         replicated_checkpoint_interval: Duration::from_millis(random.random_range(1..5000)),
         max_tail_bytes: random.random_range(1..1_000_000),
+        max_awaited_bytes: random.random_range(0..50_000),
+        max_awaited_commit_count: random.random_range(0..10),
+        large_fragment_bytes: random.random_range(0..1000),
+        large_window_bytes: random.random_range(0..500),
     }
 }
 

@@ -8,8 +8,10 @@ use super::throttling::ThrottlingCause;
 /// A database is charged a quarter more than it uses, up to this. Most small commits then need no
 /// lock that other databases share.
 const MAX_PREPAID_BYTES: u64 = 32 << 10;
-/// During a store outage, a database with more than this waiting to become durable is a bulk sender.
-const MAX_OUTAGE_BACKLOG_BYTES: u64 = 512 << 10;
+/// During a store outage, a database may have this much waiting to become durable, or a fraction of what
+/// is free in the first half of the outage's memory. A bulk sender's commits would otherwise fill it.
+const MIN_OUTAGE_BACKLOG_BYTES: u64 = 512 << 10;
+const OUTAGE_BACKLOG_DIVISOR: u64 = 32;
 
 /// The memory of one database's queued commits and memory layers.
 pub(crate) struct UnflushedMemory {
@@ -63,7 +65,12 @@ impl UnflushedMemory {
     }
 
     pub fn uses_outage_memory(&self, pool: &MemoryPool, byte_count: u64) -> bool {
-        pool.has_store_outage() && self.queued_bytes + byte_count <= MAX_OUTAGE_BACKLOG_BYTES
+        let backlog_bytes = self.queued_bytes + byte_count;
+        let get_free_bytes =
+            || (pool.log_tail.get_capacity() / 2).saturating_sub(pool.log_tail.get_usage());
+        pool.has_store_outage()
+            && (backlog_bytes <= MIN_OUTAGE_BACKLOG_BYTES
+                || backlog_bytes <= get_free_bytes() / OUTAGE_BACKLOG_DIVISOR)
     }
 
     /// Returns why there is no memory for a commit of `byte_count` bytes.

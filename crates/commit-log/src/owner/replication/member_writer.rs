@@ -16,6 +16,10 @@ pub(super) struct MemberWriter {
     next_position: Option<u64>,
     /// The member has synced every untrimmed segment below this position.
     pub synced_end: Option<u64>,
+    /// Whether `WatchSpace` has been sent on the current connection.
+    is_watching_space: bool,
+    /// The space in the member's journal, if it has reported that.
+    pub free_bytes: Option<u64>,
 }
 
 impl MemberWriter {
@@ -32,7 +36,7 @@ impl MemberWriter {
         tail: &Tail,
     ) {
         loop {
-            let is_queue_full = self.queue_segments(link, tail);
+            let is_queue_full = self.queue_segments(shared, link, tail);
             match link.poll_event(context, shared) {
                 Poll::Ready(event) => self.handle_event(event, shared, link, tail),
                 Poll::Pending => {
@@ -51,7 +55,7 @@ impl MemberWriter {
     }
 
     /// Returns whether segments remain because the queue is full.
-    fn queue_segments(&mut self, link: &mut MemberLink, tail: &Tail) -> bool {
+    fn queue_segments(&mut self, shared: &SharedState, link: &mut MemberLink, tail: &Tail) -> bool {
         if let Some(position) = self.next_position.take_if(|next| *next < tail.get_first_position())
         {
             link.close_connection(format!("position {position} was trimmed before it was sent"));
@@ -60,6 +64,10 @@ impl MemberWriter {
         else {
             return false;
         };
+        if !self.is_watching_space && shared.bucket.get_format_level().is_finalized() {
+            self.is_watching_space = true;
+            connection.push_request(&MemberRequest::WatchSpace);
+        }
         while let Some(content) = tail.get_segment(*position) {
             if connection.get_queued_bytes() >= MAX_QUEUED_BYTES {
                 return true;
@@ -79,7 +87,7 @@ impl MemberWriter {
     ) {
         match event {
             LinkEvent::Connected => {
-                self.next_position = None;
+                (self.next_position, self.is_watching_space) = (None, false);
                 let request = MemberRequest::Open {
                     log_id: shared.log_id,
                     incarnation: link.member.incarnation,
@@ -96,6 +104,9 @@ impl MemberWriter {
                 if self.synced_end.replace(end) < Some(end) {
                     link.record_progress();
                 }
+            }
+            LinkEvent::Response(MemberResponse::Space { free_bytes }) => {
+                self.free_bytes = Some(free_bytes);
             }
             LinkEvent::Response(response) => link.close_connection(format!(
                 "unexpected response {response:?} for a log that ends at position {}",

@@ -15,7 +15,7 @@ use super::{
     Destination, LinkSet, RequiredDestinations, compute_quorum_value, member_writer::MemberWriter,
     store_writer::StoreWriter, tail::Tail,
 };
-use crate::owner::shared::SharedState;
+use crate::owner::{senders::DestinationStatus, shared::SharedState};
 
 pub(in crate::owner) enum ReplicatorCommand {
     /// Starts to write to `destination` as well.
@@ -63,8 +63,20 @@ impl Replicator {
         self.durable_position
     }
 
-    pub fn get_tail_bytes(&self) -> u64 {
-        self.tail.get_memory_bytes()
+    pub fn get_destination_status(&self) -> DestinationStatus {
+        let tail_bytes = self.tail.get_memory_bytes();
+        let free_memory_bytes = self.shared.config.max_tail_bytes.saturating_sub(tail_bytes);
+        let free_journal_bytes = self.required.current.get_members().map(|members| {
+            compute_quorum_value(members, |member| {
+                self.members.get_state(member).and_then(|it| it.free_bytes).unwrap_or(u64::MAX)
+            })
+        });
+        DestinationStatus {
+            store_queueing_delay: self.estimate_store_queueing_delay(),
+            is_store_failing: self.shared.store_check.is_failing(),
+            tail_bytes,
+            free_tail_bytes: free_memory_bytes.min(free_journal_bytes.unwrap_or(u64::MAX)),
+        }
     }
 
     /// Returns `None` if segments do not go to object storage.

@@ -143,24 +143,6 @@ async fn full_tail_suspends_commits_until_the_store_returns() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn senders_are_classified_by_their_byte_rate() {
-    let cluster = Cluster::start().await;
-    let mut lsns = 1..;
-    let mut send_for_one_second = async |commit_bytes| {
-        let start_bytes = cluster.log.get_statistics().bulk_pack_bytes;
-        for lsn in lsns.by_ref().take(1000) {
-            drop(cluster.append(FIRST, create_commit(lsn, &[commit_bytes])));
-            sleep(Duration::from_millis(1)).await;
-        }
-        cluster.log.get_statistics().bulk_pack_bytes - start_bytes
-    };
-    assert_eq!(send_for_one_second(2000).await, 0);
-    assert!(send_for_one_second(40_000).await > 37_000_000);
-    send_for_one_second(2000).await;
-    assert_eq!(send_for_one_second(2000).await, 0);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_confirmation_that_is_no_longer_polled_delays_no_other() {
     let cluster = Cluster::start().await;
     let mut stuck_confirmation = Box::pin(cluster.log.confirm_ownership());

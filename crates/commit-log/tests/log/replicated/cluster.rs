@@ -41,6 +41,8 @@ pub struct Cluster {
     advice: Arc<FixedEnsemble>,
     /// The port of the log servers that start from now on.
     pub port: u16,
+    /// Their `disk_limit_bytes`, unless it is the default.
+    pub disk_limit_bytes: Option<u64>,
 }
 
 impl Deref for Cluster {
@@ -73,7 +75,14 @@ impl Cluster {
         fixture.store.set_faults(MemoryFaults::with_latency(STORE_LATENCY));
         fixture.network.set_latency_ms(1..=1);
         let advice = Arc::new(FixedEnsemble(Mutex::new(Ok(None))));
-        let mut cluster = Self { fixture, disks: Vec::new(), servers: Vec::new(), advice, port: 1 };
+        let mut cluster = Self {
+            fixture,
+            disks: Vec::new(),
+            servers: Vec::new(),
+            advice,
+            port: 1,
+            disk_limit_bytes: None,
+        };
         for index in 0..SERVER_COUNT {
             cluster.disks.push(Arc::default());
             cluster.servers.push(cluster.start_server(index).await);
@@ -87,7 +96,8 @@ impl Cluster {
         let host = get_host(index);
         self.disks[index].set_sync_latency(Duration::from_millis(1));
         let node = SimulatedNode::with_host(&self.network, &self.store, &host);
-        let settings = create_log_server_settings(&host, self.port);
+        let mut settings = create_log_server_settings(&host, self.port);
+        settings.disk_limit_bytes = self.disk_limit_bytes.unwrap_or(settings.disk_limit_bytes);
         node.start_log_server(settings, self.disks[index].clone()).await.unwrap()
     }
 

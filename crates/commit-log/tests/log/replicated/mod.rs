@@ -4,3 +4,4 @@ mod availability;
 mod cluster;
 mod randomized;
 mod sealing;
+mod waiting_writers;
