@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use pagestore_arena::{Arena, MAX_EXTENT_BYTES};
 use pagestore_manifest::{CommitRange, Extent, LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{
     CommitInfo, DatabaseId, Lsn, Operation, PageSize, envelope::StoredFormat, varint::write_varint,
@@ -22,9 +23,6 @@ use crate::{
 pub(crate) const TRAILER_MAGIC: [u8; 4] = *b"PSLF";
 /// The most entries in an index block or a commit block.
 pub const MAX_BLOCK_LENGTH: usize = 128;
-const PIECE_BYTES: usize = 256 << 10;
-/// A piece ends once less than this is free. A larger block makes its piece grow.
-const MIN_FREE_PIECE_BYTES: usize = 26 << 10;
 const MIN_COMPRESSED_CHUNK_BYTES: usize = 512;
 /// A page is sparse if its nonzero words take at most this part of it as records.
 const SPARSE_PAGE_DIVISOR: usize = 8;
@@ -100,10 +98,12 @@ pub struct LayerFileWriter {
     page_size: PageSize,
     /// `None` disables compression.
     compression_buffer: Option<Vec<u8>>,
+    /// Supplies `full_pieces`. Without it the heap does.
+    arena: Option<Arena>,
     full_pieces: Vec<Bytes>,
     /// The file offset of `content`.
     piece_offset: usize,
-    /// The current piece.
+    /// The current piece. All pieces are built in this allocation, which stays in the CPU cache.
     content: Vec<u8>,
     index: Vec<IndexEntry>,
     open_chunk: Option<OpenChunk>,
@@ -116,6 +116,7 @@ impl LayerFileWriter {
         Self {
             page_size,
             compression_buffer: is_compressed.then(Vec::new),
+            arena: None,
             full_pieces: Vec::new(),
             piece_offset: 0,
             content: Vec::new(),
@@ -124,6 +125,10 @@ impl LayerFileWriter {
             run_position: RunPosition::Last,
             block_length: MAX_BLOCK_LENGTH,
         }
+    }
+
+    pub fn with_arena(self, arena: Arena) -> Self {
+        Self { arena: Some(arena), ..self }
     }
 
     /// Sets the number of entries in a full index block or commit block.
@@ -233,16 +238,24 @@ impl LayerFileWriter {
             entry.mark_as_final_image();
         }
         self.index.push(entry);
-        self.end_full_piece();
+        self.end_full_piece(offset);
     }
 
-    /// Must be called between blocks.
-    fn end_full_piece(&mut self) {
-        if self.content.len() + MIN_FREE_PIECE_BYTES > PIECE_BYTES {
-            let piece = std::mem::replace(&mut self.content, Vec::with_capacity(PIECE_BYTES));
-            self.piece_offset += piece.len();
-            self.full_pieces.push(piece.into());
+    /// Ends the piece before its last block, at `block_offset`, if an extent cannot hold both.
+    fn end_full_piece(&mut self, block_offset: usize) {
+        if self.content.len() > MAX_EXTENT_BYTES && block_offset > 0 {
+            self.end_piece(block_offset);
         }
+    }
+
+    fn end_piece(&mut self, length: usize) {
+        let piece = &self.content[..length];
+        self.full_pieces.push(match &self.arena {
+            Some(arena) => arena.copy_to_buffer(piece),
+            None => Bytes::copy_from_slice(piece),
+        });
+        self.piece_offset += length;
+        self.content.drain(..length);
     }
 
     /// Compresses the content after `offset` in place if that saves an eighth of it.
@@ -271,10 +284,11 @@ impl LayerFileWriter {
     }
 
     fn append_block(&mut self, block: &[u8], checksum_kind: ChecksumKind) -> Extent {
-        self.end_full_piece();
         let offset = self.content.len();
         self.content.extend_from_slice(block);
-        self.get_extent_from(offset, checksum_kind)
+        let extent = self.get_extent_from(offset, checksum_kind);
+        self.end_full_piece(offset);
+        extent
     }
 
     /// Completes the file. The descriptor has the tight page range of a delta; the caller widens
@@ -344,8 +358,7 @@ impl LayerFileWriter {
             commits,
             origin: None,
         };
-        self.content.shrink_to_fit();
-        self.full_pieces.push(self.content.into());
+        self.end_piece(self.content.len());
         (descriptor, FileContent::new(self.full_pieces))
     }
 }

@@ -20,7 +20,7 @@ use parking_lot::{RwLock, RwLockReadGuard};
 use smallvec::SmallVec;
 
 use crate::{
-    CommitTable, Shrink,
+    CommitTable, RecordLocation, Shrink,
     record_index::{RecordIndex, RecordReference},
     shrink_list::ShrinkList,
 };
@@ -170,28 +170,26 @@ impl MemoryContent {
         &mut self,
         lsn: Lsn,
         batch: &Bytes,
+        mut locations: impl Iterator<Item = RecordLocation>,
         page_size: PageSize,
         long_pages: &mut Vec<u64>,
     ) -> u64 {
         let batch_index = self.batches.len().try_into().expect("a layer has under 2^32 batches");
         assert!(batch.len() < 1 << 31, "a batch is smaller than 2 GiB");
         self.batches.push((lsn, batch.clone()));
-        let (mut input, mut record_count) = (&batch[..], 0);
-        let mut group = [(0, RecordReference::default()); GROUP_LENGTH];
-        while !input.is_empty() {
+        let (mut group, mut record_count) = ([(0, RecordReference::default()); GROUP_LENGTH], 0);
+        loop {
             let mut length = 0;
-            while length < GROUP_LENGTH && !input.is_empty() {
-                let offset = (batch.len() - input.len()) as u32;
-                let record = Record::decode(&mut input).expect("ingest validated the record");
-                let is_image = record.operation.as_image(page_size).is_some();
-                group[length] =
-                    (record.page, RecordReference::new(lsn, batch_index, offset, is_image));
+            for RecordLocation { page, offset, is_image } in locations.by_ref().take(GROUP_LENGTH) {
+                group[length] = (page, RecordReference::new(lsn, batch_index, offset, is_image));
                 length += 1;
             }
             self.index.push_records(&group[..length], get_image_interval(page_size), long_pages);
             record_count += length as u64;
+            if length < GROUP_LENGTH {
+                return record_count;
+            }
         }
-        record_count
     }
 }
 
@@ -256,10 +254,34 @@ impl MemoryLayer {
         time: Timestamp,
         durable_time: Timestamp,
     ) -> AppendOutcome {
-        let mut long_pages = Vec::new();
-        let batches = commit.batches.iter();
-        let record_count =
-            batches.map(|batch| self.index_batch(commit.lsn, batch, &mut long_pages)).sum();
+        self.append_located(commit, None, time, durable_time)
+    }
+
+    /// Like [`Self::append`]. With the `locations` of a [`PreparedCommit`](crate::PreparedCommit), it
+    /// reads no record.
+    pub fn append_located(
+        &self,
+        commit: &Commit,
+        locations: Option<&[RecordLocation]>,
+        time: Timestamp,
+        durable_time: Timestamp,
+    ) -> AppendOutcome {
+        let (mut long_pages, mut record_count) = (Vec::new(), 0);
+        let mut groups = locations.unwrap_or_default().chunk_by(|_, next| next.offset > 0);
+        for batch in &commit.batches {
+            record_count += match groups.next().map(|group| group.iter().copied()) {
+                Some(group) => self.update(|content| {
+                    content.index_batch(
+                        commit.lsn,
+                        &batch.0,
+                        group,
+                        self.page_size,
+                        &mut long_pages,
+                    )
+                }),
+                None => self.index_batch(commit.lsn, batch, &mut long_pages),
+            };
+        }
         self.complete_commit(commit, (time, durable_time), record_count, long_pages)
     }
 
@@ -281,7 +303,10 @@ impl MemoryLayer {
 
     /// The lock is taken per batch, so that a large commit does not block reads.
     fn index_batch(&self, lsn: Lsn, batch: &RecordBatch, long_pages: &mut Vec<u64>) -> u64 {
-        self.update(|content| content.index_batch(lsn, &batch.0, self.page_size, long_pages))
+        let locations = RecordLocation::iter_batch(&batch.0, self.page_size);
+        self.update(|content| {
+            content.index_batch(lsn, &batch.0, locations, self.page_size, long_pages)
+        })
     }
 
     fn complete_commit(

@@ -4,6 +4,7 @@
 //! the traffic, and an idle connection retains at most [`MAX_IDLE_BUFFER_BYTES`].
 
 use std::{
+    cell::Cell,
     future::poll_fn,
     pin::Pin,
     task::{Context, Poll, ready},
@@ -19,6 +20,11 @@ use crate::frame::{Frame, FrameHeader, HEADER_BYTES, create_transport_error};
 const MIN_READ_BYTES: usize = 256;
 const DEFAULT_MAX_READ_BYTES: usize = 256 << 10;
 const MAX_IDLE_BUFFER_BYTES: usize = 1024;
+
+thread_local! {
+    /// The empty buffer of the last connection that became idle, and its size.
+    static SPARE_BUFFER: Cell<Option<(BytesMut, usize)>> = const { Cell::new(None) };
+}
 
 /// The receive state of one connection. All methods are cancel-safe.
 #[derive(Debug)]
@@ -36,6 +42,7 @@ pub struct FrameReader {
     received_bytes: u64,
     /// The bytes of a skipped frame that have not arrived yet.
     skipped_bytes: usize,
+    shares_buffers: bool,
 }
 
 impl FrameReader {
@@ -49,7 +56,14 @@ impl FrameReader {
             burst_bytes: 0,
             received_bytes: 0,
             skipped_bytes: 0,
+            shares_buffers: false,
         }
+    }
+
+    /// Makes the readers of one thread reuse a buffer, which then stays in the CPU cache. It suits a
+    /// caller that drops small payloads before it receives more.
+    pub fn with_shared_buffers(self) -> Self {
+        Self { shares_buffers: true, ..self }
     }
 
     /// Limits the receive buffer to `max_read_bytes`, except for a frame that is larger.
@@ -195,11 +209,18 @@ impl FrameReader {
 
     fn grow_buffer(&mut self, capacity: usize) {
         if !self.buffer.try_reclaim(capacity - self.buffer.len()) {
-            let mut buffer = BytesMut::with_capacity(capacity);
+            let (mut buffer, capacity) = (self.take_spare_buffer(capacity))
+                .unwrap_or_else(|| (BytesMut::with_capacity(capacity), capacity));
             buffer.extend_from_slice(&self.buffer);
             self.buffer = buffer;
             self.allocated_bytes = capacity;
         }
+    }
+
+    fn take_spare_buffer(&self, capacity: usize) -> Option<(BytesMut, usize)> {
+        let is_shared = self.shares_buffers && capacity > MAX_IDLE_BUFFER_BYTES;
+        let spare = is_shared.then(|| SPARE_BUFFER.take())?;
+        spare.filter(|(_, size)| (capacity..=self.max_read_bytes).contains(size))
     }
 
     fn end_burst(&mut self) {
@@ -208,8 +229,11 @@ impl FrameReader {
             self.target_read_bytes = (burst_bytes + MIN_READ_BYTES).max(self.target_read_bytes / 2);
         }
         if self.buffer.is_empty() && self.allocated_bytes > MAX_IDLE_BUFFER_BYTES {
-            self.buffer = BytesMut::new();
-            self.allocated_bytes = 0;
+            let (mut buffer, size) =
+                (std::mem::take(&mut self.buffer), std::mem::take(&mut self.allocated_bytes));
+            if self.shares_buffers && size <= self.max_read_bytes && buffer.try_reclaim(size) {
+                SPARE_BUFFER.set(Some((buffer, size)));
+            }
         }
     }
 }

@@ -40,6 +40,7 @@ pub use handshake::{
 pub use node_url::parse_node_url;
 pub use request::{
     CommitRequest, MAX_PAGES_PER_READ, PageNumbers, ReadRequest, Request, RequestClass,
+    release_receive_buffer,
 };
 pub use response::{Pages, Response, WriterState};
 pub use service::serve_requests;

@@ -243,9 +243,17 @@ fn read_database_id(fields: &mut FieldReader<'_>) -> Result<DatabaseId, ApiError
 }
 
 fn read_batch(fields: &mut FieldReader<'_>, payload: &Bytes) -> RecordBatch {
-    let records = fields.read_remainder(payload);
-    let is_small = records.len() < MIN_SHARED_BATCH_BYTES;
-    RecordBatch(if is_small { Bytes::copy_from_slice(&records) } else { records })
+    let mut batch = RecordBatch(fields.read_remainder(payload));
+    release_receive_buffer(&mut batch);
+    batch
+}
+
+/// Copies `batch` if it may be a small part of a receive buffer. The last batch of a decoded
+/// [`CommitRequest`] needs that before it is kept.
+pub fn release_receive_buffer(batch: &mut RecordBatch) {
+    if batch.0.len() < MIN_SHARED_BATCH_BYTES {
+        batch.0 = Bytes::copy_from_slice(&batch.0);
+    }
 }
 
 #[inline]
@@ -283,7 +291,7 @@ fn decode_commit(fields: &mut FieldReader<'_>, payload: &Bytes) -> Result<Commit
     if flags & !(PIPELINED_FLAG | RECEIPT_FLAG) != 0 {
         return Err(ApiError::invalid_argument(format!("flags {flags:#x} has an unknown bit")));
     }
-    let batch = read_batch(fields, payload);
+    let batch = RecordBatch(fields.read_remainder(payload));
     let batches = if batch.0.is_empty() { Vec::new() } else { vec![batch] };
     let commit = Commit { previous_lsn, lsn, page_count, batches };
     let (is_pipelined, accepts_receipt) = (flags & PIPELINED_FLAG != 0, flags & RECEIPT_FLAG != 0);

@@ -49,11 +49,11 @@ impl Commit {
     /// Returns the record count.
     pub fn validate_records(&self, page_size: PageSize) -> Result<usize, ApiError> {
         let mut record_count = 0;
-        for record in self.batches.iter().flat_map(RecordBatch::iter) {
-            record.and_then(|record| record.validate(page_size, self.page_count)).map_err(
-                |error| ApiError::invalid_argument(format!("records[{record_count}]: {error}")),
-            )?;
-            record_count += 1;
+        for mut input in self.batches.iter().map(|batch| &batch.0[..]) {
+            while !input.is_empty() {
+                Record::decode_valid(&mut input, record_count, page_size, self.page_count)?;
+                record_count += 1;
+            }
         }
         Ok(record_count)
     }

@@ -87,8 +87,21 @@ impl<'a> Record<'a> {
         Ok(Self { page, operation: Operation::decode(input)? })
     }
 
+    /// Removes the record `index` of a commit from the front of `input`, and validates it.
     #[inline]
-    pub(crate) fn validate(&self, page_size: PageSize, page_count: u64) -> Result<(), RecordError> {
+    pub fn decode_valid(
+        input: &mut &'a [u8],
+        index: usize,
+        page_size: PageSize,
+        page_count: u64,
+    ) -> Result<Self, ApiError> {
+        Self::decode(input)
+            .and_then(|record| record.validate(page_size, page_count).map(|()| record))
+            .map_err(|error| ApiError::invalid_argument(format!("records[{index}]: {error}")))
+    }
+
+    #[inline]
+    fn validate(&self, page_size: PageSize, page_count: u64) -> Result<(), RecordError> {
         if self.page >= page_count {
             return Err(RecordError::PageOutOfRange { page: self.page, page_count });
         }

@@ -80,6 +80,7 @@ impl<'a> Uploader<'a> {
     pub fn create_file_writer(&self) -> LayerFileWriter {
         let LayerStore { page_size, .. } = &**self.store;
         LayerFileWriter::new(*page_size, self.store.config.is_compression_enabled)
+            .with_arena(self.store.memory.arena.clone())
             .with_block_length(self.store.config.layer_block_length)
     }
 

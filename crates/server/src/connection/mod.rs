@@ -159,7 +159,7 @@ impl Connection {
             has_process_id: connection.has_process_id,
             consumer,
             stream: MeteredStream::new(connection.stream),
-            input: FrameReader::new(MAX_REQUEST_FRAME_BYTES),
+            input: FrameReader::new(MAX_REQUEST_FRAME_BYTES).with_shared_buffers(),
             is_refusing_large_frames: false,
             output: FrameWriter::new(),
             output_gate: OutputGate::default(),

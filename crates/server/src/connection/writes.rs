@@ -11,7 +11,10 @@ use std::{collections::VecDeque, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
 use pagestore_lifecycle::Spawner;
-use pagestore_protocol::{CommitRequest, Principal, RequestId, Response, WriterState};
+use pagestore_platform::move_to_service_worker;
+use pagestore_protocol::{
+    CommitRequest, Principal, RequestId, Response, WriterState, release_receive_buffer,
+};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{Attachment, CommitTicket, MemoryReservation, TokenPermit};
 use pagestore_types::{ApiError, Commit, DatabaseId, Lsn, WriterEpoch, WriterToken};
@@ -74,6 +77,16 @@ pub(super) struct WriteHeader {
 enum WriteOperation {
     Commit { epoch: WriterEpoch, commit: Commit, reservations: Vec<MemoryReservation> },
     OpenWriter(WriterToken),
+}
+
+impl WriteOperation {
+    /// The engine copies a commit that is admitted at once. Any other must not keep the receive buffer.
+    fn into_waiting(mut self) -> Self {
+        if let Self::Commit { commit, .. } = &mut self {
+            commit.batches.last_mut().into_iter().for_each(release_receive_buffer);
+        }
+        self
+    }
 }
 
 /// How an admission that had to wait has ended.
@@ -167,11 +180,10 @@ impl Connection {
     fn start_write(&mut self, header: WriteHeader, operation: WriteOperation) {
         self.writes.record_bytes += header.record_bytes;
         self.writes.unadmitted_bytes += header.unreserved_bytes;
-        let write = Write { header, operation };
         if let Some(queue) = self.writes.queues.get_mut(&header.database_id) {
-            queue.push_back(write);
+            queue.push_back(Write { header, operation: operation.into_waiting() });
             self.writes.queued_write_count += 1;
-        } else if let Some(admission) = self.admit_write(write) {
+        } else if let Some(admission) = self.admit_write(Write { header, operation }) {
             self.pending.push(admission);
             self.writes.queues.insert(header.database_id, VecDeque::new());
         }
@@ -203,7 +215,7 @@ impl Connection {
                     self.principal,
                     attachment.cloned(),
                     header,
-                    operation,
+                    operation.into_waiting(),
                 );
                 Some(
                     admission.map(move |it| Event::Write(WriteEvent::Admitted(header, it))).boxed(),
@@ -355,8 +367,10 @@ async fn wait_for_admission(
                 return Admission::Submitted(submit());
             }
             let consumer = Consumer::new(WorkClass::Commit, header.database_id);
-            let task =
-                server.foreground.create_spawner(consumer).spawn_task(async move { submit() });
+            let task = server.foreground.create_spawner(consumer).spawn_task(async move {
+                move_to_service_worker().await;
+                submit()
+            });
             Admission::Submitted(task.await.unwrap_or_else(|error| {
                 Err(ApiError::unavailable(format!("the admission of the commit failed: {error}")))
             }))

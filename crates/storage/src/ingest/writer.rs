@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use pagestore_commit_log::LogPayload;
 use pagestore_layer_store::LayerStore;
-use pagestore_layers::MemoryLayer;
+use pagestore_layers::{MemoryLayer, PreparedCommit};
 use pagestore_manifest::{compute_epoch_bound, generate_first_epoch, has_had_no_writer};
 use pagestore_platform::Environment;
 use pagestore_types::{
@@ -20,7 +20,7 @@ use super::{
     backpressure::Backpressure,
     queue::{
         IngestQueue,
-        admission::{AdmissionState, NextWriter, PendingEpoch},
+        admission::{AdmissionState, AdmittedEntry, NextWriter, PendingEpoch},
         commit_ticket::CommitTicket,
     },
     resend::ResendChecker,
@@ -158,7 +158,12 @@ impl CommitWriter {
         let start = WriterEpochStart { epoch, start_lsn: admission.last_lsn, token };
         admission.end_stream();
         record_writer_epoch(Arc::make_mut(&mut admission.writer_epochs), start);
-        let durability = self.queue.enqueue(admission, Some((LogPayload::WriterEpoch(start), 0)));
+        let entry = AdmittedEntry {
+            payload: LogPayload::WriterEpoch(start),
+            charged_bytes: 0,
+            locations: None,
+        };
+        let durability = self.queue.enqueue(admission, Some(entry));
         PendingEpoch { epoch, durability }
     }
 
@@ -212,7 +217,9 @@ impl CommitWriter {
         if !is_within_log {
             commit.validate_lsns()?;
         }
-        let record_count = commit.validate_records(self.store.page_size)?;
+        let digest = commit.compute_digest();
+        let PreparedCommit { commit, record_count, locations } =
+            PreparedCommit::new(commit, store.page_size, &store.memory.arena)?;
         let peak_bytes = MemoryLayer::estimate_max_bytes(&commit, record_count as u64);
         let max_memory_bytes = store.config.get_max_commit_memory_bytes();
         if peak_bytes > max_memory_bytes && !is_within_log {
@@ -221,7 +228,6 @@ impl CommitWriter {
                  bytes of memory; the limit is {max_memory_bytes}"
             )));
         }
-        let digest = commit.compute_digest();
         let wall_time = store.process.environment.get_cluster_time().earliest;
 
         let mut admission = self.queue.lock_admission();
@@ -260,7 +266,8 @@ impl CommitWriter {
         admission.digests.record_digest(commit.previous_lsn, digest);
         admission.end_stream();
         let payload = LogPayload::Commit { commit: Arc::new(commit), time };
-        let ticket = self.queue.enqueue(&mut admission, Some((payload, peak_bytes)));
+        let entry = AdmittedEntry { payload, charged_bytes: peak_bytes, locations };
+        let ticket = self.queue.enqueue(&mut admission, Some(entry));
         if let Some(writer) = admission.next_writer.take()
             && let Some(token) = writer.token.filter(|_| !writer.reply.is_closed())
             && admission.find_epoch(token).is_none()

@@ -9,9 +9,9 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use pagestore_layer_store::{FileMap, Layer, LayerStore, PageTableWriter};
-use pagestore_layers::{AppendOutcome, MemoryLayer};
+use pagestore_layers::{AppendOutcome, MemoryLayer, RecordLocation};
 use pagestore_manifest::Manifest;
-use pagestore_types::{Commit, CommitInfo, Lsn, Record, Timestamp, WriterEpochStart};
+use pagestore_types::{Commit, CommitInfo, Lsn, PageSize, Timestamp, WriterEpochStart};
 use tokio::task::yield_now;
 
 use super::{DatabaseView, durable_state::DurableState, epoch_history::record_writer_epoch};
@@ -64,11 +64,14 @@ fn create_commit_info(commit: &Commit, time: Timestamp) -> CommitInfo {
 }
 
 /// Returns the page of each record of a validated commit.
-fn iter_pages(commit: &Commit) -> impl Iterator<Item = u64> {
-    commit.batches.iter().flat_map(|batch| {
-        let mut input = &batch.0[..];
-        std::iter::from_fn(move || Some(Record::decode(&mut input).ok()?.page))
-    })
+fn iter_pages(
+    commit: &Commit,
+    locations: Option<&[RecordLocation]>,
+    page_size: PageSize,
+) -> impl Iterator<Item = u64> {
+    let batches = if locations.is_some() { &[][..] } else { &commit.batches };
+    let decoded = batches.iter().flat_map(move |it| RecordLocation::iter_batch(&it.0, page_size));
+    locations.unwrap_or_default().iter().copied().chain(decoded).map(|location| location.page)
 }
 
 impl DatabaseView {
@@ -124,6 +127,15 @@ impl LogApplier {
         &mut self,
         entry: DurableEntry<'_>,
     ) -> Result<Option<AppendOutcome>, LogGap> {
+        self.apply_located_entry(entry, None)
+    }
+
+    /// Like [`Self::apply_entry`], but faster for a commit with the `locations` of its records.
+    pub fn apply_located_entry(
+        &mut self,
+        entry: DurableEntry<'_>,
+        locations: Option<&[RecordLocation]>,
+    ) -> Result<Option<AppendOutcome>, LogGap> {
         let view = &self.view;
         let add_layer = |layer: Arc<MemoryLayer>| {
             view.update_map(|map| map.memory_layers.push(layer.clone()));
@@ -135,13 +147,13 @@ impl LogApplier {
                 let layer = (self.open_layer)
                     .get_or_insert_with(|| add_layer(view.create_memory_layer(self.state.commit)));
                 let now = view.store.process.environment.get_cluster_time().latest;
-                let outcome = layer.append(commit, time, now);
+                let outcome = layer.append_located(commit, locations, time, now);
                 let commit_info = create_commit_info(commit, time);
                 self.page_table.record_commit(
                     &view.store,
                     self.state.commit,
                     commit_info,
-                    iter_pages(commit),
+                    iter_pages(commit, locations, view.store.page_size),
                 );
                 self.state.commit = commit_info;
                 Ok(Some(outcome))

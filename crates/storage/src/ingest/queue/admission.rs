@@ -4,6 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use pagestore_commit_log::{DurabilityTicket, LogPayload};
 use pagestore_layer_store::LayerStore;
+use pagestore_layers::RecordLocation;
 use pagestore_scheduler::TokenBucket;
 use pagestore_types::{ApiError, Lsn, Timestamp, WriterEpoch, WriterEpochStart, WriterToken};
 use tokio::sync::oneshot;
@@ -33,10 +34,16 @@ pub(crate) struct NextWriter {
     pub reply: oneshot::Sender<PendingEpoch>,
 }
 
-pub(crate) struct LoggedEntry {
+pub(crate) struct AdmittedEntry {
     pub payload: LogPayload,
     /// The memory that was charged at its admission.
     pub charged_bytes: u64,
+    /// Of the records of a commit, if they are known.
+    pub locations: Option<Vec<RecordLocation>>,
+}
+
+pub(crate) struct LoggedEntry {
+    pub entry: AdmittedEntry,
     pub durability: DurabilityTicket,
 }
 
@@ -44,6 +51,8 @@ pub(super) struct QueuedEntry {
     /// `None` for a barrier, and after the ingest task has taken it.
     pub(super) logged: Option<LoggedEntry>,
     pub(super) reply: oneshot::Sender<Result<Lsn>>,
+    /// The cost of applying this entry and earlier ones, in records. Only differences have a meaning.
+    pub(super) cumulative_cost: usize,
 }
 
 /// The end of the log, including entries that are not durable yet.
@@ -71,6 +80,8 @@ pub(crate) struct AdmissionState {
     /// How many entries have left `queue`, which is the number of the entry at its front.
     pub(super) front_number: u64,
     pub(super) has_ingest_task: bool,
+    /// The ingest task is responsible for the entries below this number, which include all barriers.
+    pub(super) task_end_number: u64,
 }
 
 impl AdmissionState {
@@ -92,6 +103,7 @@ impl AdmissionState {
             queue: VecDeque::new(),
             front_number: 0,
             has_ingest_task: false,
+            task_end_number: 0,
         }
     }
 
@@ -105,21 +117,28 @@ impl AdmissionState {
 
     /// Returns the entry `number`, unless it has left the queue or the ingest task is responsible for it.
     pub fn get_unattended_entry(&mut self, number: u64) -> Option<&mut LoggedEntry> {
-        let index = number.checked_sub(self.front_number).filter(|_| !self.has_ingest_task)?;
+        let index =
+            number.checked_sub(self.front_number).filter(|_| number >= self.task_end_number)?;
         self.queue.get_mut(index as usize)?.logged.as_mut()
     }
 
-    /// Takes the front entry, while [`Self::get_unattended_entry`] has the entry `last_number`.
-    pub fn take_unattended_entry(&mut self, last_number: u64) -> Option<LoggedEntry> {
-        self.get_unattended_entry(last_number)?;
-        self.queue.front_mut()?.logged.take()
+    pub(super) fn is_task_responsible_for_front(&self) -> bool {
+        self.front_number < self.task_end_number && !self.queue.is_empty()
+    }
+
+    /// Returns whether the entries that are durable cost more than `max_cost` to apply, apart from the first.
+    pub(super) fn has_durable_backlog(&self, max_cost: usize) -> bool {
+        let end_cost = self.queue.front().map_or(0, |entry| entry.cumulative_cost) + max_cost;
+        let index = self.queue.partition_point(|entry| entry.cumulative_cost <= end_cost);
+        let logged = self.queue.get(index).and_then(|entry| entry.logged.as_ref());
+        logged.is_some_and(|logged| logged.durability.is_durable())
     }
 
     /// Before the queue grows, removes the barriers for which nothing waits. The front entry stays,
     /// because the ingest task may have taken its payload.
     pub(super) fn remove_abandoned_barriers(&mut self) {
         let length = self.queue.len();
-        // Tickets find their entries by number only while no ingest task runs.
+        // The entries of tickets follow all barriers, so their numbers do not change.
         if self.has_ingest_task && length == self.queue.capacity() {
             let mut is_front = true;
             self.queue.retain(|entry| {

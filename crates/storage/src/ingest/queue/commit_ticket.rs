@@ -1,10 +1,11 @@
-//! The acknowledgement of a commit, and the path on which a small commit needs no task.
+//! The acknowledgement of a commit, and the path on which a commit needs no task.
 //!
-//! Whoever polls the ticket of a small commit also applies it. That is the reactor that admitted it,
-//! so the work scales with the reactors, stays in one CPU's cache and never waits behind bulk data.
+//! Whoever polls the ticket of a commit with few records also applies it. That is the reactor that admitted
+//! it, so the work scales with the reactors, and the commits that become durable together cost one
+//! wake-up and one write to the socket.
 //!
-//! Invariant: while the queue is not empty, either the ingest task runs, or each entry has a ticket
-//! that applies it. A ticket that cannot do so at once, or is dropped, starts the task.
+//! Invariant: the ingest task is responsible for a prefix of the queue, and each later entry has a ticket
+//! that applies it. A ticket that cannot do so at once, or is dropped, extends that prefix.
 
 use std::{
     panic::{AssertUnwindSafe, catch_unwind},
@@ -18,6 +19,10 @@ use tokio::sync::oneshot;
 
 use super::IngestQueue;
 use crate::Result;
+
+/// When a slow pack is finally stored, thousands of commits become durable at once. A reactor applies
+/// them only up to this cost in records, which takes about 200 µs.
+const MAX_TICKET_BACKLOG_COST: usize = 3072;
 
 /// Resolves to the durable LSN that acknowledges a commit. It must be polled or dropped, or the
 /// commit may not be applied until a later one is.
@@ -57,8 +62,8 @@ impl Future for CommitTicket {
 
 impl Drop for CommitTicket {
     fn drop(&mut self) {
-        if let Some((queue, _)) = &self.entry {
-            queue.start_ingest_task(&mut queue.admission.lock());
+        if let Some((queue, number)) = &self.entry {
+            queue.assign_to_ingest_task(&mut queue.admission.lock(), *number);
         }
     }
 }
@@ -73,25 +78,31 @@ impl IngestQueue {
     /// Applies the entries through `number` once they are durable. It is also ready if the ingest
     /// task or a shutdown has taken them over.
     fn poll_entry(self: &Arc<Self>, number: u64, context: &mut Context<'_>) -> Poll<()> {
-        let durability = match self.admission.lock().get_unattended_entry(number) {
-            Some(entry) => ready!(Pin::new(&mut entry.durability).poll(context)),
-            None => return Poll::Ready(()),
+        let is_immediate = {
+            let mut admission = self.admission.lock();
+            let Some(logged) = admission.get_unattended_entry(number) else {
+                return Poll::Ready(());
+            };
+            ready!(Pin::new(&mut logged.durability).poll(context)).is_ok()
+                && !admission.has_durable_backlog(MAX_TICKET_BACKLOG_COST)
+                && !self.has_apply_failpoint()
         };
-        let is_immediate = durability.is_ok() && !self.has_apply_failpoint();
-        // A reactor must not wait for a background thread.
+        // A reactor must not wait for another thread.
         let Some(mut applied) = self.applied.try_lock().filter(|_| is_immediate) else {
-            self.start_ingest_task(&mut self.admission.lock());
+            self.assign_to_ingest_task(&mut self.admission.lock(), number);
             return Poll::Ready(());
         };
-        let take_entry = || self.admission.lock().take_unattended_entry(number);
+        let take_entry = || {
+            let mut admission = self.admission.lock();
+            if admission.is_task_responsible_for_front() {
+                self.assign_to_ingest_task(&mut admission, number);
+            }
+            admission.get_unattended_entry(number)?;
+            admission.queue.front_mut()?.logged.take()
+        };
         let apply_entries = || {
-            while let Some(entry) = take_entry()
-                && self.apply_and_acknowledge(
-                    &mut applied,
-                    Some(entry.payload),
-                    entry.charged_bytes,
-                    None,
-                )
+            while let Some(logged) = take_entry()
+                && self.apply_and_acknowledge(&mut applied, Some(logged.entry), None)
             {}
         };
         if catch_unwind(AssertUnwindSafe(apply_entries)).is_err() {

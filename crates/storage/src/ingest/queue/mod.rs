@@ -3,8 +3,8 @@
 //!
 //! Invariants:
 //! - Entries are appended to the log and to `queue` under the `admission` lock, so both have the
-//!   same order. At most one ingest task runs. It takes entries from the front, and while there is
-//!   none, [tickets](commit_ticket) do. Both hold the `applied` lock to take one.
+//!   same order. At most one ingest task runs. It takes entries from the front, and
+//!   [tickets](commit_ticket) take the others. Both hold the `applied` lock to take one.
 //! - An entry is applied only after it is durable (I1), and acknowledged only after the durable
 //!   LSN has been published.
 //! - Nothing is admitted once `is_closed` is set. Nothing is published or acknowledged once the
@@ -20,15 +20,13 @@ use std::{sync::Arc, time::Duration};
 use pagestore_commit_log::{LogEntry, LogPayload};
 use pagestore_layer_store::{LayerStore, Priority};
 use pagestore_manifest::Manifest;
+use pagestore_platform::yield_after_time_slice;
 use pagestore_types::CommitInfo;
 use parking_lot::Mutex;
-use tokio::{
-    task::yield_now,
-    time::{Instant, sleep, timeout},
-};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::{
-    admission::{AdmissionState, LoggedEntry, QueuedEntry},
+    admission::{AdmissionState, AdmittedEntry, LoggedEntry, QueuedEntry},
     commit_ticket::CommitTicket,
 };
 use super::commit_digests::CommitDigests;
@@ -48,13 +46,10 @@ use crate::{
 /// A commit that may need more memory than this takes milliseconds to index. It gets a layer of its
 /// own, which is built in slices before any lock is taken.
 const MAX_UNSLICED_COMMIT_BYTES: u64 = 16 << 20;
-/// The ingest task yields after applying this much. When a slow pack is finally stored, thousands of
-/// bulk commits become durable at once, and small commits must not wait for them.
-const INGEST_SLICE_BYTES: u64 = 64 << 10;
-/// A ticket applies a commit that needs at most this much memory and has fewer than so many entries
-/// before it, which takes about as long as a read.
-const MAX_TICKET_COMMIT_BYTES: u64 = 32 << 10;
-const MAX_TICKET_ENTRY_COUNT: usize = 16;
+/// A ticket applies a commit of at most this many records.
+const MAX_TICKET_RECORD_COUNT: usize = 1024;
+/// Applying an entry costs as much as this many of its records.
+const ENTRY_COST: usize = 16;
 
 const INGEST_TIMEOUT: Duration = Duration::from_secs(3);
 const APPLY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -120,39 +115,38 @@ impl IngestQueue {
         })
     }
 
-    /// Queues a payload with the memory that was charged for it, or a barrier. The ticket resolves
+    /// Queues an entry, or a barrier. The ticket resolves
     /// once it and every earlier entry have been applied.
     pub(super) fn enqueue(
         self: &Arc<Self>,
         admission: &mut AdmissionState,
-        payload: Option<(LogPayload, u64)>,
+        entry: Option<AdmittedEntry>,
     ) -> CommitTicket {
         self.store.activity.record_request();
         let (reply, mut ticket) = CommitTicket::create();
-        if payload.is_none() && admission.queue.is_empty() {
+        if entry.is_none() && admission.queue.is_empty() {
             let _ = reply.send(Ok(admission.last_lsn));
             return ticket;
         }
         admission.remove_abandoned_barriers();
-        let is_small =
-            matches!(payload, Some((LogPayload::Commit { .. }, ..=MAX_TICKET_COMMIT_BYTES)));
+        let record_count = entry.as_ref().and_then(|entry| entry.locations.as_ref()).map(Vec::len);
         let (database_id, generation) = (self.store.database_id, self.store.generation);
-        let logged = payload.map(|(payload, charged_bytes)| {
-            self.feed.push_entry(&payload, admission.queue.len());
-            let entry = LogEntry { database_id, generation, payload: payload.clone() };
-            LoggedEntry { payload, charged_bytes, durability: self.services.log.append(entry) }
+        let logged = entry.map(|entry| {
+            self.feed.push_entry(&entry.payload, admission.queue.len());
+            let log_entry = LogEntry { database_id, generation, payload: entry.payload.clone() };
+            LoggedEntry { entry, durability: self.services.log.append(log_entry) }
         });
-        let index = admission.queue.len();
-        admission.queue.push_back(QueuedEntry { logged, reply });
-        if is_small
-            && index < MAX_TICKET_ENTRY_COUNT
-            && !admission.has_ingest_task
+        let number = admission.front_number + admission.queue.len() as u64;
+        let earlier_cost = admission.queue.back().map_or(0, |entry| entry.cumulative_cost);
+        let cumulative_cost = earlier_cost + ENTRY_COST + record_count.unwrap_or(0);
+        admission.queue.push_back(QueuedEntry { logged, reply, cumulative_cost });
+        if record_count.is_some_and(|count| count <= MAX_TICKET_RECORD_COUNT)
             && self.store.has_generation_copy()
             && !self.has_apply_failpoint()
         {
-            ticket.entry = Some((self.clone(), admission.front_number + index as u64));
+            ticket.entry = Some((self.clone(), number));
         } else {
-            self.start_ingest_task(admission);
+            self.assign_to_ingest_task(admission, number);
         }
         ticket
     }
@@ -163,9 +157,12 @@ impl IngestQueue {
         failpoints.is_armed(APPLY_FAILPOINT, Some(self.store.database_id))
     }
 
-    /// Makes the ingest task responsible for the queue, until that is empty.
-    fn start_ingest_task(self: &Arc<Self>, admission: &mut AdmissionState) {
-        if !admission.queue.is_empty() && !std::mem::replace(&mut admission.has_ingest_task, true) {
+    /// Makes the ingest task responsible for the entries through `number`.
+    fn assign_to_ingest_task(self: &Arc<Self>, admission: &mut AdmissionState, number: u64) {
+        admission.task_end_number = admission.task_end_number.max(number + 1);
+        if admission.is_task_responsible_for_front()
+            && !std::mem::replace(&mut admission.has_ingest_task, true)
+        {
             // If the gate is closed, shutdown is about to refuse the queue.
             let task = self.clone().run_ingest();
             self.tasks.spawn_task(&self.tasks.scopes.ingest, Priority::Foreground, "ingest", task);
@@ -176,13 +173,12 @@ impl IngestQueue {
         let take_front_entry = || {
             let _applied = self.applied.lock();
             let mut admission = self.admission.lock();
-            admission.has_ingest_task = !admission.queue.is_empty();
-            admission.queue.front_mut().map(|entry| entry.logged.take())
+            admission.has_ingest_task = admission.is_task_responsible_for_front();
+            admission.has_ingest_task.then(|| admission.queue[0].logged.take())
         };
-        let mut slice_bytes = 0;
         loop {
             let Some(logged) = take_front_entry() else { return };
-            let (mut payload, mut charged_bytes, mut indexed_commit) = (None, 0, None);
+            let (mut entry, mut indexed_commit) = (None, None);
             if let Some(logged) = logged {
                 let is_durable =
                     self.manifest.ensure_generation_copy(Priority::Foreground).await.is_ok()
@@ -191,28 +187,19 @@ impl IngestQueue {
                     self.tasks.abandon_attachment();
                     return;
                 }
-                (payload, charged_bytes) = (Some(logged.payload), logged.charged_bytes);
+                entry = Some(logged.entry);
             }
-            if let Some(LogPayload::Commit { commit, time }) = &payload
-                && charged_bytes > MAX_UNSLICED_COMMIT_BYTES
+            if let Some(AdmittedEntry { payload, charged_bytes, .. }) = &entry
+                && let LogPayload::Commit { commit, time } = payload
+                && *charged_bytes > MAX_UNSLICED_COMMIT_BYTES
             {
                 let outcome = self.view.index_commit(commit, *time).await;
                 indexed_commit = Some(outcome.expect("admission has checked previous_lsn"));
             }
-            if !self.apply_and_acknowledge(
-                &mut self.applied.lock(),
-                payload,
-                charged_bytes,
-                indexed_commit,
-            ) {
+            if !self.apply_and_acknowledge(&mut self.applied.lock(), entry, indexed_commit) {
                 return;
             }
-            slice_bytes += charged_bytes;
-            if slice_bytes >= INGEST_SLICE_BYTES {
-                slice_bytes = 0;
-                yield_now().await;
-            }
-            tokio::task::coop::consume_budget().await;
+            yield_after_time_slice().await;
         }
     }
 
@@ -220,8 +207,7 @@ impl IngestQueue {
     fn apply_and_acknowledge(
         self: &Arc<Self>,
         applied: &mut AppliedState,
-        payload: Option<LogPayload>,
-        charged_bytes: u64,
+        entry: Option<AdmittedEntry>,
         indexed_commit: Option<IndexedCommit>,
     ) -> bool {
         let store = &self.store;
@@ -229,7 +215,8 @@ impl IngestQueue {
             return false;
         }
         let (mut used_bytes, mut open_bytes, mut long_pages) = (0, None, Vec::new());
-        if let Some(payload) = &payload {
+        let charged_bytes = entry.as_ref().map_or(0, |entry| entry.charged_bytes);
+        if let Some(AdmittedEntry { payload, locations, .. }) = &entry {
             let entry = match (payload, indexed_commit) {
                 (_, Some(commit)) => {
                     applied.freeze_layer();
@@ -240,8 +227,10 @@ impl IngestQueue {
                 }
                 (LogPayload::WriterEpoch(start), None) => DurableEntry::WriterEpoch(*start),
             };
-            let outcome =
-                applied.applier.apply_entry(entry).expect("admission has checked previous_lsn");
+            let outcome = applied
+                .applier
+                .apply_located_entry(entry, locations.as_deref())
+                .expect("admission has checked previous_lsn");
             if let (Some(outcome), LogPayload::Commit { commit, .. }) = (outcome, payload) {
                 used_bytes = outcome.added_memory_bytes;
                 (open_bytes, long_pages) = (Some(outcome.memory_bytes), outcome.long_pages);
