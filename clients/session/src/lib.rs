@@ -6,7 +6,7 @@
 //!
 //! | Scope | Modules |
 //! |---|---|
-//! | One transaction | `transaction`, `write_lock`, `name_lock`, `page_difference`, `temporary_file` |
+//! | One transaction | `transaction`, `write_lock`, `name_lock`, `page_difference`, `original_pages`, `temporary_file` |
 //! | One database | `database_handle`, `snapshot_holds` |
 //! | One process | `process`, `credentials`, `shared_client`, `page_cache`, `runtime`, `event_loop` |
 
@@ -15,6 +15,7 @@ mod database_handle;
 mod error;
 mod event_loop;
 mod name_lock;
+mod original_pages;
 mod page_cache;
 mod page_difference;
 mod process;

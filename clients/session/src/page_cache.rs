@@ -5,8 +5,9 @@
 //!   its generation. No snapshot of a generation is above that LSN, so a lookup takes no lock of
 //!   the database.
 //! - [`CacheState`] removes or updates changed pages before it publishes a later snapshot.
-//! - A page that was read at an older snapshot is inserted only if it is known not to have changed
-//!   since. `&mut CacheState` serializes that check with removals.
+//! - A page that was read at an older snapshot gets such an entry only if it is known not to have changed
+//!   since. `&mut CacheState` serializes that check with removals. Otherwise its key has that snapshot's
+//!   LSN, and no other snapshot finds it.
 //! - A restore of the cluster reuses LSNs, so they are compared only within one [`History`].
 
 use std::sync::{
@@ -41,16 +42,17 @@ pub struct Snapshot {
     pub page_count: u64,
     pub history: History,
     generation: Generation,
-    /// Whether the generation has only this version.
-    is_isolated: bool,
 }
 
 impl Snapshot {
     /// Returns an earlier version in the same history, with a generation of its own.
     pub fn create_past_version(self, store: &PageStore, lsn: Lsn, page_count: u64) -> Self {
-        Self { lsn, page_count, generation: store.allocate_generation(), is_isolated: true, ..self }
+        Self { lsn, page_count, generation: store.allocate_generation(), ..self }
     }
 }
+
+/// The last field is the LSN of an entry that is valid for only one snapshot.
+type Key = (Generation, u64, Option<Lsn>);
 
 #[derive(Clone)]
 struct Entry {
@@ -61,15 +63,15 @@ struct Entry {
 #[derive(Clone)]
 struct EntryWeighter;
 
-impl Weighter<(Generation, u64), Entry> for EntryWeighter {
-    fn weight(&self, _: &(Generation, u64), entry: &Entry) -> u64 {
+impl Weighter<Key, Entry> for EntryWeighter {
+    fn weight(&self, _: &Key, entry: &Entry) -> u64 {
         entry.content.len() as u64 + ENTRY_OVERHEAD_BYTES
     }
 }
 
 /// The cached pages of all databases, within one memory limit.
 pub struct PageStore {
-    entries: Cache<(Generation, u64), Entry, EntryWeighter, FxBuildHasher>,
+    entries: Cache<Key, Entry, EntryWeighter, FxBuildHasher>,
     last_generation: AtomicU64,
 }
 
@@ -88,14 +90,12 @@ impl PageStore {
 
     #[inline]
     pub fn get_page(&self, snapshot: Snapshot, page: u64) -> Option<Page> {
-        let entry = self.entries.get(&(snapshot.generation, page))?;
-        (entry.valid_from <= snapshot.lsn).then_some(entry.content)
+        find_content(snapshot, page, |key| self.entries.get(&key))
     }
 
     /// Like [`Self::get_page`], but it does not count as a use for eviction.
     pub fn contains_page(&self, snapshot: Snapshot, page: u64) -> bool {
-        let entry = self.entries.peek(&(snapshot.generation, page));
-        entry.is_some_and(|entry| entry.valid_from <= snapshot.lsn)
+        find_content(snapshot, page, |key| self.entries.peek(&key)).is_some()
     }
 
     /// Returns the content after `records` of the pages that they change and that are cached for
@@ -120,6 +120,17 @@ impl PageStore {
     fn allocate_generation(&self) -> Generation {
         Generation(self.last_generation.fetch_add(1, Relaxed) + 1)
     }
+}
+
+#[inline]
+fn find_content(
+    snapshot: Snapshot,
+    page: u64,
+    get_entry: impl Fn(Key) -> Option<Entry>,
+) -> Option<Page> {
+    let Snapshot { generation, lsn, .. } = snapshot;
+    let current = get_entry((generation, page, None)).filter(|entry| entry.valid_from <= lsn);
+    Some(current.or_else(|| get_entry((generation, page, Some(lsn))))?.content)
 }
 
 /// The latest known version of one database, and the recent changes that led to it.
@@ -186,7 +197,7 @@ impl CacheState {
             .and_then(|records| store.replay_records(self.latest, records))
             .unwrap_or_default();
         for page in pages.iter().copied().chain(dropped_pages) {
-            let key = (self.latest.generation, page);
+            let key = (self.latest.generation, page, None);
             let was_cached = store.entries.remove(&key).is_some();
             if let Some(content) = updated_pages.remove(&page) {
                 store.entries.insert(key, Entry { valid_from: lsn, content });
@@ -202,17 +213,17 @@ impl CacheState {
         self.latest = Snapshot { lsn, page_count, ..self.latest };
     }
 
-    /// Caches the content that `page` has in `snapshot`, unless it may have changed since.
+    /// Caches the content that `page` has in `snapshot`.
     pub fn insert_page(&mut self, store: &PageStore, snapshot: Snapshot, page: u64, content: Page) {
         let change_lsn = self.change_lsns.get(&page).copied().unwrap_or(self.tracking_start);
-        if snapshot.is_isolated {
-            let entry = Entry { valid_from: snapshot.lsn, content };
-            store.entries.insert((snapshot.generation, page), entry);
-        } else if snapshot.generation == self.latest.generation
+        if snapshot.generation == self.latest.generation
             && (change_lsn..=self.latest.lsn).contains(&snapshot.lsn)
         {
             let entry = Entry { valid_from: change_lsn, content };
-            store.entries.insert((self.latest.generation, page), entry);
+            store.entries.insert((self.latest.generation, page, None), entry);
+        } else {
+            let entry = Entry { valid_from: snapshot.lsn, content };
+            store.entries.insert((snapshot.generation, page, Some(snapshot.lsn)), entry);
         }
     }
 }

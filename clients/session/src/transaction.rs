@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 use crate::{
     database_handle::DatabaseHandle,
     error::{Error, Result},
+    original_pages::OriginalPages,
     page_cache::{Page, Snapshot},
     page_difference::compute_operations,
     temporary_file::TemporaryFile,
@@ -73,8 +74,15 @@ impl Transaction {
         self.pages.read_page(page, offset, buffer)
     }
 
+    /// Notes the `content` that `page` has in the snapshot, so that a write of it that follows soon is
+    /// committed as a difference even if the cache evicts it.
+    pub fn record_read(&mut self, page: u64, content: Page) {
+        self.pages.originals.record_read(page, content);
+    }
+
     /// Replaces `page`, and extends the file to at least `min_size` bytes.
     pub fn write_page(&mut self, page: u64, content: &[u8], min_size: u64) -> Result<()> {
+        self.pages.originals.retain_page(page)?;
         let offset =
             self.pages.page_offsets.get(&page).copied().unwrap_or(self.pages.content.get_size());
         self.pages.content.write_at(content, offset)?;
@@ -229,6 +237,7 @@ struct ChangedPages {
     /// The offset in `content` of each written page.
     page_offsets: BTreeMap<u64, u64>,
     content: TemporaryFile,
+    originals: OriginalPages,
     /// The smallest page count so far. Unwritten pages from here on are zeros.
     min_page_count: u64,
 }
@@ -253,9 +262,13 @@ impl ChangedPages {
     ) -> Result<u64> {
         let mut content = vec![0; database.get_page_size()];
         self.read_page(page, 0, &mut content)?;
-        let old_content =
+        let cached_content =
             (page < snapshot.page_count).then(|| database.get_store().get_page(snapshot, page));
-        let operations = match old_content.flatten() {
+        let old_content = match cached_content {
+            Some(None) => self.originals.read_page(page, content.len())?,
+            cached_content => cached_content.flatten(),
+        };
+        let operations = match old_content {
             Some(old_content) => compute_operations(&old_content, &content),
             None => vec![Operation::Image { data: &content }],
         };

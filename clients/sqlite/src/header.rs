@@ -16,7 +16,7 @@ use pagestore_transfer::opaque_file::RESERVED_RANGE;
 pub use pagestore_transfer::opaque_file::is_opaque;
 
 use crate::schema_hash::SchemaHash;
-pub use crate::schema_hash::{HEADER_BYTES, get_page_size};
+pub use crate::{btree::HEADER_BYTES, schema_hash::get_page_size};
 
 const MAGIC: &[u8] = b"SQLite format 3\0";
 pub const DEFAULT_PAGE_SIZE: u64 = 4096;

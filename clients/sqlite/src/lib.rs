@@ -4,11 +4,12 @@
 //! |---|---|
 //! | C interface, with all `unsafe` calls into SQLite | `interface`, `virtual_file` |
 //! | One connection | `open_request`, `connection_state` |
-//! | One file | `database_file`, `write_prediction`, `prefetch`, `header`, `schema_hash` |
+//! | One file | `database_file`, `write_prediction`, `prefetch`, `header`, `schema_hash`, `btree` |
 //! | Local files | `journal`, `vacuum_output` |
 //!
 //! `pagestore-session` has the page cache, the write lock, commits and all network I/O.
 
+mod btree;
 mod connection_state;
 mod database_file;
 mod error;

@@ -54,6 +54,8 @@ pub struct OpenOptions {
     /// The default is zero because a lag allows stale reads. Set it for read replicas. See
     /// `journal/sqlite-vfs.md`.
     pub max_lag: Duration,
+    /// The open fails unless the database has reached this LSN.
+    pub min_lsn: Lsn,
     /// SQLite takes no locks, so the file stays at the version with which it was opened.
     pub is_immutable: bool,
     pub is_read_only: bool,
@@ -63,12 +65,14 @@ pub struct OpenOptions {
 impl OpenOptions {
     /// Returns whether a URI with the parameter `key` can only mean a pagestore database.
     pub fn is_own_parameter(key: &str) -> bool {
-        ["vfs", "lsn", "time", "max_lag_ms", "timeout_ms", "url", "token", "ca_file"].contains(&key)
+        ["vfs", "lsn", "time", "min_lsn", "max_lag_ms", "timeout_ms", "url", "token", "ca_file"]
+            .contains(&key)
     }
 
     pub fn parse(name: &str, parameters: &[(String, String)]) -> Result<Self> {
         let mut credentials = CredentialParameters::default();
         let (mut versions, mut max_lag) = (Vec::new(), Duration::ZERO);
+        let mut min_lsn = Lsn::ZERO;
         for (index, (key, value)) in parameters.iter().enumerate() {
             let parse_duration =
                 || parse_value::<u32>(key, value).map(|ms| Duration::from_millis(ms.into()));
@@ -76,6 +80,8 @@ impl OpenOptions {
                 // SQLite applies these itself, or they concern only local files.
                 "vfs" | "mode" | "cache" | "immutable" | "nolock" | "psow" | "modeof"
                 | "readonly_shm" | "reserve" | "8_3_names" => {}
+                // Drivers leave their own parameters in the URI, such as `_txlock` and `_pragma`.
+                _ if key.starts_with('_') => {}
                 _ if parameters[..index].iter().any(|(earlier_key, _)| earlier_key == key) => {
                     return Err(Error::InvalidOption(format!("URI parameter {key:?} is repeated")));
                 }
@@ -84,6 +90,7 @@ impl OpenOptions {
                     let time: DateTime<FixedOffset> = parse_value("time (RFC 3339)", value)?;
                     versions.push(VersionQuery::Time(SystemTime::from(time).into()));
                 }
+                "min_lsn" => min_lsn = Lsn(parse_value(key, value)?),
                 "max_lag_ms" => max_lag = parse_duration()?,
                 "timeout_ms" => credentials.timeout = Some(parse_duration()?),
                 "url" => credentials.url = Some(value.clone()),
@@ -104,6 +111,7 @@ impl OpenOptions {
             credentials,
             version: versions.pop(),
             max_lag,
+            min_lsn,
             is_immutable: false,
             is_read_only: false,
             may_create: false,
@@ -123,7 +131,7 @@ pub fn get_cache_bytes() -> Result<u64> {
     Ok(cache_size.as_u64())
 }
 
-fn parse_value<T: FromStr<Err: Display>>(name: &str, value: &str) -> Result<T> {
+pub fn parse_value<T: FromStr<Err: Display>>(name: &str, value: &str) -> Result<T> {
     value.parse().map_err(|error| Error::InvalidOption(format!("{name} is {value:?}: {error}")))
 }
 

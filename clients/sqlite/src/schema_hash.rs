@@ -7,17 +7,15 @@ use std::{collections::BTreeSet, hash::Hasher};
 
 use rustc_hash::FxHasher;
 
-pub const HEADER_BYTES: usize = 100;
+use crate::btree::{
+    HEADER_BYTES, RESERVED_BYTES_OFFSET, TreePage, find_root_page, read_page_number,
+};
+
 const PAGE_SIZE_OFFSET: usize = 16;
-const INDEX_INTERIOR_PAGE_TYPE: u8 = 2;
-const TABLE_INTERIOR_PAGE_TYPE: u8 = 5;
-const INDEX_LEAF_PAGE_TYPE: u8 = 10;
-const TABLE_LEAF_PAGE_TYPE: u8 = 13;
 /// FTS5 keeps the settings of the table `x` in `x_config`, whose `CREATE TABLE` ends like this.
 const FTS5_SETTINGS_COLUMNS: &[u8] = b"(k PRIMARY KEY, v) WITHOUT ROWID";
 /// That row has the name three times. The limit bounds the memory for a malformed one.
 const MAX_SETTINGS_ROW_BYTES: usize = 1 << 20;
-const RESERVED_BYTES_OFFSET: usize = 20;
 /// The last byte of the field: 1 for UTF-8, 2 for UTF-16le and 3 for UTF-16be.
 const TEXT_ENCODING_OFFSET: usize = 59;
 const MIN_PAGE_SIZE: u64 = 512;
@@ -25,12 +23,18 @@ const MIN_PAGE_SIZE: u64 = 512;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct SchemaHash(u64);
 
-/// A page of a hashed table. SQLite counts pages from 1.
+/// A page of a hashed table.
 struct PageReference {
-    number: u32,
+    number: u64,
     is_overflow: bool,
     /// The start and the length of the row of the schema table that this overflow page continues.
     partial_row: Option<(Vec<u8>, usize)>,
+}
+
+impl PageReference {
+    fn for_tree_page(number: u64) -> Self {
+        Self { number, is_overflow: false, partial_row: None }
+    }
 }
 
 /// Returns the page size that the database `header` states.
@@ -48,7 +52,7 @@ pub struct SchemaHasher {
     text_encoding: u8,
     usable_size: usize,
     page_count: u64,
-    visited: BTreeSet<u32>,
+    visited: BTreeSet<u64>,
     pending: Vec<PageReference>,
     /// The page that the caller is reading, and its content.
     current: Option<PageReference>,
@@ -65,7 +69,7 @@ impl SchemaHasher {
             usable_size: page_size as usize - usize::from(header[RESERVED_BYTES_OFFSET]),
             page_count: file_size / page_size,
             visited: BTreeSet::new(),
-            pending: vec![PageReference { number: 1, is_overflow: false, partial_row: None }],
+            pending: vec![PageReference::for_tree_page(0)],
             current: None,
             page: vec![0; page_size as usize],
         }
@@ -79,9 +83,9 @@ impl SchemaHasher {
         }
         loop {
             let reference @ PageReference { number, .. } = self.pending.pop()?;
-            if (1..=self.page_count).contains(&number.into()) && self.visited.insert(number) {
+            if number < self.page_count && self.visited.insert(number) {
                 self.current = Some(reference);
-                let offset = u64::from(number - 1) * self.page.len() as u64;
+                let offset = number * self.page.len() as u64;
                 return Some((&mut self.page, offset));
             }
         }
@@ -89,7 +93,7 @@ impl SchemaHasher {
 
     fn hash_page(&mut self, PageReference { number, is_overflow, partial_row }: PageReference) {
         let (page, pending) = (&self.page, &mut self.pending);
-        let start = if number == 1 { HEADER_BYTES } else { 0 };
+        let start = if number == 0 { HEADER_BYTES } else { 0 };
         self.hasher.write(&page[start..]);
         if is_overflow {
             let partial_row = partial_row.and_then(|(mut row, length)| {
@@ -98,11 +102,10 @@ impl SchemaHasher {
                 pending.extend(find_fts5_settings(whole_row, self.text_encoding));
                 None
             });
-            pending.extend(
-                read_reference(page, 0, true).map(|it| PageReference { partial_row, ..it }),
-            );
-        } else {
-            list_references(&page[..self.usable_size], start, self.text_encoding, pending);
+            let to_reference = |number| PageReference { number, is_overflow, partial_row };
+            pending.extend(read_page_number(page).map(to_reference));
+        } else if let Some(page) = TreePage::parse(number, &page[..self.usable_size], 0) {
+            list_references(page, self.text_encoding, pending);
         }
     }
 
@@ -111,57 +114,18 @@ impl SchemaHasher {
     }
 }
 
-/// Adds the children, the first overflow pages and the FTS5 settings tables that the B-tree page with
-/// its header at `start` refers to. The formulas are those of SQLite's file format.
-fn list_references(
-    page: &[u8],
-    start: usize,
-    text_encoding: u8,
-    references: &mut Vec<PageReference>,
-) -> Option<()> {
-    let read_u16 =
-        |offset| Some(usize::from(u16::from_be_bytes(*page.get(offset..)?.first_chunk()?)));
-    let (is_interior, is_table) = match page[start] {
-        INDEX_INTERIOR_PAGE_TYPE => (true, false),
-        TABLE_INTERIOR_PAGE_TYPE => (true, true),
-        INDEX_LEAF_PAGE_TYPE => (false, false),
-        TABLE_LEAF_PAGE_TYPE => (false, true),
-        _ => return None,
-    };
-    if is_interior {
-        references.push(read_reference(page, start + 8, false)?);
-    }
-    let usable_size = page.len();
-    let min_local_bytes = (usable_size - 12) * 32 / 255 - 23;
-    let max_local_bytes =
-        if is_table { usable_size - 35 } else { (usable_size - 12) * 64 / 255 - 23 };
-    for index in 0..read_u16(start + 3)? {
-        let header_bytes = if is_interior { 12 } else { 8 };
-        let mut cell = page.get(read_u16(start + header_bytes + 2 * index)?..)?;
-        if is_interior {
-            references.push(read_reference(cell.split_off(..4)?, 0, false)?);
-            if is_table {
-                continue;
-            }
-        }
-        let payload_bytes = read_varint(&mut cell)?;
-        if is_table {
-            let _row_id = read_varint(&mut cell)?;
-        }
-        if payload_bytes > max_local_bytes {
-            let bytes = min_local_bytes + (payload_bytes - min_local_bytes) % (usable_size - 4);
-            let local_bytes = if bytes <= max_local_bytes { bytes } else { min_local_bytes };
-            let partial_row = (cell.get(..local_bytes))
-                .filter(|_| is_table && payload_bytes <= MAX_SETTINGS_ROW_BYTES)
-                .map(|start| (start.to_vec(), payload_bytes));
-            let reference = read_reference(cell, local_bytes, true);
-            references.extend(reference.map(|it| PageReference { partial_row, ..it }));
-        } else if is_table {
-            let row = cell.get(..payload_bytes);
-            references.extend(row.and_then(|row| find_fts5_settings(row, text_encoding)));
+/// Adds the children, the first overflow pages and the FTS5 settings tables that `page` refers to.
+fn list_references(page: TreePage<'_>, text_encoding: u8, references: &mut Vec<PageReference>) {
+    references.extend(page.iter_children().map(PageReference::for_tree_page));
+    for cell in page.iter_cells() {
+        if let Some(pages) = cell.overflow_pages {
+            let partial_row = (page.is_table && cell.payload_bytes <= MAX_SETTINGS_ROW_BYTES)
+                .then(|| (cell.local_payload.to_vec(), cell.payload_bytes));
+            references.push(PageReference { number: pages.start, is_overflow: true, partial_row });
+        } else if page.is_table {
+            references.extend(find_fts5_settings(cell.local_payload, text_encoding));
         }
     }
-    Some(())
 }
 
 /// Returns the root page of the table that `row` of the schema table defines, if it has FTS5 settings.
@@ -181,25 +145,5 @@ fn find_fts5_settings(row: &[u8], text_encoding: u8) -> Option<PageReference> {
     {
         return None;
     }
-    let mut header = row;
-    let mut offset = read_varint(&mut header)?;
-    // The texts `type`, `name` and `tbl_name` precede the integer `rootpage`.
-    for _ in 0..3 {
-        offset = offset.checked_add(read_varint(&mut header)?.checked_sub(13)? / 2)?;
-    }
-    let bytes = row.get(offset..)?.get(..read_varint(&mut header)?)?;
-    let number = bytes.iter().fold(0, |number, &byte| number << 8 | u32::from(byte));
-    Some(PageReference { number, is_overflow: false, partial_row: None })
-}
-
-/// Removes a varint from the front of `input`. The value is exact below 2^56.
-fn read_varint(input: &mut &[u8]) -> Option<usize> {
-    let length = 1 + input.iter().take(8).take_while(|byte| **byte >= 0x80).count();
-    let bytes = input.split_off(..length)?;
-    Some(bytes.iter().fold(0, |value, byte| value << 7 | usize::from(byte & 0x7f)))
-}
-
-fn read_reference(content: &[u8], offset: usize, is_overflow: bool) -> Option<PageReference> {
-    let number = u32::from_be_bytes(*content.get(offset..)?.first_chunk()?);
-    Some(PageReference { number, is_overflow, partial_row: None })
+    find_root_page(row).map(PageReference::for_tree_page)
 }

@@ -37,6 +37,9 @@ pub trait VirtualFile {
         Ok(())
     }
 
+    /// Precedes the writes of a `VACUUM`.
+    fn prepare_overwrite(&mut self) {}
+
     /// Follows the first commit phase of all databases, if this VFS has their super-journal.
     fn commit_at_super_journal_deletion(&mut self) -> Result<()> {
         Ok(())

@@ -186,6 +186,7 @@ impl DatabaseFile {
             _name_lock,
             registration,
             new_temporary_databases: Vec::new(),
+            is_overwrite: false,
         };
         self.write_state = WriteState::Writing(Box::new(transaction));
         Ok(())
@@ -246,7 +247,10 @@ impl DatabaseFile {
             if new_size > self.get_size() {
                 self.truncate(new_size).map_err(Error::require_rollback)?;
             }
-            let old_size = old_header.map_or(0, header::get_database_size);
+            let old_size = match self.get_transaction()?.is_overwrite {
+                true => self.get_size(),
+                false => old_header.map_or(0, header::get_database_size),
+            };
             let used_size = old_size.max(self.get_pages()?.written_size).min(self.get_size());
             reduced_size = (1..used_size).contains(&new_size).then_some(new_size);
         }
@@ -296,6 +300,7 @@ impl DatabaseFile {
             result => result?,
         };
         self.commit_lsn = Some(snapshot.lsn);
+        self.last_commit_lsn = snapshot.lsn;
         self.snapshot_copy = None;
         let _registration = self.connection_state.register_stored_commit(self.connection);
         self.write_state = WriteState::Committed { _registration };

@@ -56,6 +56,8 @@ struct WriteTransaction {
     registration: WriteRegistration,
     /// The temporary databases that were empty, and that SQLite commits before this one is sent.
     new_temporary_databases: Vec<NewDatabase>,
+    /// Whether `VACUUM` replaces the whole file, including any preallocated pages at its end.
+    is_overwrite: bool,
 }
 
 #[derive(Default)]
@@ -102,6 +104,8 @@ pub struct DatabaseFile {
     has_prepared_pragma: bool,
     /// The last commit, until the application starts a transaction on another version.
     commit_lsn: Option<Lsn>,
+    /// The LSN of the connection's last commit, or zero.
+    last_commit_lsn: Lsn,
     /// The bytes after the end of an opaque file in the last page of the snapshot.
     padding_bytes: u64,
     header: HeaderAdapter,
@@ -170,7 +174,13 @@ impl DatabaseFile {
             let page_size = reader.database.get_page_size() as u64;
             return Ok(copy.read_at(buffer, page * page_size + offset as u64)?);
         }
-        buffer.copy_from_slice(&self.get_reader()?.read_page(page)?[offset..][..buffer.len()]);
+        let content = self.get_reader()?.read_page(page)?;
+        buffer.copy_from_slice(&content[offset..][..buffer.len()]);
+        if let WriteState::Writing(transaction) = &mut self.write_state
+            && let Changes::Pages(pages) = &mut transaction.changes
+        {
+            pages.record_read(page, content);
+        }
         Ok(())
     }
 }
@@ -326,6 +336,12 @@ impl VirtualFile for DatabaseFile {
                 false => error,
             }
         })
+    }
+
+    fn prepare_overwrite(&mut self) {
+        if let WriteState::Writing(transaction) = &mut self.write_state {
+            transaction.is_overwrite = true;
+        }
     }
 
     fn commit_at_super_journal_deletion(&mut self) -> Result<()> {

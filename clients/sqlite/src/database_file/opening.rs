@@ -58,6 +58,7 @@ impl DatabaseFile {
             is_header_read: false,
             has_prepared_pragma: false,
             commit_lsn: None,
+            last_commit_lsn: Default::default(),
             padding_bytes: 0,
             header: Default::default(),
             write_predictor: Default::default(),
@@ -74,6 +75,7 @@ impl DatabaseFile {
         if file.options.has_fixed_version() {
             file.select_snapshot()?;
         }
+        file.advance_to_lsn(file.options.min_lsn)?;
         if file.options.is_immutable {
             file.register_read_transaction();
         }
@@ -190,7 +192,15 @@ impl DatabaseFile {
             self.select_snapshot()?;
             self.has_confirmed_snapshot = self.options.has_fixed_version();
         }
-        match self.reader.as_mut().filter(|reader| reader.snapshot.page_count > 0) {
+        match &mut self.reader {
+            // An empty database adopts the stored size, because the predictors decode whole pages.
+            Some(reader) if reader.snapshot.page_count == 0 => {
+                let page_size = reader.database.get_page_size();
+                if page_size as u64 != DEFAULT_PAGE_SIZE && !self.options.is_read_only {
+                    self.connection.query_text(&format!("PRAGMA page_size = {page_size}"));
+                }
+                Ok(false)
+            }
             Some(reader) => {
                 let page = reader.read_page(0)?;
                 // A read would precede `PRAGMA key`.

@@ -7,6 +7,7 @@ use super::DatabaseFile;
 use crate::{
     error::{Error, Result},
     interface::get_last_error,
+    options::parse_value,
     virtual_file::PragmaResult,
     write_prediction::starts_with_keyword,
 };
@@ -25,6 +26,14 @@ impl DatabaseFile {
                 self.has_prepared_pragma = true;
                 let lsn = self.reader.as_ref().map_or(Lsn::ZERO, |reader| reader.snapshot.lsn);
                 return Ok(PragmaResult::Value(self.commit_lsn.unwrap_or(lsn).to_string()));
+            }
+            ("pagestore_commit_lsn", None) => {
+                self.has_prepared_pragma = true;
+                return Ok(PragmaResult::Value(self.last_commit_lsn.to_string()));
+            }
+            ("min_lsn" | "pagestore_min_lsn", Some(lsn)) => {
+                self.advance_to_lsn(Lsn(parse_value(name, lsn)?))?;
+                return Ok(PragmaResult::Value("ok".to_owned()));
             }
             ("pagestore_last_error", None) => {
                 self.has_prepared_pragma = true;
@@ -71,16 +80,41 @@ impl DatabaseFile {
         Ok(PragmaResult::NotHandled)
     }
 
+    /// Makes every later transaction see `min_lsn`. No state is needed for that, because a transaction
+    /// never starts before the latest snapshot that the process knows.
+    pub(super) fn advance_to_lsn(&mut self, min_lsn: Lsn) -> Result<()> {
+        if min_lsn == Lsn::ZERO {
+            return Ok(());
+        }
+        self.inherit_credentials()?;
+        if self.reader.is_none() && !self.options.has_fixed_version() {
+            self.look_up_database()?;
+        }
+        let lsn = match &self.reader {
+            None => Lsn::ZERO,
+            Some(reader) if self.options.has_fixed_version() => reader.snapshot.lsn,
+            Some(reader) if reader.database.get_latest_snapshot().lsn >= min_lsn => return Ok(()),
+            Some(reader) => self.run_request(reader.database.clone().confirm_snapshot())?.lsn,
+        };
+        if lsn < min_lsn {
+            let message = format!("min_lsn {min_lsn} is above the database's LSN {lsn}");
+            return Err(Error::InvalidOption(message));
+        }
+        Ok(())
+    }
+
     /// SQLite evaluates a pragma when it is prepared, so this follows each change of the results.
     pub(super) fn expire_prepared_pragmas(&mut self) {
         if std::mem::take(&mut self.has_prepared_pragma) {
             self.connection.expire_unused_pragmas(|sql| {
                 starts_with_keyword(sql, "pragma")
                     && !sql.contains(&b'(')
-                    && ["pagestore_lsn", "pagestore_last_error"].iter().any(|name| {
-                        sql.windows(name.len())
-                            .any(|text| text.eq_ignore_ascii_case(name.as_bytes()))
-                    })
+                    && ["pagestore_lsn", "pagestore_commit_lsn", "pagestore_last_error"].iter().any(
+                        |name| {
+                            sql.windows(name.len())
+                                .any(|text| text.eq_ignore_ascii_case(name.as_bytes()))
+                        },
+                    )
             });
         }
     }

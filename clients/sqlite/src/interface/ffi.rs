@@ -44,6 +44,7 @@ pub const SQLITE_LOCK_NONE: c_int = 0;
 pub const SQLITE_LOCK_SHARED: c_int = 1;
 
 pub const SQLITE_FCNTL_FILE_POINTER: c_int = 7;
+pub const SQLITE_FCNTL_OVERWRITE: c_int = 11;
 pub const SQLITE_FCNTL_VFSNAME: c_int = 12;
 pub const SQLITE_FCNTL_PRAGMA: c_int = 14;
 pub const SQLITE_FCNTL_BUSYHANDLER: c_int = 15;

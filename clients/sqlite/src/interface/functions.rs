@@ -1,4 +1,5 @@
-//! The SQL functions `pagestore_lsn([schema])` and `pagestore_last_error()`, and one for the VFS itself.
+//! The SQL functions `pagestore_lsn([schema])`, `pagestore_commit_lsn([schema])` and
+//! `pagestore_last_error()`, and one for the VFS itself.
 
 use std::{
     ffi::{CStr, c_int},
@@ -18,11 +19,11 @@ const MAX_HOST_COUNT: usize = 4;
 /// instance of the functions, with an index in this array.
 static HOSTS: [OnceLock<&'static Host>; MAX_HOST_COUNT] =
     [const { OnceLock::new() }; MAX_HOST_COUNT];
-const FUNCTIONS: [[ffi::SqlFunction; 3]; MAX_HOST_COUNT] = [
-    [return_lsn::<0>, return_last_error::<0>, return_is_nested::<0>],
-    [return_lsn::<1>, return_last_error::<1>, return_is_nested::<1>],
-    [return_lsn::<2>, return_last_error::<2>, return_is_nested::<2>],
-    [return_lsn::<3>, return_last_error::<3>, return_is_nested::<3>],
+const FUNCTIONS: [[ffi::SqlFunction; 4]; MAX_HOST_COUNT] = [
+    [return_lsn::<0, false>, return_lsn::<0, true>, return_last_error::<0>, return_is_nested::<0>],
+    [return_lsn::<1, false>, return_lsn::<1, true>, return_last_error::<1>, return_is_nested::<1>],
+    [return_lsn::<2, false>, return_lsn::<2, true>, return_last_error::<2>, return_is_nested::<2>],
+    [return_lsn::<3, false>, return_lsn::<3, true>, return_last_error::<3>, return_is_nested::<3>],
 ];
 
 /// # Safety
@@ -33,10 +34,13 @@ pub unsafe fn register_functions(host: &'static Host, connection: *mut ffi::Sqli
     else {
         return;
     };
-    let [lsn_function, last_error_function, is_nested_function] = FUNCTIONS[index];
+    let [lsn_function, commit_lsn_function, last_error_function, is_nested_function] =
+        FUNCTIONS[index];
     for (name, argument_count, function) in [
         (c"pagestore_lsn", 0, lsn_function),
         (c"pagestore_lsn", 1, lsn_function),
+        (c"pagestore_commit_lsn", 0, commit_lsn_function),
+        (c"pagestore_commit_lsn", 1, commit_lsn_function),
         (c"pagestore_last_error", 0, last_error_function),
         (c"pagestore_is_nested", 0, is_nested_function),
     ] {
@@ -56,7 +60,7 @@ pub unsafe fn register_functions(host: &'static Host, connection: *mut ffi::Sqli
     }
 }
 
-unsafe extern "C" fn return_lsn<const HOST_INDEX: usize>(
+unsafe extern "C" fn return_lsn<const HOST_INDEX: usize, const IS_COMMIT: bool>(
     context: *mut ffi::Context,
     argument_count: c_int,
     arguments: *mut *mut ffi::Value,
@@ -71,7 +75,8 @@ unsafe extern "C" fn return_lsn<const HOST_INDEX: usize>(
         let return_error = |error: Error| {
             host.api.result_error()(context, create_c_string(&error.to_string()).as_ptr(), -1);
         };
-        match connection.use_file(schema, |file| file.execute_pragma("pagestore_lsn", None)) {
+        let pragma = if IS_COMMIT { "pagestore_commit_lsn" } else { "pagestore_lsn" };
+        match connection.use_file(schema, |file| file.execute_pragma(pragma, None)) {
             Some(Ok(PragmaResult::Value(lsn))) => match lsn.parse() {
                 Ok(lsn) => host.api.result_int64()(context, lsn),
                 // SQLite's integers are signed.

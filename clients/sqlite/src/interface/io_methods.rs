@@ -300,6 +300,12 @@ unsafe extern "C" fn control_file(
                     file.prepare_commit(copy_string(argument.cast()).as_deref())
                 });
             }
+            ffi::SQLITE_FCNTL_OVERWRITE => {
+                return run_write_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
+                    file.prepare_overwrite();
+                    Ok(())
+                });
+            }
             ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
                 return run_write_method(file, ffi::SQLITE_IOERR_WRITE, |file| {
                     file.commit().map_err(Error::require_rollback)

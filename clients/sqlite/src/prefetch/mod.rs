@@ -1,10 +1,17 @@
 //! Reads the pages of one snapshot, and fetches ahead of scans.
 //!
-//! Two predictors watch the pages that miss the cache. [`SequentialPredictor`] follows ascending
-//! page numbers: tables that were filled in order, overflow chains and backups.
-//! [`TreePredictor`] follows the children of B-tree interior pages, wherever they are stored. Both
-//! grow their window with the length of the scan, so point queries fetch nothing extra.
+//! Predictors watch the pages that miss the cache. Each grows its window with the length of the scan,
+//! so point queries fetch nothing extra. A misprediction costs only an extra read.
+//!
+//! | Predictor | Follows |
+//! |---|---|
+//! | [`SequentialPredictor`] | runs of page numbers: tables that were filled in order, overflow chains and backups |
+//! | [`TreePredictor`] | the children of B-tree interior pages, wherever they are stored |
+//! | [`RowPredictor`] | the entries of index leaves, to their table rows |
+//!
+//! Once a query reads an overflow page of a prefetched leaf, those of the leaf's batch are fetched too.
 
+mod rows;
 mod sequential;
 mod tree;
 
@@ -13,10 +20,15 @@ use std::{collections::VecDeque, sync::Arc};
 use futures::FutureExt;
 use pagestore_client::MAX_PAGES_PER_READ;
 use pagestore_session::{DatabaseHandle, Page, PendingResult, Snapshot, WaitPolicy};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::{sequential::SequentialPredictor, tree::TreePredictor};
+use self::{
+    rows::{RowPredictor, Table},
+    sequential::SequentialPredictor,
+    tree::TreePredictor,
+};
 use crate::{
+    btree::{self, TreePage},
     error::{Result, SessionError},
     interface::Connection,
 };
@@ -27,12 +39,22 @@ const MAX_WINDOW_BYTES: usize = 8 << 20;
 /// Beyond this, the oldest batches are left to the cache.
 const MAX_RETAINED_BYTES: usize = 3 * MAX_WINDOW_BYTES;
 
+/// The process's cache can evict a page while SQLite's own cache keeps it in use.
+const MAX_INTERIOR_BYTES: usize = 2 << 20;
+
 struct Batch {
     pages: Vec<u64>,
     pending: Option<PendingResult<Result<Vec<Page>, SessionError>>>,
     /// Empty while the batch is pending, and after it has failed.
     contents: Vec<Page>,
+    /// The sorted ids of the predicted rows, if an index scan has predicted the batch.
+    row_ids: Option<Arc<[i64]>>,
+    /// The overflow pages of this many leaves have been requested.
+    expanded_count: usize,
 }
+
+/// The sequence number of a batch, and an index in it.
+type Position = (usize, usize);
 
 pub struct SnapshotReader {
     pub database: Arc<DatabaseHandle>,
@@ -40,12 +62,19 @@ pub struct SnapshotReader {
     connection: Connection,
     sequential_predictor: SequentialPredictor,
     tree_predictor: TreePredictor,
+    row_predictor: RowPredictor,
+    /// The interior pages that this transaction has fetched.
+    interior_pages: FxHashMap<u64, Page>,
+    /// The successor of the last page, if that was an overflow page.
+    next_overflow_page: Option<u64>,
+    /// The last leaf that was read from a batch.
+    last_leaf: Option<Position>,
     batches: VecDeque<Batch>,
     /// The sequence number of the front of `batches`.
     first_batch_number: usize,
     retained_page_count: usize,
     /// The batch number and index of each page that has been requested and not read yet.
-    unread_pages: FxHashMap<u64, (usize, usize)>,
+    unread_pages: FxHashMap<u64, Position>,
 }
 
 impl SnapshotReader {
@@ -56,6 +85,10 @@ impl SnapshotReader {
             snapshot,
             sequential_predictor: SequentialPredictor::default(),
             tree_predictor: TreePredictor::default(),
+            row_predictor: RowPredictor::default(),
+            interior_pages: FxHashMap::default(),
+            next_overflow_page: None,
+            last_leaf: None,
             batches: VecDeque::new(),
             first_batch_number: 0,
             retained_page_count: 0,
@@ -65,10 +98,13 @@ impl SnapshotReader {
 
     /// Moves to `snapshot`, and releases all prefetched pages.
     pub fn reset(&mut self, snapshot: Snapshot) {
+        self.row_predictor.end_scans();
+        self.interior_pages.clear();
         if snapshot != self.snapshot || !self.batches.is_empty() {
             let tree_predictor = std::mem::take(&mut self.tree_predictor);
             *self = Self {
                 tree_predictor,
+                row_predictor: std::mem::take(&mut self.row_predictor),
                 ..Self::new(self.database.clone(), snapshot, self.connection)
             };
         }
@@ -83,11 +119,103 @@ impl SnapshotReader {
                 None => self.read_uncached_page(page, None)?,
             },
         };
-        self.tree_predictor.record_content(page, &content);
+        self.next_overflow_page = None;
+        match content[0] {
+            btree::INDEX_INTERIOR_TYPE | btree::TABLE_INTERIOR_TYPE => {
+                self.tree_predictor.record_parent(page, &content);
+            }
+            btree::INDEX_LEAF_TYPE => self.row_predictor.record_index_leaf(page, &content),
+            btree::TABLE_LEAF_TYPE => {}
+            _ => self.next_overflow_page = btree::read_page_number(&content),
+        }
         Ok(content)
     }
 
-    fn read_uncached_page(&mut self, page: u64, position: Option<(usize, usize)>) -> Result<Page> {
+    fn read_uncached_page(&mut self, page: u64, position: Option<Position>) -> Result<Page> {
+        let content = self.fetch_page(page, position)?;
+        match TreePage::parse(page, &content, 0) {
+            Some(tree_page) if tree_page.is_interior => self.retain_interior_page(page, &content),
+            Some(leaf) => {
+                self.last_leaf = position;
+                let batch = position.and_then(|(number, _)| self.get_batch(number));
+                if leaf.is_table && batch.is_none_or(|batch| batch.row_ids.is_some()) {
+                    let get_cached_page = |page| {
+                        let content = self.interior_pages.get(&page).cloned();
+                        content.or_else(|| self.database.get_store().get_page(self.snapshot, page))
+                    };
+                    if let Some((table, row_ids)) =
+                        self.row_predictor.predict_rows(page, leaf, get_cached_page)
+                    {
+                        self.prefetch_rows(table, row_ids)?;
+                    }
+                }
+            }
+            None if self.next_overflow_page != Some(page) => self.prefetch_overflow_pages(page)?,
+            None => {}
+        }
+        Ok(content)
+    }
+
+    fn retain_interior_page(&mut self, page: u64, content: &Page) {
+        if self.interior_pages.len() * content.len() < MAX_INTERIOR_BYTES {
+            self.interior_pages.insert(page, content.clone());
+        }
+    }
+
+    /// Descends to the leaves of all `row_ids` together, with one round trip for each uncached level.
+    fn prefetch_rows(&mut self, table: Table, mut row_ids: Vec<i64>) -> Result<()> {
+        let mut paths = Vec::from_iter(row_ids.iter().map(|&row_id| (row_id, table.root_page)));
+        for _ in 0..table.interior_level_count {
+            self.prefetch_pages(paths.iter().map(|(_, page)| *page), None)?;
+            for (row_id, page) in std::mem::take(&mut paths) {
+                let content = match self.unread_pages.get(&page) {
+                    Some(&position) => self.wait_for_page(position)?,
+                    None => (self.interior_pages.get(&page).cloned())
+                        .or_else(|| self.database.get_store().get_page(self.snapshot, page)),
+                };
+                let child =
+                    content.and_then(|it| TreePage::parse(page, &it, 0)?.find_child(row_id));
+                paths.extend(child.map(|child| (row_id, child)));
+            }
+        }
+        row_ids.sort_unstable();
+        self.prefetch_pages(paths.into_iter().map(|(_, page)| page), Some(row_ids.into()))
+    }
+
+    /// If `page` starts an overflow chain of `last_leaf`, requests the chains of the next leaves in its
+    /// batch. It assumes that each chain is contiguous.
+    fn prefetch_overflow_pages(&mut self, page: u64) -> Result<()> {
+        let Some((batch_number, leaf_index)) = self.last_leaf else { return Ok(()) };
+        let header = self.database.get_store().get_page(self.snapshot, 0);
+        let reserved_bytes = header.map_or(0, |header| header[btree::RESERVED_BYTES_OFFSET]);
+        let max_page_count = MAX_WINDOW_BYTES / self.database.get_page_size();
+        let Some(batch) = self.get_batch(batch_number).filter(|it| it.expanded_count <= leaf_index)
+        else {
+            return Ok(());
+        };
+        let Batch { pages, contents, row_ids, expanded_count, .. } = batch;
+        let list_chains = |index: usize| {
+            let leaf = TreePage::parse(pages[index], &contents[index], reserved_bytes);
+            (leaf.into_iter().flat_map(TreePage::iter_cells))
+                .filter(|cell| {
+                    row_ids.as_ref().is_none_or(|it| it.binary_search(&cell.row_id).is_ok())
+                })
+                .filter_map(|cell| cell.overflow_pages)
+        };
+        if contents.is_empty() || !list_chains(leaf_index).any(|chain| chain.start == page) {
+            return Ok(());
+        }
+        let mut overflow_pages = Vec::new();
+        *expanded_count = leaf_index;
+        while *expanded_count < contents.len() && overflow_pages.len() < max_page_count {
+            let chain_pages = list_chains(*expanded_count).flatten().filter(|it| *it != page);
+            overflow_pages.extend(chain_pages.take(max_page_count - overflow_pages.len()));
+            *expanded_count += 1;
+        }
+        self.prefetch_pages(overflow_pages, None)
+    }
+
+    fn fetch_page(&mut self, page: u64, position: Option<Position>) -> Result<Page> {
         let runtime = self.database.get_runtime();
         let (database, snapshot) = (self.database.clone(), self.snapshot);
         let start_fetch =
@@ -95,12 +223,14 @@ impl SnapshotReader {
         // A page that is needed now goes ahead of the predicted ones.
         let fetch = position.is_none().then(&start_fetch).transpose()?;
         let max_window = MAX_WINDOW_BYTES / self.database.get_page_size();
-        let predicted_range = self.sequential_predictor.predict_pages(page, max_window as u64);
+        let is_chained = self.next_overflow_page == Some(page);
+        let predicted_run =
+            self.sequential_predictor.predict_pages(page, is_chained, max_window as u64);
         let get_cached_page = |page| self.database.get_store().get_page(self.snapshot, page);
         let predicted_children =
             self.tree_predictor.predict_pages(page, max_window, get_cached_page);
-        self.prefetch_pages(predicted_range)?;
-        self.prefetch_pages(predicted_children.into_iter())?;
+        self.prefetch_pages(predicted_run, None)?;
+        self.prefetch_pages(predicted_children, None)?;
         if let Some(position) = position
             && let Some(content) = self.wait_for_page(position)?
         {
@@ -110,14 +240,16 @@ impl SnapshotReader {
         Ok(self.connection.wait_interruptibly(fetch)??.swap_remove(0))
     }
 
+    fn get_batch(&mut self, batch_number: usize) -> Option<&mut Batch> {
+        self.batches.get_mut(batch_number.checked_sub(self.first_batch_number)?)
+    }
+
     /// Returns `None` if the batch has failed or has been released.
-    fn wait_for_page(&mut self, (batch_number, index): (usize, usize)) -> Result<Option<Page>> {
-        let batch_index = batch_number.checked_sub(self.first_batch_number);
-        let Some(batch) = batch_index.and_then(|index| self.batches.get_mut(index)) else {
-            return Ok(None);
-        };
+    fn wait_for_page(&mut self, (batch_number, index): Position) -> Result<Option<Page>> {
+        let connection = self.connection;
+        let Some(batch) = self.get_batch(batch_number) else { return Ok(None) };
         if let Some(pending) = batch.pending.take() {
-            batch.contents = self.connection.wait_interruptibly(pending)?.unwrap_or_default();
+            batch.contents = connection.wait_interruptibly(pending)?.unwrap_or_default();
         }
         Ok(batch.contents.get(index).cloned())
     }
@@ -125,18 +257,24 @@ impl SnapshotReader {
     /// Requests the pages that other processes' commits have just removed from the cache. They
     /// include the header, which every transaction reads, so the others cost no round trip.
     pub fn refetch_changed_pages(&mut self) -> Result<()> {
-        self.prefetch_pages(self.database.take_removed_pages().into_iter())
+        self.prefetch_pages(self.database.take_removed_pages(), None)
     }
 
-    fn prefetch_pages(&mut self, predicted_pages: impl Iterator<Item = u64>) -> Result<()> {
-        let store = self.database.get_store();
-        let pages: Vec<u64> = predicted_pages
+    fn prefetch_pages(
+        &mut self,
+        predicted_pages: impl IntoIterator<Item = u64>,
+        row_ids: Option<Arc<[i64]>>,
+    ) -> Result<()> {
+        let (store, page_size) = (self.database.get_store(), self.database.get_page_size());
+        let mut distinct_pages = FxHashSet::default();
+        let pages: Vec<u64> = (predicted_pages.into_iter())
             .filter(|page| {
                 *page < self.snapshot.page_count && !self.unread_pages.contains_key(page)
             })
+            .filter(|page| distinct_pages.insert(*page) && !self.interior_pages.contains_key(page))
             .filter(|page| !store.contains_page(self.snapshot, *page))
+            .take(2 * MAX_WINDOW_BYTES / page_size)
             .collect();
-        let page_size = self.database.get_page_size();
         let batch_page_count = (MAX_BATCH_BYTES / page_size).min(MAX_PAGES_PER_READ);
         for pages in pages.chunks(batch_page_count) {
             let fetch = self.database.clone().fetch_pages(self.snapshot, pages.to_vec());
@@ -147,7 +285,13 @@ impl SnapshotReader {
             let positions = (0..).map(|index| (batch_number, index));
             self.unread_pages.extend(pages.iter().copied().zip(positions));
             self.retained_page_count += pages.len();
-            self.batches.push_back(Batch { pages: pages.to_vec(), pending, contents: Vec::new() });
+            self.batches.push_back(Batch {
+                pages: pages.to_vec(),
+                pending,
+                contents: Vec::new(),
+                row_ids: row_ids.clone(),
+                expanded_count: 0,
+            });
         }
         while self.retained_page_count * page_size > MAX_RETAINED_BYTES
             && let Some(batch) = self.batches.pop_front()

@@ -1,15 +1,11 @@
 //! Predicts reads from the child pointers of B-tree interior pages.
-//!
-//! The layout is that of "B-tree Pages" in SQLite's file format. Any page can resemble an interior
-//! page, so every offset is checked, and a misprediction costs only an extra read.
 
 use std::sync::Arc;
 
 use pagestore_session::Page;
 
-const INTERIOR_INDEX_TYPE: u8 = 2;
-const INTERIOR_TABLE_TYPE: u8 = 5;
-const INTERIOR_HEADER_BYTES: usize = 12;
+use crate::btree::TreePage;
+
 /// Enough for the paths to the leaves of a few trees.
 const MAX_PARENT_COUNT: usize = 12;
 /// A scan is fetched ahead through this many siblings of the current parent.
@@ -39,14 +35,7 @@ pub struct TreePredictor {
 }
 
 impl TreePredictor {
-    #[inline]
-    pub fn record_content(&mut self, page: u64, content: &Page) {
-        if matches!(content[0], INTERIOR_INDEX_TYPE | INTERIOR_TABLE_TYPE) {
-            self.record_parent(page, content);
-        }
-    }
-
-    fn record_parent(&mut self, page: u64, content: &Page) {
+    pub fn record_parent(&mut self, page: u64, content: &Page) {
         if self.parents.first().is_some_and(|parent| Arc::ptr_eq(&parent.content, content)) {
             return;
         }
@@ -68,7 +57,9 @@ impl TreePredictor {
     fn find_parent(&mut self, page: u64) -> Option<(usize, usize)> {
         self.parents.iter_mut().enumerate().find_map(|(parent_index, parent)| {
             let children = parent.children.get_or_insert_with(|| list_children(&parent.content));
-            Some((parent_index, children.iter().position(|child| *child == page)?))
+            let next_index = parent.last_index.map(|index| index + 1);
+            let index = next_index.filter(|&index| children.get(index) == Some(&page));
+            Some((parent_index, index.or_else(|| children.iter().position(|it| *it == page))?))
         })
     }
 
@@ -144,18 +135,9 @@ fn order_pages(pages: &[u64], is_reverse: bool) -> Vec<u64> {
     if is_reverse { pages.iter().rev().copied().collect() } else { pages.to_vec() }
 }
 
-/// Returns the children in key order, numbered from 0.
+/// Returns the children of any page but the first, in key order.
 fn list_children(content: &[u8]) -> Vec<u64> {
-    let read_offset = |offset: usize| {
-        Some(usize::from(u16::from_be_bytes(*content.get(offset..)?.first_chunk()?)))
-    };
-    let read_child = |offset: usize| {
-        u64::from(u32::from_be_bytes(*content.get(offset..)?.first_chunk()?)).checked_sub(1)
-    };
-    (0..read_offset(3).unwrap_or(0))
-        .map_while(|cell_index| read_child(read_offset(INTERIOR_HEADER_BYTES + 2 * cell_index)?))
-        .chain(read_child(8))
-        .collect()
+    TreePage::parse(1, content, 0).into_iter().flat_map(TreePage::iter_children).collect()
 }
 
 #[cfg(test)]
@@ -165,7 +147,7 @@ mod tests {
     fn create_interior_page(children: &[u64]) -> Page {
         let mut content = vec![0; 4096];
         let (last_child, cell_children) = children.split_last().unwrap();
-        content[0] = INTERIOR_TABLE_TYPE;
+        content[0] = crate::btree::TABLE_INTERIOR_TYPE;
         content[3..5].copy_from_slice(&(cell_children.len() as u16).to_be_bytes());
         content[8..12].copy_from_slice(&(*last_child as u32 + 1).to_be_bytes());
         for (index, child) in cell_children.iter().enumerate() {
@@ -181,7 +163,7 @@ mod tests {
         let children: Vec<u64> = (1..200).map(|index| index * 7919 % 10_007).collect();
         for scan in [children.clone(), children.iter().rev().copied().collect()] {
             let (mut predictor, mut predicted) = (TreePredictor::default(), Vec::new());
-            predictor.record_content(1, &create_interior_page(&children));
+            predictor.record_parent(1, &create_interior_page(&children));
             for (index, page) in scan.iter().enumerate() {
                 assert!(index < MIN_RUN_LENGTH || predicted.contains(page), "index {index}");
                 predicted.extend(predictor.predict_pages(*page, 64, |_| None));
@@ -195,7 +177,7 @@ mod tests {
         let list_leaves = |parent: u64| (0..50).map(|i| parent * 1000 + i * 7).collect::<Vec<_>>();
         let parents: Vec<u64> = (2..20).collect();
         let (mut predictor, mut predicted) = (TreePredictor::default(), Vec::new());
-        predictor.record_content(1, &create_interior_page(&parents));
+        predictor.record_parent(1, &create_interior_page(&parents));
         let mut unpredicted_count = 0;
         for parent in parents {
             for page in [parent].into_iter().chain(list_leaves(parent)) {
@@ -206,15 +188,10 @@ mod tests {
                 let pages = predictor.predict_pages(page, 100, get_cached_page);
                 predicted.extend(pages);
                 if page == parent {
-                    predictor.record_content(page, &create_interior_page(&list_leaves(page)));
+                    predictor.record_parent(page, &create_interior_page(&list_leaves(page)));
                 }
             }
         }
         assert_eq!(unpredicted_count, 1 + MIN_RUN_LENGTH);
-    }
-
-    #[test]
-    fn arbitrary_content_is_decoded_within_bounds() {
-        assert_eq!(list_children(&[0xff; 512]), [0xffff_fffe]);
     }
 }

@@ -25,3 +25,20 @@ fn transactions_and_a_vacuum_above_the_memory_limit_for_commits_are_stored() {
     assert_eq!(query_value::<i64>(&reader, "PRAGMA freelist_count"), 0);
     assert_integrity(&reader);
 }
+
+#[test]
+fn a_transaction_larger_than_the_cache_commits_differences() {
+    if run_in_child_process(&[("PAGESTORE_SQLITE_CACHE_SIZE", "1MiB")]) {
+        return;
+    }
+    let (cluster, proxy) = crate::requests::Proxy::start_cluster();
+    let sql = "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 6000)
+               INSERT INTO items SELECT randomblob(1900) FROM ids; VACUUM";
+    cluster.open_connection("items", "").execute_batch(sql).unwrap();
+    let connection =
+        cluster.open_connection_with_access("items", pagestore_client::Access::Write, "");
+    connection.execute_batch("VACUUM").unwrap();
+    assert!(proxy.take_requests().contains(&"commit"));
+    assert_eq!(proxy.large_frame_ports.lock().len(), 0);
+    assert_integrity(&cluster.open_isolated_connection("items", ""));
+}

@@ -24,7 +24,7 @@ const UPDATE: &str = "UPDATE items SET value = value + 1";
 
 /// Observes only the connections of database tokens.
 #[derive(Default)]
-struct Proxy {
+pub struct Proxy {
     requests: Mutex<Vec<&'static str>>,
     /// The payloads of the requests that take or release a version hold.
     hold_requests: Mutex<Vec<String>>,
@@ -35,19 +35,20 @@ struct Proxy {
     closes_next_connection: AtomicBool,
     drops_status_requests: AtomicBool,
     drops_lock_requests: AtomicBool,
+    pub drops_feed_requests: AtomicBool,
     /// Holds back a large frame, and with it the rest of its connection.
     delays_large_frames: AtomicBool,
     /// The client's port for each large frame.
-    large_frame_ports: Mutex<Vec<u16>>,
+    pub large_frame_ports: Mutex<Vec<u16>>,
     renewal_count: AtomicUsize,
     /// Makes it observe the new connections of the admin token too.
-    observes_admin: AtomicBool,
+    pub observes_admin: AtomicBool,
     /// The first half of the writer token of each request for the write lock.
     writer_ids: Mutex<Vec<String>>,
 }
 
 impl Proxy {
-    fn start_cluster() -> (TestCluster, Arc<Self>) {
+    pub fn start_cluster() -> (TestCluster, Arc<Self>) {
         Self::start_cluster_with(1, |_| {})
     }
 
@@ -132,6 +133,9 @@ impl Proxy {
                 self.is_partitioned.store(true, SeqCst);
                 stream.close_responses()?;
             }
+            if payload.contains(r#""may_lag":true"#) && self.drops_feed_requests.load(SeqCst) {
+                continue;
+            }
             if name == Some("lock") && self.drops_lock_requests.load(SeqCst) {
                 continue;
             }
@@ -141,7 +145,11 @@ impl Proxy {
         }
     }
 
-    fn take_requests(&self) -> Vec<&'static str> {
+    pub fn take_read_count(&self) -> usize {
+        self.take_requests().into_iter().filter(|name| *name == "pages").count()
+    }
+
+    pub fn take_requests(&self) -> Vec<&'static str> {
         std::mem::take(&mut self.requests.lock())
     }
 }

@@ -1,0 +1,59 @@
+//! Reading one's own writes on a connection with `max_lag_ms`.
+
+use std::sync::atomic::Ordering::SeqCst;
+
+use pagestore_client::Access;
+use rusqlite::Connection;
+
+use crate::{requests::Proxy, support::*};
+
+const SELECT: &str = "SELECT value FROM items";
+
+#[test]
+fn min_lsn_makes_a_lagging_replica_see_a_commit() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    proxy.drops_feed_requests.store(true, SeqCst);
+    let token = cluster.issue_token("items", Access::Read, 3600);
+    let uri = cluster.create_uri_with_token("items", &token, "&max_lag_ms=3600000");
+    let (writer, replica) =
+        (cluster.open_isolated_connection("items", ""), Connection::open(&uri).unwrap());
+    let commit_update = || {
+        writer.execute_batch("UPDATE items SET value = value + 1").unwrap();
+        query_value::<i64>(&writer, "SELECT pagestore_commit_lsn()")
+    };
+    assert_eq!(query_value::<i64>(&replica, SELECT), 0);
+    let lsn = commit_update();
+    assert_eq!(query_value::<i64>(&replica, SELECT), 0);
+    replica.pragma_update(None, "min_lsn", lsn).unwrap();
+    assert_eq!(query_value::<i64>(&replica, SELECT), 1);
+
+    // An LSN that the process knows costs no request.
+    let next_lsn = commit_update();
+    replica.pragma_update(None, "min_lsn", lsn).unwrap();
+    assert_eq!(query_value::<i64>(&replica, SELECT), 1);
+    let reopened = Connection::open(format!("{uri}&min_lsn={next_lsn}")).unwrap();
+    assert_eq!(query_value::<i64>(&reopened, SELECT), 2);
+
+    for (value, expected_text) in [("1000", "is above the database's LSN"), ("x", "invalid digit")]
+    {
+        let pragma_error = replica.pragma_update(None, "min_lsn", value).unwrap_err();
+        let open_error = Connection::open(format!("{uri}&min_lsn={value}")).unwrap_err();
+        for error in [pragma_error, open_error] {
+            assert!(error.to_string().contains(expected_text), "{error}");
+        }
+    }
+    assert_eq!(query_value::<i64>(&replica, SELECT), 2);
+}
+
+#[test]
+fn the_commit_lsn_changes_only_with_a_commit_of_the_connection() {
+    let cluster = TestCluster::start(1);
+    let [first, second] = [(); 2].map(|()| cluster.open_connection("items", ""));
+    let get_commit_lsn = |it| query_value::<String>(it, "PRAGMA pagestore_commit_lsn");
+    assert_eq!(get_commit_lsn(&first), "0");
+    first.execute_batch("CREATE TABLE items(value)").unwrap();
+    second.execute_batch("INSERT INTO items VALUES (1)").unwrap();
+    first.execute_batch("BEGIN; DELETE FROM items; ROLLBACK").unwrap();
+    assert_eq!([get_commit_lsn(&first), get_commit_lsn(&second)], ["1", "2"]);
+    assert_eq!(get_lsn(&first), 2);
+}
