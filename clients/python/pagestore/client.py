@@ -13,6 +13,7 @@ from .models import (
     Defaults,
     DeletedDatabase,
     DeletionResult,
+    PrefixToken,
     ServerInfo,
     SettingUpdate,
     Usage,
@@ -23,6 +24,7 @@ from .models import (
     parse_deleted_database,
     parse_deletion_result,
     parse_model,
+    parse_prefix_token,
     parse_usage,
 )
 
@@ -160,6 +162,29 @@ class Client:
         """
         selector = _create_selector(database)
         return self._client.issue_token(selector, can_write, ttl_s, exclude_history)
+
+    def issue_prefix_token(
+        self,
+        prefix: str,
+        *,
+        can_read: bool = False,
+        can_write: bool = False,
+        can_create: bool = False,
+        can_issue: bool = False,
+        ttl_s: int = 30 * 86_400,
+    ) -> tuple[str, PrefixToken]:
+        """Return a token for all databases whose names start with `prefix`, and its description."""
+        rights = can_read, can_write, can_create, can_issue
+        issued = json.loads(self._client.issue_prefix_token(prefix, rights, ttl_s))
+        return issued["token"], parse_prefix_token(issued["info"])
+
+    def list_prefix_tokens(self) -> list[PrefixToken]:
+        """Return the unexpired prefix tokens."""
+        return list(map(parse_prefix_token, json.loads(self._client.list_prefix_tokens())))
+
+    def revoke_prefix_token(self, token_id: int) -> None:
+        """Revoke a prefix token, and all database tokens of the databases that it covers."""
+        self._client.revoke_prefix_token(token_id)
 
     def revoke_tokens(self, database: str | Database | DatabaseInfo) -> None:
         """Revoke every token that has been issued for the database, also on open connections."""

@@ -144,6 +144,24 @@ def create_update(**settings: SettingUpdate) -> dict[str, SettingUpdate]:
     return {name: value for name, value in settings.items() if value is not ...}
 
 
+@dataclass(frozen=True, slots=True)
+class PrefixToken:
+    """The description of a token for all databases whose names start with `prefix`."""
+
+    id: int
+    prefix: str
+    expires_at: datetime
+    is_revoking: bool
+    access: Literal["read", "write"] | None
+    can_create: bool
+    can_issue: bool
+
+
+def parse_prefix_token(value: dict[str, Any]) -> PrefixToken:
+    fields = value["id"], value["prefix"], _parse_time(value["expires_at"]), value["is_revoking"]
+    return PrefixToken(*fields, **value["rights"])
+
+
 def parse_version(value: dict[str, Any]) -> Version:
     return Version(value["lsn"], _parse_time(value["time"]), value["page_count"])
 

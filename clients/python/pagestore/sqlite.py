@@ -23,6 +23,7 @@ def connect(
     lsn: int | None = None,
     time: datetime | None = None,
     max_lag_ms: int | None = None,
+    min_lsn: int | None = None,
     mode: Literal["ro", "rw", "rwc"] | None = None,
     timeout_ms: int | None = None,
     url: str | None = None,
@@ -32,8 +33,9 @@ def connect(
 ) -> sqlite3.Connection:
     """Open the database `name`. With `lsn` or `time`, open that version read-only.
 
-    With `max_lag_ms`, a transaction may miss commits of that age. `url`, `token` and `ca_file` have
-    the defaults of `Client`, but `url` requires `token`. `options` are passed to `sqlite3.connect`.
+    With `max_lag_ms`, a transaction may miss commits of that age, but none up to `min_lsn`.
+    `url`, `token` and `ca_file` have the defaults of `Client`, but `url` requires `token`.
+    `options` are passed to `sqlite3.connect`.
     """
     load_extension()
     parameters = {
@@ -41,6 +43,7 @@ def connect(
         "lsn": lsn,
         "time": None if time is None else time.isoformat(),
         "max_lag_ms": max_lag_ms,
+        "min_lsn": min_lsn,
         "mode": mode,
         "timeout_ms": timeout_ms,
         "url": url,
@@ -61,6 +64,16 @@ def set_token(connection: sqlite3.Connection, token: str) -> None:
     """Replace the token of an open connection, also within a transaction."""
     literal = token.replace("'", "''")
     connection.execute(f"PRAGMA pagestore_token = '{literal}'").close()
+
+
+def get_commit_lsn(connection: sqlite3.Connection) -> int:
+    """Return the LSN of the connection's last commit, or 0."""
+    return int(connection.execute("SELECT pagestore_commit_lsn()").fetchall()[0][0])
+
+
+def set_min_lsn(connection: sqlite3.Connection, lsn: int) -> None:
+    """Make the connection's later transactions see the commit at `lsn`."""
+    connection.execute(f"PRAGMA pagestore_min_lsn = '{lsn:d}'").close()
 
 
 @functools.cache

@@ -196,6 +196,28 @@ impl Client {
         self.executor.run_future(python, self.client.revoke_tokens(parse_selector(database)?))
     }
 
+    fn issue_prefix_token(
+        &self,
+        python: Python<'_>,
+        prefix: &str,
+        rights: (bool, bool, bool, bool),
+        ttl_s: u64,
+    ) -> Result<String> {
+        let (can_read, can_write, can_create, can_issue) = rights;
+        let access = can_write.then_some(Access::Write).or(can_read.then_some(Access::Read));
+        let rights = pagestore_client::PrefixRights { access, can_create, can_issue };
+        let ttl = Duration::from_secs(ttl_s);
+        self.fetch_json(python, self.client.issue_prefix_token(prefix.parse()?, rights, ttl))
+    }
+
+    fn list_prefix_tokens(&self, python: Python<'_>) -> Result<String> {
+        self.fetch_json(python, self.client.list_prefix_tokens())
+    }
+
+    fn revoke_prefix_token(&self, python: Python<'_>, token_id: u64) -> Result<()> {
+        self.executor.run_future(python, self.client.revoke_prefix_token(token_id))
+    }
+
     fn list_servers(&self, python: Python<'_>) -> Result<String> {
         self.fetch_json(python, self.client.list_servers())
     }

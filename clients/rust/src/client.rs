@@ -24,7 +24,7 @@ use tokio::time::timeout_at;
 
 use crate::{
     ClientConfig, Database, SavedRoute, endpoint_pool::EndpointPool,
-    known_databases::KnownDatabases, retry::Retry, route::Route,
+    known_databases::KnownDatabases, retry::Retry, route::Route, tokens::ExchangedTokens,
 };
 
 /// A lookup costs less than the owner's confirmation, so it has this long to answer alone.
@@ -34,6 +34,7 @@ struct Shared {
     config: Arc<ClientConfig>,
     controller: Arc<ControllerLink>,
     known_databases: Arc<Mutex<KnownDatabases>>,
+    exchanged_tokens: ExchangedTokens,
     /// The pool for the next database. Each database in it holds one reference.
     open_pool: Mutex<Arc<EndpointPool>>,
 }
@@ -59,6 +60,7 @@ impl Client {
                 config: Arc::new(config),
                 controller: Arc::new(controller),
                 known_databases: Arc::default(),
+                exchanged_tokens: ExchangedTokens::default(),
                 open_pool: Mutex::default(),
             }),
             None,
@@ -70,6 +72,10 @@ impl Client {
     #[must_use]
     pub fn with_call_id(&self, call_id: u64) -> Self {
         Self(self.0.clone(), Some(call_id))
+    }
+
+    pub(crate) fn without_call_id(&self) -> Self {
+        Self(self.0.clone(), None)
     }
 
     /// Creates a client and checks that a controller accepts its token. It tries each controller
@@ -101,6 +107,7 @@ impl Client {
     /// with it when a server refuses the old one.
     pub fn set_token(&self, token: Secret) {
         self.0.controller.connector.set_token(token);
+        self.0.exchanged_tokens.clear();
     }
 
     /// Looks a database up and opens it.
@@ -182,6 +189,10 @@ impl Client {
     }
 
     fn create_route(&self, id: DatabaseId, server: ServerAddress) -> Route {
+        if let Some(link) = self.0.exchanged_tokens.derive_link(&self.0.controller, id) {
+            // A connection has one token, so this database shares none.
+            return Route::new(id, server, link, Arc::default(), self.0.known_databases.clone());
+        }
         let mut pool = self.0.open_pool.lock();
         let database_count = Arc::strong_count(&pool) - 1;
         if database_count >= self.0.config.databases_per_connection {
@@ -287,7 +298,7 @@ impl Client {
         database: impl Into<DatabaseSelector>,
     ) -> Result<DatabaseInfo, ApiError> {
         // With a `call_id`, the controller would repeat its first answer.
-        let client = Self(self.0.clone(), None);
+        let client = self.without_call_id();
         client.call_controller(ControllerRequest::create_catalog_lookup(database)).await
     }
 
@@ -415,7 +426,7 @@ impl Client {
     }
 
     /// Returns the caller's `request_id`, or else a random one.
-    fn ensure_request_id(&self, request_id: Option<u64>) -> u64 {
+    pub(crate) fn ensure_request_id(&self, request_id: Option<u64>) -> u64 {
         request_id.unwrap_or_else(|| self.0.config.environment.generate_u64())
     }
 

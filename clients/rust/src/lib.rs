@@ -38,9 +38,10 @@ pub use pagestore_protocol::{
     control::{
         ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseSelector, DatabaseState,
         DatabaseUpdate, DefaultsUpdate, DeletedDatabase, DeletedDatabaseList, DeletionMode,
-        DeletionResult, IssuedToken, LogServerInfo, LogServerState, NameLockOutcome,
-        ReplicationInfo, ReservationReply, ReservationRequest, RestoredSettings, ServerInfo,
-        ServerState, TransactionStart, UsageEntry, UsageList,
+        DeletionResult, IssuedPrefixToken, IssuedToken, LogServerInfo, LogServerState,
+        NameLockOutcome, PrefixRights, PrefixTokenInfo, ReplicationInfo, ReservationReply,
+        ReservationRequest, RestoredSettings, ServerInfo, ServerState, TransactionStart,
+        UsageEntry, UsageList,
     },
     is_database_token,
 };

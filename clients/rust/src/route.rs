@@ -326,6 +326,10 @@ impl Route {
         error: ApiError,
         retry: &mut Retry,
     ) -> Result<(), ApiError> {
+        if error.code == ErrorCode::Unauthenticated {
+            // After a failure, the token is unchanged, so `error` is returned below.
+            _ = self.controller.renew_token().await;
+        }
         let throttling_deadline = (error.code == ErrorCode::Throttled && retry.uses_budget)
             .then(|| retry.record_throttling() + MAX_THROTTLING_DURATION);
         let is_budget_exhausted = throttling_deadline.is_some_and(|deadline| {
@@ -502,6 +506,9 @@ impl Route {
         let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
         let token = self.controller.connector.get_token();
         let response = retry.try_each_controller(&self.controller, &request).await;
+        if response.as_ref().is_err_and(|error| error.code == ErrorCode::Unauthenticated) {
+            _ = self.controller.renew_token().await;
+        }
 
         let mut state = self.state.lock();
         state.is_lookup_running = false;

@@ -1,16 +1,89 @@
-//! Issues and revokes database tokens.
+//! Issues and revokes database tokens and prefix tokens.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream};
 use pagestore_protocol::{
-    Access,
-    control::{ControllerRequest, DatabaseSelector, IssuedToken, ServerRequest},
+    Access, ControllerLink, SharedSecret,
+    control::{
+        ControllerRequest, DatabaseSelector, IssuedPrefixToken, IssuedToken, PrefixRights,
+        PrefixTokenInfo, PrefixTokenRequest, ServerRequest,
+    },
+    is_prefix_token,
 };
-use pagestore_types::{ApiError, Lsn};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, Lsn};
+use parking_lot::Mutex;
 
 use crate::Client;
 
+const MAX_EXCHANGED_TOKEN_COUNT: usize = 1 << 17;
+const MAX_CONCURRENT_REVOCATIONS: usize = 64;
+
+/// The database tokens that a client has obtained with its prefix token.
+#[derive(Default)]
+pub(crate) struct ExchangedTokens(Mutex<BTreeMap<DatabaseId, SharedSecret>>);
+
+impl ExchangedTokens {
+    /// Returns `None` unless `link` has a prefix token.
+    pub fn derive_link(
+        &self,
+        link: &Arc<ControllerLink>,
+        id: DatabaseId,
+    ) -> Option<Arc<ControllerLink>> {
+        let token = Some(link.connector.get_token()).filter(|it| is_prefix_token(it.expose()))?;
+        let mut tokens = self.0.lock();
+        if tokens.len() > MAX_EXCHANGED_TOKEN_COUNT {
+            tokens.pop_first();
+        }
+        Some(Arc::new(link.derive_link(id, tokens.entry(id).or_insert(token.into()).clone())))
+    }
+
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+}
+
 impl Client {
+    /// Issues a token for all present and future databases whose names start with `prefix`.
+    pub async fn issue_prefix_token(
+        &self,
+        prefix: DatabaseName,
+        rights: PrefixRights,
+        ttl: Duration,
+    ) -> Result<IssuedPrefixToken, ApiError> {
+        // Every JSON parser keeps 48 bits exact.
+        let id = self.ensure_request_id(None) >> 16;
+        let request = PrefixTokenRequest::Issue { id, prefix, rights, ttl_s: ttl.as_secs() };
+        self.call_controller(ControllerRequest::PrefixToken(request)).await
+    }
+
+    pub async fn list_prefix_tokens(&self) -> Result<Vec<PrefixTokenInfo>, ApiError> {
+        self.call_controller(ControllerRequest::PrefixToken(PrefixTokenRequest::List)).await
+    }
+
+    /// Revokes a prefix token, and all database tokens of the databases that it covers. Clients with
+    /// another prefix token continue. After an error, repeat the call.
+    pub async fn revoke_prefix_token(&self, id: u64) -> Result<(), ApiError> {
+        let client = self.without_call_id();
+        let request = ControllerRequest::PrefixToken(PrefixTokenRequest::Revoke { id });
+        let token: PrefixTokenInfo = client.call_controller(request).await?;
+        let mut databases = client.list_all_databases(false).await?;
+        databases.retain(|info| token.rights.access.is_some() && token.covers_name(&info.name));
+        // One unavailable database must not keep the tokens of the others valid.
+        let revocations = stream::iter(databases).map(|info| client.revoke_tokens(info.id));
+        for result in
+            revocations.buffer_unordered(MAX_CONCURRENT_REVOCATIONS).collect::<Vec<_>>().await
+        {
+            match result {
+                Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
+                result => result?,
+            }
+        }
+        client
+            .call_controller(ControllerRequest::PrefixToken(PrefixTokenRequest::Remove { id }))
+            .await
+    }
+
     /// Issues a token for one database that expires after `ttl`.
     pub async fn issue_token(
         &self,

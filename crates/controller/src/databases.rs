@@ -82,6 +82,18 @@ impl Leader {
         }
     }
 
+    pub fn lock_name(
+        &self,
+        name: DatabaseName,
+        holder_id: u64,
+        duration_ms: u16,
+    ) -> pagestore_protocol::control::NameLockOutcome {
+        let duration = std::time::Duration::from_millis(duration_ms.into());
+        let is_granted = self.advisory_locks.lock_name(&name, holder_id, duration);
+        let has_database = self.catalog.get_state().select_database(&name.into()).is_ok();
+        pagestore_protocol::control::NameLockOutcome { is_granted, has_database }
+    }
+
     /// Does nothing if another call has already changed the manifest.
     async fn store_restored_settings(
         &self,
@@ -262,7 +274,7 @@ impl Leader {
         }
         let info = self.catalog.transact(|transaction| {
             if let Some(new_name) = &update.name {
-                check_rename(transaction, selector, new_name)?;
+                check_rename(transaction, selector, new_name, self.environment.get_wall_time())?;
             }
             let record = transaction.select_database(selector)?;
             record.ensure_not_being_deleted()?;

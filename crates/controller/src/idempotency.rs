@@ -13,11 +13,14 @@ use pagestore_types::{ApiError, DatabaseId};
 use crate::{catalog::Change, leader::Leader};
 
 /// Returns `None` for a call that is not recorded. An update has a `request_id` instead, and a deletion an
-/// id, whose lookup is recorded. A second finalization changes nothing.
+/// id, whose lookup is recorded. A second finalization changes nothing. A prefix token has an id.
 pub(crate) fn find_call_digest(header: CallHeader, request: &ControllerRequest) -> Option<u128> {
     use ControllerRequest::*;
     (header.is_idempotency_key
-        && !matches!(request, UpdateDatabase { .. } | DeleteDatabase { .. } | FinalizeCluster))
+        && !matches!(
+            request,
+            UpdateDatabase { .. } | DeleteDatabase { .. } | FinalizeCluster | PrefixToken(_)
+        ))
     .then(|| compute_call_digest(header.call_id, request))
 }
 

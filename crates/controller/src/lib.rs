@@ -36,6 +36,7 @@ mod metrics;
 mod node;
 mod operations;
 mod placement;
+mod prefix_tokens;
 mod process;
 mod rebalance;
 mod reconciler;

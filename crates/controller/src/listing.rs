@@ -42,6 +42,15 @@ impl ListingSnapshots {
     }
 }
 
+pub(crate) fn check_list_limit(limit: Option<usize>) -> Result<usize, ApiError> {
+    match limit.unwrap_or(DEFAULT_LIST_LIMIT) {
+        limit @ 1..=MAX_LIST_LIMIT => Ok(limit),
+        limit => Err(ApiError::invalid_argument(format!(
+            "limit {limit} must be from 1 to {MAX_LIST_LIMIT}"
+        ))),
+    }
+}
+
 impl Leader {
     pub fn list_databases(
         &self,
@@ -50,11 +59,7 @@ impl Leader {
         include_importing: bool,
         snapshot_id: Option<u64>,
     ) -> Result<DatabaseList, ApiError> {
-        let limit = limit.unwrap_or(DEFAULT_LIST_LIMIT);
-        if !(1..=MAX_LIST_LIMIT).contains(&limit) {
-            let message = format!("limit {limit} must be from 1 to {MAX_LIST_LIMIT}");
-            return Err(ApiError::invalid_argument(message));
-        }
+        let limit = check_list_limit(limit)?;
         let snapshot = snapshot_id.and_then(|id| self.listing_snapshots.get_snapshot(id));
         let is_restarted = snapshot_id.is_some() && snapshot.is_none() && cursor.take().is_some();
         let state = snapshot.unwrap_or_else(|| self.catalog.get_state());

@@ -155,6 +155,7 @@ pub async fn start(
         move || health_node.check_health(),
         move || metrics_node.encode_metrics(),
     );
+    let authenticator = authenticator.with_prefix_tokens();
     let router = create_router(RouterContext {
         environment: environment.clone(),
         authenticator: authenticator.clone(),

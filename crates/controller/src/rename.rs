@@ -14,7 +14,7 @@ use pagestore_protocol::{
         DatabaseSelector, DatabaseUpdate, OwnerSettingsUpdate, ServerRequest, UpdatedDatabase,
     },
 };
-use pagestore_types::{ApiError, DatabaseName, DatabaseStatus, ErrorCode, LimitsUpdate};
+use pagestore_types::{ApiError, DatabaseName, DatabaseStatus, ErrorCode, LimitsUpdate, Timestamp};
 use serde::de::IgnoredAny;
 
 use crate::{
@@ -59,7 +59,7 @@ impl Leader {
                 record.ensure_not_being_deleted()?;
                 return Ok((record.clone(), None));
             }
-            let record = check_rename(state, selector, new_name)?;
+            let record = check_rename(state, selector, new_name, self.environment.get_wall_time())?;
             state.ensure_no_reservation(|id, name| match (id == record.id, name == new_name) {
                 // A retry resumes the update.
                 (true, true) => !has_reservation || renames.is_reservation_in_use(id),
@@ -95,7 +95,8 @@ impl Leader {
         self.term.reach_failpoint("rename.before_catalog", id).await?;
 
         let rename = self.catalog.transact(|transaction| {
-            let check = check_rename(transaction, &id.into(), new_name);
+            let check =
+                check_rename(transaction, &id.into(), new_name, self.environment.get_wall_time());
             if let (Err(_), Some(name_version)) = (&check, name_version) {
                 // Clients trust a cached name only if its lookup had the owner's version.
                 transaction.raise_name_version(id, name_version);
@@ -178,6 +179,7 @@ pub(crate) fn check_rename(
     state: &CatalogState,
     selector: &DatabaseSelector,
     new_name: &DatabaseName,
+    now: Timestamp,
 ) -> Result<Arc<DatabaseRecord>, ApiError> {
     let holder = state.get_database_by_name(new_name);
     let record = match holder {
@@ -188,5 +190,6 @@ pub(crate) fn check_rename(
     if holder.is_some_and(|holder| holder.id != record.id) {
         return Err(ApiError::already_exists(format!("database {new_name} exists")));
     }
+    state.ensure_same_prefix_tokens(&record.name, new_name, now)?;
     Ok(record.clone())
 }

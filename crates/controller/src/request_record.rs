@@ -36,6 +36,8 @@ impl<'a> RequestRecord<'a> {
             UpdateDatabase { update, .. } => ("update_database", !update.is_dry_run),
             IssueToken { .. } => ("issue_token", true),
             RevokeTokens { .. } => ("revoke_tokens", true),
+            ExchangeToken { .. } => ("exchange_token", false),
+            PrefixToken(_) => ("prefix_token", true),
             ListServers => ("list_servers", false),
             DrainServer { .. } => ("drain_server", true),
             ActivateServer { .. } => ("activate_server", true),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagestore_protocol::{
     CallHeader, CallKey, Fence, Principal, Request, Response,
     control::{
-        ControllerRequest, DatabaseSelector, DeletionMode, LogServerRequest, NameLockOutcome,
+        ControllerRequest, DatabaseSelector, DeletionMode, LogServerRequest, PrefixTokenRequest,
     },
 };
 use pagestore_store_identity::{ListedWitness, WitnessId};
@@ -15,8 +15,8 @@ use tokio::time::timeout;
 
 use crate::{
     finalization::Finalization, idempotency::find_call_digest, leader::Leader, node::Node,
-    request_record::RequestRecord, routes::LookupPermits, tokens::TokenAdministration,
-    usage::collect_usage,
+    prefix_tokens::PrefixTokens, request_record::RequestRecord, routes::LookupPermits,
+    tokens::TokenAdministration, usage::collect_usage,
 };
 
 /// An operation that has been recorded continues after this, and a repeated request joins it.
@@ -31,6 +31,7 @@ fn changes_catalog_setting(request: &ControllerRequest) -> bool {
             (update.is_protected.is_some() || update.is_pinned.is_some())
                 && !(update.is_dry_run || update.publish || update.if_importing)
         }
+        PrefixToken(request) => *request != PrefixTokenRequest::List,
         RevokeTokens { .. }
         | DrainServer { .. }
         | ActivateServer { .. }
@@ -71,13 +72,16 @@ impl Node {
             record.outcome = result.as_ref().map_or_else(|error| error.code.as_str(), |_| "ok");
             return result;
         }
-        let key = header.map(|header| CallKey::new(header.call_id, &request));
+        // A stored response would bypass the authorization of a prefix token.
+        let is_prefix_token = matches!(principal, Principal::Prefix { .. });
+        let stored_header = header.filter(|_| !is_prefix_token);
+        let key = stored_header.map(|header| CallKey::new(header.call_id, &request));
         if let Some(response) = key.and_then(|key| self.completed_calls.find_response(key)) {
             return Ok(response);
         }
         let leader = self.get_leader()?;
         let execute = |fence| {
-            self.execute_request(&leader, principal, lookup_permits, *request, fence, header)
+            self.execute_request(&leader, principal, lookup_permits, *request, fence, stored_header)
         };
         let result = leader.change_sequencer.run_change(0, header, execute).await;
         key.inspect(|&key| self.completed_calls.record_result(key, &result));
@@ -137,6 +141,12 @@ impl Node {
         fence: &Fence,
     ) -> Result<Response, ApiError> {
         use ControllerRequest::*;
+        let prefix_tokens = PrefixTokens { leader, authenticator: &self.authenticator };
+        if let Principal::Prefix { id, expires_at } = principal {
+            leader.term.check_lease().await?;
+            let token = (id, expires_at);
+            return prefix_tokens.serve_request(token, request, lookup_permits, fence).await;
+        }
         // The catalog is read after this check, so it has every change that was acknowledged before
         // the request arrived, even if the process is paused in between.
         if !matches!(request, Heartbeat(_) | LogServer(_)) {
@@ -178,10 +188,7 @@ impl Node {
                 encode_result(deletion.await.map(|result| mode.and(Some(result))))
             }
             LockName { name, holder_id, duration_ms } => {
-                let duration = Duration::from_millis(duration_ms.into());
-                let is_granted = leader.advisory_locks.lock_name(&name, holder_id, duration);
-                let has_database = leader.catalog.get_state().select_database(&name.into()).is_ok();
-                encode_result(Ok(NameLockOutcome { is_granted, has_database }))
+                encode_result(Ok(leader.lock_name(name, holder_id, duration_ms)))
             }
             ListDeletedDatabases { cursor } => {
                 encode_result(Ok(leader.list_deleted_databases(cursor)))
@@ -197,6 +204,10 @@ impl Node {
             }
             RevokeTokens { database_id, token_generation } => {
                 encode_result(tokens.revoke_tokens(database_id, token_generation).await)
+            }
+            PrefixToken(request) => prefix_tokens.serve_admin_request(request).await,
+            ExchangeToken { .. } => {
+                Err(ApiError::invalid_argument("only a prefix token can be exchanged"))
             }
             ListServers => encode_result(Ok(leader.servers.list_servers())),
             DrainServer { server } => {

@@ -10,6 +10,14 @@ use crate::term::Term;
 
 const MAX_TOKEN_TTL_S: u64 = 10 * 366 * 86_400;
 
+pub(crate) fn compute_expiration_time(now: Timestamp, ttl_s: u64) -> Result<Timestamp, ApiError> {
+    if !(1..=MAX_TOKEN_TTL_S).contains(&ttl_s) {
+        let message = format!("ttl_s {ttl_s} must be from 1 to {MAX_TOKEN_TTL_S}");
+        return Err(ApiError::invalid_argument(message));
+    }
+    Ok(Timestamp(now.0 + ttl_s * 1_000_000))
+}
+
 pub(crate) struct TokenAdministration<'a> {
     pub term: &'a Term,
     pub authenticator: &'a Authenticator,
@@ -23,17 +31,13 @@ impl TokenAdministration<'_> {
         ttl_s: u64,
         oldest_lsn: Lsn,
     ) -> Result<IssuedToken, ApiError> {
-        if !(1..=MAX_TOKEN_TTL_S).contains(&ttl_s) {
-            let message = format!("ttl_s {ttl_s} must be from 1 to {MAX_TOKEN_TTL_S}");
-            return Err(ApiError::invalid_argument(message));
-        }
+        let expires_at = compute_expiration_time(self.term.environment.get_wall_time(), ttl_s)?;
         let lookup = self.term.catalog.transact(|state| {
             state
                 .select_database(selector)
                 .map(|record| (record.id, record.counters.token_generation))
         });
         let (database_id, token_generation) = lookup.await?;
-        let expires_at = Timestamp(self.term.environment.get_wall_time().0 + ttl_s * 1_000_000);
         let grant = DatabaseGrant {
             token_generation,
             oldest_lsn,

@@ -74,6 +74,7 @@ impl BodyReservation {
     fn for_request(parts: &Parts, budget: &BodyBudget, is_commit: bool) -> Self {
         let (resource, database_id) = match parts.extensions.get() {
             Some(Principal::Database(grant)) => (&budget.shared, grant.database_id),
+            Some(&Principal::Prefix { id, .. }) => (&budget.shared, DatabaseId(id.into())),
             _ => (
                 if is_commit { &budget.shared } else { &budget.admin_reserve },
                 DatabaseId(FixedHasher::default().hash_one(parts.uri.path()).into()),

@@ -91,10 +91,8 @@ impl Caller {
     /// For a call that consists of requests which a database token could make too.
     pub(crate) fn ensure_admin(&self) -> Result<(), ApiError> {
         match self.principal {
-            Principal::Database(_) => {
-                Err(ApiError::permission_denied("the request requires the admin token"))
-            }
-            _ => Ok(()),
+            Principal::Admin => Ok(()),
+            _ => Err(ApiError::permission_denied("the request requires the admin token")),
         }
     }
 
@@ -112,11 +110,18 @@ impl Caller {
     pub(crate) fn wait_for_token_end(&self) -> impl Future<Output = ()> + use<> {
         let (client, principal) = (self.client.clone(), self.principal);
         async move {
-            let Principal::Database(grant) = principal else { return pending().await };
             loop {
                 sleep(TOKEN_CHECK_INTERVAL).await;
-                if client.get_database(grant.database_id).await.is_err_and(|it| !it.is_retryable())
-                {
+                let error = match principal {
+                    Principal::Admin => pending().await,
+                    Principal::Database(grant) => {
+                        client.get_database(grant.database_id).await.err()
+                    }
+                    Principal::Prefix { .. } => {
+                        client.list_databases(None, Some(1), false).await.err()
+                    }
+                };
+                if error.is_some_and(|error| !error.is_retryable()) {
                     return;
                 }
             }
@@ -127,7 +132,8 @@ impl Caller {
         // A lookup can start a recovery, so a database token is limited to its own id beforehand.
         let id = match self.principal {
             Principal::Database(grant) => Some(selector.id.unwrap_or(grant.database_id)),
-            _ => selector.id,
+            Principal::Admin => selector.id,
+            Principal::Prefix { .. } => return None,
         };
         id.map_or(Ok(()), |id| self.principal.authorize_lookup(id)).ok()?;
         (self.local_lookup)(&DatabaseSelector { id, ..selector.clone() })

@@ -260,6 +260,34 @@ pub struct Token {
     pub oldest_lsn: u64,
 }
 
+#[derive(Serialize, ToSchema)]
+pub struct PrefixToken {
+    pub id: u64,
+    /// Only the call that issues the token returns it.
+    #[schema(value_type = Option<String>)]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<Secret>,
+    pub prefix: String,
+    /// `read`, `write` or null.
+    #[schema(value_type = Option<String>)]
+    pub access: Option<Access>,
+    pub can_create: bool,
+    pub can_issue: bool,
+    #[schema(format = DateTime)]
+    pub expires_at: String,
+    /// A revocation has not finished, and must be repeated.
+    pub is_revoking: bool,
+}
+
+impl PrefixToken {
+    pub fn new(info: pagestore_client::PrefixTokenInfo, token: Option<Secret>) -> Self {
+        let pagestore_client::PrefixRights { access, can_create, can_issue } = info.rights;
+        let (prefix, expires_at) = (info.prefix.to_string(), format_time(info.expires_at));
+        let (id, is_revoking) = (info.id, info.is_revoking);
+        Self { id, token, prefix, access, can_create, can_issue, expires_at, is_revoking }
+    }
+}
+
 impl From<IssuedToken> for Token {
     fn from(IssuedToken { token, grant }: IssuedToken) -> Self {
         let expires_at = format_time(grant.expires_at);

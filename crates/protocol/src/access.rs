@@ -55,6 +55,11 @@ pub enum Permission {
 pub enum Principal {
     Admin,
     Database(DatabaseGrant),
+    /// Only a controller accepts it. The catalog has its prefix and rights.
+    Prefix {
+        id: u64,
+        expires_at: Timestamp,
+    },
 }
 
 impl Principal {
@@ -69,6 +74,13 @@ impl Principal {
         match self {
             Self::Admin => Ok(()),
             Self::Database(grant) => grant.authorize(permission, environment.get_wall_time()),
+            Self::Prefix { expires_at, .. } => {
+                check_expiration(*expires_at, environment.get_wall_time())?;
+                match permission {
+                    Permission::Authenticated => Ok(()),
+                    _ => Err(ApiError::permission_denied("a prefix token cannot make the request")),
+                }
+            }
         }
     }
 
@@ -90,7 +102,7 @@ impl Principal {
     #[inline]
     pub fn get_grant(&self) -> Option<DatabaseGrant> {
         match self {
-            Self::Admin => None,
+            Self::Admin | Self::Prefix { .. } => None,
             Self::Database(grant) => Some(*grant),
         }
     }
@@ -112,7 +124,7 @@ impl Principal {
     #[inline]
     pub fn get_oldest_lsn(&self) -> Lsn {
         match self {
-            Self::Admin => Lsn::ZERO,
+            Self::Admin | Self::Prefix { .. } => Lsn::ZERO,
             Self::Database(grant) => grant.oldest_lsn,
         }
     }
@@ -144,8 +156,20 @@ impl fmt::Display for Principal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Admin => formatter.write_str("admin"),
+            Self::Prefix { id, .. } => write!(formatter, "prefix:{id}"),
             Self::Database(grant) => write!(formatter, "{}:{}", grant.access, grant.database_id),
         }
+    }
+}
+
+#[inline]
+fn check_expiration(expires_at: Timestamp, now: Timestamp) -> Result<(), ApiError> {
+    match now.0.checked_sub(expires_at.0) {
+        Some(age_us) => Err(ApiError::unauthenticated(format!(
+            "the token expired {} s ago",
+            age_us / 1_000_000
+        ))),
+        None => Ok(()),
     }
 }
 
@@ -163,12 +187,7 @@ impl DatabaseGrant {
     }
 
     fn authorize(&self, permission: Permission, now: Timestamp) -> Result<(), ApiError> {
-        if now >= self.expires_at {
-            return Err(ApiError::unauthenticated(format!(
-                "the token expired {} s ago",
-                (now.0 - self.expires_at.0) / 1_000_000
-            )));
-        }
+        check_expiration(self.expires_at, now)?;
         let requirement = match permission {
             Permission::Authenticated => return Ok(()),
             Permission::Database(id, _) if id != self.database_id => "a token for another database",

@@ -105,6 +105,8 @@ pub struct ControllerLink {
     store_locations: StoreLocations,
     /// Lets concurrent connections to one server share its verification.
     verification_lock: tokio::sync::Mutex<()>,
+    /// The link whose prefix token is exchanged for this one's token, and the database of that token.
+    token_source: Option<(Arc<Self>, pagestore_types::DatabaseId)>,
 }
 
 impl ControllerLink {
@@ -149,7 +151,33 @@ impl ControllerLink {
             permanent_endpoints: Vec::new(),
             store_locations: StoreLocations::default(),
             verification_lock: tokio::sync::Mutex::default(),
+            token_source: None,
         }
+    }
+
+    /// Returns a link for one database, whose `token` is obtained with this link's prefix token.
+    pub fn derive_link(
+        self: &Arc<Self>,
+        id: pagestore_types::DatabaseId,
+        token: crate::SharedSecret,
+    ) -> Self {
+        let connector = Connector::new(self.connector.environment.clone(), token, None);
+        let addresses = self.controllers.iter().map(|it| it.address.clone()).collect();
+        let link = Self::with_connector(connector, addresses);
+        link.inherit_cluster_identity(&self.get_cluster_identity());
+        Self { idle_timeout: self.idle_timeout, token_source: Some((self.clone(), id)), ..link }
+    }
+
+    /// Obtains a current token for a derived link, and does nothing for any other.
+    pub async fn renew_token(&self) -> Result<(), ApiError> {
+        let Some((source, database_id)) = self.token_source.clone() else { return Ok(()) };
+        let request = crate::control::ControllerRequest::ExchangeToken { database_id };
+        let (request, deadline) =
+            (Request::Controller(Box::new(request)), Instant::now() + crate::HANDSHAKE_TIMEOUT);
+        let call = source.try_each_controller(&request, || deadline, ApiError::is_retryable);
+        let issued: crate::control::IssuedToken = Box::pin(call).await?.decode_json()?;
+        self.connector.set_token(issued.token);
+        Ok(())
     }
 
     pub fn get_cluster_identity(&self) -> ClusterIdentity {
@@ -169,7 +197,18 @@ impl ControllerLink {
     /// Connects a client to a page server. Fails with `unavailable` unless that server uses the store
     /// of the controllers, since a cluster on a copy may have taken over its address.
     pub async fn connect_to_server(&self, endpoint: &Endpoint) -> Result<Connection, ApiError> {
-        let connection = endpoint.connect(&self.connector).await?;
+        if crate::is_prefix_token(self.connector.get_token().expose()) {
+            self.renew_token().await?;
+        }
+        let connection = match endpoint.connect(&self.connector).await {
+            Err(error)
+                if error.code == ErrorCode::Unauthenticated && self.token_source.is_some() =>
+            {
+                self.renew_token().await?;
+                endpoint.connect(&self.connector).await?
+            }
+            result => result?,
+        };
         let locations = connection.get_store_locations();
         let is_known = || locations.is_empty() || self.store_locations.contains_any(locations);
         if !is_known() {

@@ -47,4 +47,4 @@ pub use service::serve_requests;
 pub use shared_secret::SharedSecret;
 pub use store_binding::StoreBinding;
 pub use store_locations::compute_location_checksum;
-pub use token::{Authentication, Authenticator, is_database_token};
+pub use token::{Authentication, Authenticator, is_database_token, is_prefix_token};

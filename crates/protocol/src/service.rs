@@ -60,7 +60,12 @@ pub async fn serve_requests<F: Future<Output = Result<Response, ApiError>>>(
             last_activity = Instant::now();
             let request_id = frame.request_id;
             let request = Request::decode_from(principal, &frame).and_then(|request| {
-                principal.authorize(request.get_required_permission(), environment)?;
+                let permission = match principal {
+                    // The controller's handler has the catalog, and decides.
+                    Principal::Prefix { .. } => crate::Permission::Authenticated,
+                    _ => request.get_required_permission(),
+                };
+                principal.authorize(permission, environment)?;
                 Ok(request)
             });
             match request {

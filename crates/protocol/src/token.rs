@@ -20,6 +20,7 @@ use crate::{
 const BASIC_TOKEN_PREFIX: &str = "psdb1";
 /// Adds `token_generation` and `oldest_lsn`.
 const EXTENDED_TOKEN_PREFIX: &str = "psdb2";
+const PREFIX_TOKEN_PREFIX: &str = "pspx1.";
 const SIGNING_KEY_CONTEXT: &str = "pagestore database token signing key, version 1";
 const KEY_ID_CONTEXT: &str = "pagestore signing key id, version 1";
 const MIN_ADMIN_TOKEN_BYTES: usize = 16;
@@ -30,6 +31,11 @@ pub fn is_database_token(token: &str) -> bool {
     token
         .split_once('.')
         .is_some_and(|(prefix, _)| [BASIC_TOKEN_PREFIX, EXTENDED_TOKEN_PREFIX].contains(&prefix))
+}
+
+/// Judges by the format alone.
+pub fn is_prefix_token(token: &str) -> bool {
+    token.starts_with(PREFIX_TOKEN_PREFIX)
 }
 
 struct Key {
@@ -104,6 +110,7 @@ pub struct Authenticator {
     /// That of the first key.
     admin_token: SharedSecret,
     store_binding: Option<Arc<dyn StoreBinding>>,
+    accepts_prefix_tokens: bool,
     pub(crate) store_locations: StoreLocations,
 }
 
@@ -114,6 +121,7 @@ impl Authenticator {
             keys: Arc::new(keys.into()),
             admin_token,
             store_binding: None,
+            accepts_prefix_tokens: false,
             store_locations: StoreLocations::default(),
         }
     }
@@ -145,6 +153,12 @@ impl Authenticator {
     #[must_use]
     pub fn with_store_binding(self, store_binding: Arc<dyn StoreBinding>) -> Self {
         Self { store_binding: Some(store_binding), ..self }
+    }
+
+    /// For the controller, which alone can authorize their requests.
+    #[must_use]
+    pub fn with_prefix_tokens(self) -> Self {
+        Self { accepts_prefix_tokens: true, ..self }
     }
 
     /// `description` is the result of `BucketConfig::describe_location`.
@@ -183,7 +197,14 @@ impl Authenticator {
     }
 
     pub fn issue_token(&self, grant: DatabaseGrant) -> Secret {
-        let claims = format_claims(grant);
+        self.sign_token(&format_claims(grant))
+    }
+
+    pub fn issue_prefix_token(&self, id: u64, expires_at: Timestamp) -> Secret {
+        self.sign_token(&format!("{PREFIX_TOKEN_PREFIX}{id}.{expires_at}"))
+    }
+
+    fn sign_token(&self, claims: &str) -> Secret {
         format!("{claims}.{}", self.keys.read()[0].sign_claims(&claims)).into()
     }
 
@@ -204,7 +225,8 @@ impl Authenticator {
         let (keys, token_hash) = (self.keys.read(), blake3::hash(token.as_bytes()));
         let (key, principal) = (keys.iter().find(|key| key.admin_token_hash == token_hash))
             .map(|key| (key, Principal::Admin))
-            .or_else(|| verify_database_token(&keys, token))
+            .or_else(|| verify_signed_token(&keys, token))
+            .filter(|(_, it)| self.accepts_prefix_tokens || !matches!(it, Principal::Prefix { .. }))
             .ok_or_else(|| {
                 let problem =
                     if token.is_empty() { "missing" } else { "not valid for this cluster" };
@@ -215,10 +237,15 @@ impl Authenticator {
     }
 }
 
-fn verify_database_token<'a>(keys: &'a [Key], token: &str) -> Option<(&'a Key, Principal)> {
+fn verify_signed_token<'a>(keys: &'a [Key], token: &str) -> Option<(&'a Key, Principal)> {
     let (claims, signature) = token.rsplit_once('.')?;
     let signature = Hash::from_hex(signature).ok()?;
     let key = keys.iter().find(|key| key.sign_claims(claims) == signature)?;
+    if let Some(claims) = claims.strip_prefix(PREFIX_TOKEN_PREFIX) {
+        let (id, expires_at) = claims.split_once('.')?;
+        let expires_at = Timestamp(expires_at.parse().ok()?);
+        return Some((key, Principal::Prefix { id: id.parse().ok()?, expires_at }));
+    }
     Some((key, Principal::Database(parse_claims(claims, key.id)?)))
 }
 

@@ -11,6 +11,7 @@ mod failover;
 mod large_transactions;
 mod parameters;
 mod prefetch;
+mod prefix_tokens;
 mod random_sql;
 mod refusals;
 mod renames;

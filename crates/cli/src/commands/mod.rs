@@ -14,6 +14,7 @@ mod inspect;
 mod limits;
 mod node;
 mod store;
+mod token;
 mod transfer;
 mod versions;
 mod volume;
@@ -52,6 +53,8 @@ pub enum Cli {
     Db(ClientCommand<database::DatabaseCommand>),
     /// Run PostgreSQL or another program on a file system that a database holds
     Volume(ClientCommand<volume::VolumeCommand>),
+    /// Issue, list and revoke tokens for all databases whose names have a prefix
+    Token(ClientCommand<token::TokenCommand>),
     /// List, drain, activate and remove page servers
     Node(ClientCommand<node::NodeCommand>),
     /// Finalize an upgrade, or recover from damaged object storage
@@ -120,6 +123,7 @@ impl Cli {
                 output.json
             }
             Self::Volume(command) => command.output.json,
+            Self::Token(command) => command.output.json,
             Self::Cluster(command) => command.is_json_requested(),
             Self::Backup(options) => options.output.json,
             _ => false,
@@ -153,6 +157,9 @@ impl Cli {
             }
             Self::Volume(ClientCommand { command, output, connection }) => {
                 return command.run(&connection, output);
+            }
+            Self::Token(ClientCommand { command, output, connection }) => {
+                run_async(async { command.run(&connection.connect().await?, output).await })?;
             }
             Self::Cluster(command) => return run_async(command.run()),
             Self::Backup(options) => {

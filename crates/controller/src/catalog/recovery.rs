@@ -329,6 +329,11 @@ impl CatalogRecovery {
                     }
                 }
                 Change::PutDatabase(record) => _ = self.known_records.insert(record.id, record),
+                // Its revocation may be lost.
+                Change::PutPrefixToken(mut token) => {
+                    token.is_revoking |= may_be_outdated;
+                    self.state.apply(Change::PutPrefixToken(token));
+                }
                 Change::RemoveDatabase(id) if !deleted.contains_key(&id) => {}
                 change => self.state.apply(change),
             }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use imbl::{OrdMap, OrdSet, Vector};
-use pagestore_protocol::control::DatabaseSelector;
+use pagestore_protocol::control::{DatabaseSelector, PrefixTokenInfo};
 use pagestore_types::{
     ApiError, DatabaseDefaults, DatabaseId, DatabaseName, LogId, ServerAddress, ServerId,
     Timestamp, Zone, envelope::FormatLevel,
@@ -40,6 +40,7 @@ pub(crate) struct CatalogState {
     /// Why the most recent abandoned creations have failed. A snapshot omits them.
     pub creation_errors: Vector<(DatabaseId, ApiError)>,
     pub naming_requests: NamingRequests,
+    pub prefix_tokens: OrdMap<u64, PrefixTokenInfo>,
     pub defaults: DatabaseDefaults,
     pub default_retention_version: u64,
     /// The latest calls with an idempotency key that have succeeded, oldest first.
@@ -107,6 +108,8 @@ impl CatalogState {
             Change::PutNamingRequest(request, id) => {
                 self.naming_requests.insert_request(request, id)
             }
+            Change::PutPrefixToken(token) => _ = self.prefix_tokens.insert(token.id, token),
+            Change::RemovePrefixToken(id) => _ = self.prefix_tokens.remove(&id),
             Change::SetDefaults(defaults) => self.defaults = defaults,
             Change::SetDefaultRetentionVersion(version) => self.default_retention_version = version,
             Change::PutCompletedCall(digest, id) => {
@@ -222,6 +225,7 @@ impl CatalogState {
             }))
             .chain(retention_version.map(Change::SetDefaultRetentionVersion))
             .chain(reservations)
+            .chain(self.prefix_tokens.values().cloned().map(Change::PutPrefixToken))
             .chain(cancelled_moves.flatten())
             .chain(self.deleted.iter_records_after(None).cloned().map(Change::PutDeletedDatabase))
             .chain(self.databases.values().cloned().map(Change::PutDatabase))
@@ -307,6 +311,23 @@ impl CatalogState {
         match self.reserved_names.iter().find(|(id, name)| is_conflict(**id, name)) {
             Some((id, name)) => Err(ApiError::unavailable(format!(
                 "an update of database id {id} with name {name} is in progress"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails if an unexpired prefix token covers only one of the two names.
+    pub fn ensure_same_prefix_tokens(
+        &self,
+        name: &DatabaseName,
+        new_name: &DatabaseName,
+        now: Timestamp,
+    ) -> Result<(), ApiError> {
+        let mut tokens = self.prefix_tokens.values().filter(|token| token.expires_at > now);
+        match tokens.find(|token| token.covers_name(name) != token.covers_name(new_name)) {
+            Some(PrefixTokenInfo { id, prefix, .. }) => Err(ApiError::permission_denied(format!(
+                "renaming {name} to {new_name} would change the access of token {id} for prefix \
+                 {prefix}; create a branch with the new name instead"
             ))),
             None => Ok(()),
         }

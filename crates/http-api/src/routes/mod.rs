@@ -5,6 +5,7 @@ mod data;
 mod databases;
 mod deletion;
 mod log_servers;
+mod prefix_tokens;
 mod servers;
 mod store;
 mod tokens;
@@ -53,6 +54,8 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(databases::move_database))
         .routes(routes!(databases::get_diagnostics))
         .routes(routes!(tokens::issue_token, tokens::revoke_tokens))
+        .routes(routes!(prefix_tokens::issue_prefix_token, prefix_tokens::list_prefix_tokens))
+        .routes(routes!(prefix_tokens::revoke_prefix_token))
         .routes(routes!(databases::flush_database))
         .routes(routes!(databases::compact_database))
         .routes(routes!(databases::evict_database))

@@ -87,6 +87,10 @@ pub enum ControllerRequest {
     /// -> `()`. Raises the generation of new tokens, and refuses lookups with earlier ones. The
     /// caller then sends the same generation to the owner.
     RevokeTokens { database_id: DatabaseId, token_generation: u64 },
+    /// -> [`IssuedToken`] with the access and the expiry of the sender's prefix token.
+    ExchangeToken { database_id: DatabaseId },
+    /// Each variant names its reply type.
+    PrefixToken(super::PrefixTokenRequest),
     /// -> `Vec<`[`ServerInfo`]`>`.
     ListServers,
     /// -> [`ServerInfo`], once the server has no database. It gets none until `ActivateServer`.

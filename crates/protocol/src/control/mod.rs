@@ -6,6 +6,7 @@
 mod controller;
 mod deletion;
 mod log_servers;
+mod prefix_tokens;
 mod server;
 mod store;
 mod stored_heartbeat;
@@ -13,6 +14,7 @@ mod stored_heartbeat;
 pub use controller::*;
 pub use deletion::*;
 pub use log_servers::*;
+pub use prefix_tokens::*;
 pub use server::*;
 pub use store::*;
 pub use stored_heartbeat::StoredHeartbeat;

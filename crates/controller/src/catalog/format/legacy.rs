@@ -145,6 +145,9 @@ macro_rules! implement_conversions {
                             false => Self::PutDatabaseWithCounters(record, counters),
                         }
                     }
+                    Change::PutPrefixToken(_) | Change::RemovePrefixToken(_) => {
+                        unreachable!("prefix tokens are issued only from level 4 on")
+                    }
                     $(Change::$variant($($field),*) => Self::$variant($($field),*),)*
                 }
             }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 #[cfg(test)]
 pub(super) use legacy::convert_to_version_1;
 use pagestore_manifest::RecoverableDeletion;
+use pagestore_protocol::control::PrefixTokenInfo;
 use pagestore_types::{
     ApiError, ClusterId, DatabaseDefaults, DatabaseId, DatabaseName, ErrorCode, LogId, PageSize,
     ServerId, Timestamp, VersionQuery, Zone,
@@ -158,6 +159,8 @@ pub(crate) enum Change {
     PutCompletedCall(#[serde(serialize_with = "serialize_digest")] u128, Option<DatabaseId>),
     /// The digest of a call with a `request_id` or an idempotency key, and its error.
     PutRefusedCall(#[serde(serialize_with = "serialize_digest")] u128, ErrorCode, String),
+    PutPrefixToken(PrefixTokenInfo),
+    RemovePrefixToken(u64),
 }
 
 /// A JSON value has no 128-bit integers.

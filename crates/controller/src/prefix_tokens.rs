@@ -1,0 +1,191 @@
+//! Tokens for all databases whose names have a prefix.
+//!
+//! Invariants:
+//! - Page servers never see one. Its holder exchanges it for database tokens, which expire no later.
+//! - No rename changes which tokens cover a database. So none gives access, and revoking the tokens of
+//!   the covered databases ends everything that was obtained with a prefix token.
+//! - Its requests reach only [`PrefixTokens::serve_request`], which refuses all that it does not list.
+
+use pagestore_protocol::{
+    Access, Authenticator, DatabaseGrant, Fence, Response,
+    control::{
+        ControllerRequest, CreateOptions, DatabaseList, DatabaseSelector, IssuedPrefixToken,
+        IssuedToken, PrefixRights, PrefixTokenInfo, PrefixTokenRequest,
+    },
+};
+use pagestore_types::{ApiError, DatabaseName, Lsn, Timestamp};
+
+use crate::{
+    catalog::{CatalogState, Change, DatabaseRecord},
+    databases::describe_database,
+    leader::Leader,
+    listing::check_list_limit,
+    routes::LookupPermits,
+    tokens::compute_expiration_time,
+};
+
+const MAX_TOKEN_COUNT: usize = 1000;
+
+pub(crate) struct PrefixTokens<'a> {
+    pub leader: &'a Leader,
+    pub authenticator: &'a Authenticator,
+}
+
+impl PrefixTokens<'_> {
+    pub async fn serve_admin_request(
+        &self,
+        request: PrefixTokenRequest,
+    ) -> Result<Response, ApiError> {
+        let now = self.leader.environment.get_wall_time();
+        let transaction = self.leader.catalog.transact(|state| {
+            let (live, expired): (Vec<_>, Vec<_>) =
+                state.prefix_tokens.values().cloned().partition(|it| it.expires_at > now);
+            expired.iter().for_each(|token| state.push(Change::RemovePrefixToken(token.id)));
+            let find_token = |id| live.iter().find(|token| token.id == id).cloned();
+            Ok(match request {
+                PrefixTokenRequest::Issue { id, prefix, rights, ttl_s } => {
+                    let expires_at = compute_expiration_time(now, ttl_s)?;
+                    let new =
+                        PrefixTokenInfo { id, prefix, rights, expires_at, is_revoking: false };
+                    let info = find_token(id).unwrap_or_else(|| new.clone());
+                    if info != (PrefixTokenInfo { expires_at: info.expires_at, ..new }) {
+                        return Err(ApiError::already_exists(format!("token id {id} is in use")));
+                    }
+                    check_issuance(state, rights)?;
+                    state.push(Change::PutPrefixToken(info.clone()));
+                    let token = self.authenticator.issue_prefix_token(id, info.expires_at);
+                    Response::encode_json(&IssuedPrefixToken { token, info })
+                }
+                PrefixTokenRequest::List => Response::encode_json(&live),
+                PrefixTokenRequest::Revoke { id } => {
+                    let info = find_token(id).ok_or_else(|| {
+                        ApiError::invalid_argument(format!(
+                            "token id {id} is unknown, expired or revoked"
+                        ))
+                    })?;
+                    let info = PrefixTokenInfo { is_revoking: true, ..info };
+                    state.push(Change::PutPrefixToken(info.clone()));
+                    Response::encode_json(&info)
+                }
+                PrefixTokenRequest::Remove { id } => {
+                    if find_token(id).is_some_and(|token| token.is_revoking) {
+                        state.push(Change::RemovePrefixToken(id));
+                    }
+                    Response::encode_json(&())
+                }
+            })
+        });
+        transaction.await
+    }
+
+    /// Serves a request of the token with `id` and `expires_at`. The caller has checked the lease.
+    pub async fn serve_request(
+        &self,
+        (id, expires_at): (u64, Timestamp),
+        request: ControllerRequest,
+        lookup_permits: &LookupPermits,
+        fence: &Fence,
+    ) -> Result<Response, ApiError> {
+        use ControllerRequest::*;
+        // One state has both the token and the generations, so a later revocation ends an issued token.
+        let (leader, state) = (self.leader, self.leader.catalog.get_state());
+        let token = (state.prefix_tokens.get(&id))
+            .filter(|token| !token.is_revoking && token.expires_at == expires_at)
+            .ok_or_else(|| ApiError::unauthenticated("the token has been revoked"))?;
+        let rights = token.rights;
+        let issue_token = |selector, access: Access, expires_at, oldest_lsn| {
+            require_right(Some(access) <= rights.access, &format!("{access} access"))?;
+            let record = select_database(&state, token, &selector)?;
+            let grant = DatabaseGrant {
+                token_generation: record.counters.token_generation,
+                oldest_lsn,
+                ..DatabaseGrant::new(record.id, access, token.expires_at.min(expires_at))
+            };
+            let token = self.authenticator.issue_token(grant);
+            Ok(Response::encode_json(&IssuedToken { token, grant }))
+        };
+        match request {
+            ExchangeToken { database_id } => {
+                let access = rights.access.unwrap_or(Access::Read);
+                issue_token(database_id.into(), access, expires_at, Lsn::ZERO)
+            }
+            IssueToken { database, access, ttl_s, oldest_lsn } => {
+                require_right(rights.can_issue, "the right to issue tokens")?;
+                let expires_at =
+                    compute_expiration_time(leader.environment.get_wall_time(), ttl_s)?;
+                issue_token(database, access, expires_at, oldest_lsn)
+            }
+            GetDatabase { database, is_catalog_only: false, .. } => {
+                let id = Some(select_database(&state, token, &database)?.id);
+                let selector = DatabaseSelector { id, ..database };
+                Ok(Response::encode_json(
+                    &leader.get_database(&selector, Some(lookup_permits)).await?,
+                ))
+            }
+            CreateDatabase { name, options } => {
+                require_right(rights.can_create, "the right to create databases")?;
+                require_name(token, &name)?;
+                let allowed = CreateOptions { page_size: options.page_size, ..Default::default() };
+                require_right(options == allowed, "the admin token for any option but page_size")?;
+                Ok(Response::encode_json(&leader.create_database(&name, &options, fence).await?))
+            }
+            LockName { name, holder_id, duration_ms } => {
+                require_right(rights.access == Some(Access::Write), "write access")?;
+                require_name(token, &name)?;
+                Ok(Response::encode_json(&leader.lock_name(name, holder_id, duration_ms)))
+            }
+            ListDatabases { cursor, limit, .. } => {
+                let cursor = cursor.filter(|cursor| *cursor >= token.prefix);
+                let first = state.get_database_by_name(&token.prefix).filter(|_| cursor.is_none());
+                let mut databases = (first.into_iter())
+                    .chain(state.iter_databases_after(cursor.or(Some(token.prefix.clone()))))
+                    .take_while(|record| token.covers_name(&record.name))
+                    .filter(|record| record.is_created() && !record.is_importing)
+                    .map(|record| describe_database(&state, record));
+                let page = Vec::from_iter(databases.by_ref().take(check_list_limit(limit)?));
+                let next_cursor = databases.next().and(page.last()).map(|it| it.name.clone());
+                Ok(Response::encode_json(&DatabaseList {
+                    databases: page,
+                    next_cursor,
+                    is_restarted: false,
+                }))
+            }
+            _ => Err(ApiError::permission_denied("the request requires the admin token")),
+        }
+    }
+}
+
+fn check_issuance(state: &CatalogState, rights: PrefixRights) -> Result<(), ApiError> {
+    Err(ApiError::invalid_argument(if !state.required_level.is_finalized() {
+        "prefix tokens require `pagestore cluster finalize`".to_owned()
+    } else if rights.access.is_none() && (rights.can_issue || !rights.can_create) {
+        "a token needs read or write access, unless its only right is to create databases"
+            .to_owned()
+    } else if state.prefix_tokens.len() >= MAX_TOKEN_COUNT {
+        format!("the cluster has {MAX_TOKEN_COUNT} prefix tokens, which is the limit")
+    } else {
+        return Ok(());
+    }))
+}
+
+fn require_right(is_granted: bool, requirement: &str) -> Result<(), ApiError> {
+    let create_error =
+        || ApiError::permission_denied(format!("the request requires {requirement}"));
+    is_granted.then_some(()).ok_or_else(create_error)
+}
+
+fn require_name(token: &PrefixTokenInfo, name: &DatabaseName) -> Result<(), ApiError> {
+    require_right(token.covers_name(name), &format!("a name that starts with {}", token.prefix))
+}
+
+/// The refusal of another name does not reveal whether it exists.
+fn select_database<'a>(
+    state: &'a CatalogState,
+    token: &PrefixTokenInfo,
+    selector: &DatabaseSelector,
+) -> Result<&'a DatabaseRecord, ApiError> {
+    selector.name.as_ref().map_or(Ok(()), |name| require_name(token, name))?;
+    let record = state.select_database(selector)?;
+    require_name(token, &record.name)?;
+    if record.is_importing { Err(selector.to_not_found_error()) } else { Ok(record) }
+}
