@@ -59,6 +59,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Rebalancing](rebalancing.md)
 - [Time that one wrong clock cannot change](cluster-time.md)
 - [Revoking tokens and reloading credentials](token-revocation.md)
+- [Tokens for a name prefix](prefix-tokens.md)
 - [Two verdicts, and faults that all servers share intermittently](two-verdicts.md)
 - [The read lease is renewed only by a proof of ownership](read-lease-needs-proof-of-ownership.md)
 
@@ -89,6 +90,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [An import is ordinary commits](import-through-commits.md)
 - [Flags, variables and files from one definition](option-sources.md)
 - [The SQLite VFS](sqlite-vfs.md)
+- [Prefetching SQLite rows and overflow pages](sqlite-prefetch.md)
 - [A VFS that knows its connection](sqlite-connections.md)
 - [The SQLite write lock and its round trips](sqlite-write-lock.md)
 - [The latency of SQLite transactions](sqlite-latency.md)

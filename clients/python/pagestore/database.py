@@ -55,6 +55,11 @@ class Database:
         """Return the last commit at or before `limit`: an LSN, or a time with a time zone."""
         return parse_version(json.loads(self._database.find_version(encode_version_limit(limit))))
 
+    def list_commits(self, end: int | datetime | None = None, *, limit: int = 20) -> list[Version]:
+        """Return up to `limit` commits at or before `end`, or the latest ones, newest first."""
+        version = None if end is None else encode_version_limit(end)
+        return list(map(parse_version, json.loads(self._database.list_commits(version, limit))))
+
     def rewind_to_version(self, limit: int | datetime, *, expected_lsn: int | None = None) -> int:
         """Restore the last commit at or before `limit`, as a new commit, and return its LSN.
 

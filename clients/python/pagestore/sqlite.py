@@ -13,7 +13,18 @@ from urllib.parse import quote, urlencode
 from pagestore._connection import Connection as Connection
 from pagestore._connection import add_commit_checks, combine_factory
 
-EXTENSION_PATH = Path(__file__).with_name("libpagestore_sqlite.so")
+
+class _PathString(str):
+    """A path that is also a `str`, which apsw requires."""
+
+    def __fspath__(self) -> str:
+        return str(self)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(Path(self), name)
+
+
+EXTENSION_PATH = _PathString(Path(__file__).with_name("libpagestore_sqlite.so"))
 """The loadable extension, for other bindings and for the `sqlite3` shell."""
 
 

@@ -106,6 +106,16 @@ impl Database {
             .map(encode_json)
     }
 
+    fn list_commits(
+        &self,
+        python: Python<'_>,
+        end: Option<Version>,
+        limit: usize,
+    ) -> Result<String> {
+        let listing = self.database.list_commits(end.map(parse_version), limit);
+        self.executor.run_future(python, listing).map(encode_json)
+    }
+
     fn rewind_to_version(
         &self,
         python: Python<'_>,

@@ -53,4 +53,5 @@ pub use pagestore_types::{
     WrittenPages,
 };
 pub use read::ReadOptions;
+pub use version::{MAX_LISTED_COMMIT_COUNT, parse_time};
 pub use writer::Writer;

@@ -1,7 +1,9 @@
-//! Selects the version that a user asked to open or copy.
+//! Selects the version that a user asked to open or copy, and lists the commits.
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use chrono::{DateTime, Utc};
+use futures::future::join_all;
 use pagestore_types::{ApiError, CommitInfo, ErrorCode, Lsn, Timestamp, VersionQuery};
 
 use crate::Database;
@@ -9,7 +11,64 @@ use crate::Database;
 /// The end of the year 9999, the last time that RFC 3339 can express.
 const MAX_FORMATTED_TIME: Duration = Duration::from_secs(253_402_300_799);
 
+pub const MAX_LISTED_COMMIT_COUNT: usize = 10_000;
+const MAX_CONCURRENT_LOOKUPS: usize = 32;
+
+/// Parses an RFC 3339 time, or a duration before the caller's clock, such as `10m ago`.
+pub fn parse_time(text: &str) -> Result<Timestamp, ApiError> {
+    let time_us = match text.strip_suffix(" ago") {
+        Some(age) => (humantime::parse_duration(age).ok())
+            .map(|age| i128::from(Utc::now().timestamp_micros()) - age.as_micros() as i128),
+        None => DateTime::parse_from_rfc3339(text).ok().map(|time| time.timestamp_micros().into()),
+    };
+    time_us.map(|time_us| Timestamp(time_us.try_into().unwrap_or(0))).ok_or_else(|| {
+        ApiError::invalid_argument(format!(
+            "time {text:.80?} must be RFC 3339, such as 2027-01-06T08:30:00Z, or relative, such as \
+             \"10m ago\""
+        ))
+    })
+}
+
 impl Database {
+    /// Returns up to `limit` retained commits at or before `end`, or else the latest ones, newest first.
+    pub async fn list_commits(
+        &self,
+        end: Option<VersionQuery>,
+        limit: usize,
+    ) -> Result<Vec<CommitInfo>, ApiError> {
+        if !(1..=MAX_LISTED_COMMIT_COUNT).contains(&limit) {
+            let message = format!("limit {limit} must be from 1 to {MAX_LISTED_COMMIT_COUNT}");
+            return Err(ApiError::invalid_argument(message));
+        }
+        let status = self.get_status().await?;
+        let mut next_lsn = match end {
+            None => status.durable_lsn.0,
+            Some(VersionQuery::Lsn(lsn)) => lsn.min(status.durable_lsn).0,
+            Some(query) => self.find_version(query).await?.lsn.0,
+        };
+        let (first_lsn, mut commits, mut window) = (status.oldest_lsn.0.max(1), Vec::new(), 2);
+        while commits.len() < limit && next_lsn >= first_lsn {
+            // Writers may skip LSNs, so the window grows only while each lookup finds another commit.
+            let lsns = (first_lsn..=next_lsn).rev().take(window.min(limit - commits.len()));
+            let lookups = lsns.map(|lsn| self.find_version(VersionQuery::Lsn(Lsn(lsn))));
+            let previous_count = commits.len();
+            for result in join_all(lookups).await {
+                match result {
+                    Err(error) if error.code == ErrorCode::LsnExpired => return Ok(commits),
+                    Err(error) => return Err(error),
+                    Ok(commit) if commit.lsn == Lsn::ZERO => return Ok(commits),
+                    Ok(commit) if commit.lsn.0 > next_lsn => {}
+                    Ok(commit) => {
+                        next_lsn = commit.lsn.0 - 1;
+                        commits.push(commit);
+                    }
+                }
+            }
+            window = (2 * (commits.len() - previous_count)).min(MAX_CONCURRENT_LOOKUPS);
+        }
+        Ok(commits)
+    }
+
     /// Returns the last commit at or before `query`, or the latest version.
     ///
     /// Unlike [`Self::find_version`], it refuses a query that selects no final commit: an LSN that

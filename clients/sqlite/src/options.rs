@@ -1,10 +1,9 @@
 //! The settings of one file, from its URI, its connection and the environment.
 
-use std::{env, fmt::Display, str::FromStr, time::Duration, time::SystemTime};
+use std::{env, fmt::Display, str::FromStr, time::Duration};
 
 use bytesize::ByteSize;
-use chrono::{DateTime, FixedOffset};
-use pagestore_client::{DatabaseName, Lsn, VersionQuery};
+use pagestore_client::{DatabaseName, Lsn, VersionQuery, parse_time};
 use pagestore_session::{ClusterOptions, Credentials};
 
 use crate::error::{Error, Result};
@@ -86,10 +85,7 @@ impl OpenOptions {
                     return Err(Error::InvalidOption(format!("URI parameter {key:?} is repeated")));
                 }
                 "lsn" => versions.push(VersionQuery::Lsn(Lsn(parse_value(key, value)?))),
-                "time" => {
-                    let time: DateTime<FixedOffset> = parse_value("time (RFC 3339)", value)?;
-                    versions.push(VersionQuery::Time(SystemTime::from(time).into()));
-                }
+                "time" => versions.push(VersionQuery::Time(parse_time(value)?)),
                 "min_lsn" => min_lsn = Lsn(parse_value(key, value)?),
                 "max_lag_ms" => max_lag = parse_duration()?,
                 "timeout_ms" => credentials.timeout = Some(parse_duration()?),

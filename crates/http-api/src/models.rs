@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, SecondsFormat};
 use pagestore_client::Client;
+pub use pagestore_client::parse_time;
 use pagestore_protocol::Access;
 use pagestore_protocol::control::{
     ClusterInfo, CreateOptions, DatabaseInfo, DatabaseList, DatabaseState, DeletedDatabaseList,
@@ -238,6 +239,30 @@ pub struct Version {
     pub page_count: u64,
 }
 
+#[derive(Debug, Serialize, ToSchema)]
+pub struct CommitList {
+    /// The newest is first.
+    pub commits: Vec<ListedCommit>,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ListedCommit {
+    #[serde(flatten)]
+    pub version: Version,
+    /// The size of the database after the commit.
+    pub size_bytes: u64,
+}
+
+impl CommitList {
+    pub fn new(commits: Vec<CommitInfo>, page_size: usize) -> Self {
+        let describe_commit = |commit: CommitInfo| ListedCommit {
+            size_bytes: commit.page_count.saturating_mul(page_size as u64),
+            version: commit.into(),
+        };
+        Self { commits: commits.into_iter().map(describe_commit).collect() }
+    }
+}
+
 impl From<CommitInfo> for Version {
     fn from(commit: CommitInfo) -> Self {
         Self { lsn: commit.lsn.0, time: format_time(commit.time), page_count: commit.page_count }
@@ -343,14 +368,6 @@ fn format_time(time: Timestamp) -> String {
 }
 
 /// Parses an RFC 3339 time with any offset.
-pub fn parse_time(text: &str) -> Result<Timestamp, ApiError> {
-    let time = DateTime::parse_from_rfc3339(text).map_err(|_| {
-        let example = "2027-01-06T08:30:00Z";
-        ApiError::invalid_argument(format!("time {text:.80?} must be RFC 3339, such as {example}"))
-    })?;
-    Ok(Timestamp(u64::try_from(time.timestamp_micros()).unwrap_or(0)))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

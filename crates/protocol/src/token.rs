@@ -205,7 +205,7 @@ impl Authenticator {
     }
 
     fn sign_token(&self, claims: &str) -> Secret {
-        format!("{claims}.{}", self.keys.read()[0].sign_claims(&claims)).into()
+        format!("{claims}.{}", self.keys.read()[0].sign_claims(claims)).into()
     }
 
     /// Verifies a token in time that does not depend on how much of it is right.

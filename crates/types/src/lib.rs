@@ -39,8 +39,8 @@ pub use settings::{
     OwnUsage, UsageCounters, deserialize_present,
 };
 pub use status::{
-    BranchPoint, ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LayerDiagnostics,
-    ReservationOutcome, ResourceShortage, VersionQuery, WrittenPages,
+    BranchPoint, ChangeSet, DatabaseDiagnostics, DatabaseLoad, DatabaseStatus, LatencySummary,
+    LayerDiagnostics, ReservationOutcome, ResourceShortage, VersionQuery, WrittenPages,
 };
 
 /// Computes the CRC-32C that protects all stored data.

@@ -51,12 +51,24 @@ pub struct DatabaseLoad {
     pub stored_bytes: u64,
 }
 
+/// The time in the server of the successful requests of the last one to two minutes. A percentile is
+/// rounded up by at most half.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LatencySummary {
+    pub count: u64,
+    pub p50_us: u64,
+    pub p99_us: u64,
+}
+
 /// Explains a slow or stuck database. It is local state that needs no object store request.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseDiagnostics {
     pub status: DatabaseStatus,
     /// `active`, `throttled`, `stopping` or `stopped`.
     pub state: String,
+    /// `None` without a recent request.
+    pub read_latency: Option<LatencySummary>,
+    pub commit_latency: Option<LatencySummary>,
     /// The end of the log, including commits that are not durable yet.
     pub admitted_lsn: Lsn,
     pub flushed_lsn: Lsn,

@@ -39,6 +39,7 @@ use crate::{
     write_prediction::WritePredictor,
 };
 
+#[allow(clippy::large_enum_variant, reason = "`WriteState` boxes the whole transaction")]
 enum Changes {
     Pages(Transaction),
     NewFile(NewFile),

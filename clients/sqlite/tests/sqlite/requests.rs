@@ -244,7 +244,7 @@ fn a_lock_request_that_is_repeated_after_a_history_change_keeps_its_grant() {
     let reserve_commit =
         |duration| cluster.runtime.block_on(database.reserve_commit(1, Lsn(1), duration)).unwrap();
     assert!(reserve_commit(Duration::from_secs(60)).is_granted);
-    writer.busy_timeout(Duration::from_secs(120)).unwrap();
+    writer.busy_timeout(Duration::from_secs(3600)).unwrap();
     let transaction = thread::spawn(move || writer.execute_batch("BEGIN IMMEDIATE; ROLLBACK"));
     wait_until("the writer waits", || proxy.take_requests().contains(&"wait"));
     // After a reconnection, the cache discards its history if the server no longer knows its epoch.
@@ -254,6 +254,7 @@ fn a_lock_request_that_is_repeated_after_a_history_change_keeps_its_grant() {
             cluster.runtime.spawn(async move { drop(database.open_writer().await.unwrap()) })
         });
         tasks.into_iter().for_each(|task| cluster.runtime.block_on(task).unwrap());
+        assert!(reserve_commit(Duration::from_secs(60)).is_granted);
     }
     proxy.closes_next_connection.store(true, SeqCst);
     assert_eq!(query_value::<i64>(&reader, "SELECT value FROM items"), 0);

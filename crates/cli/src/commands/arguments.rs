@@ -33,7 +33,7 @@ pub struct VersionArguments {
     /// The version at this LSN [default: the durable LSN]
     #[arg(long)]
     lsn: Option<u64>,
-    /// The version at this RFC 3339 time
+    /// The version at this time: RFC 3339, or relative, such as "10m ago"
     #[arg(long, conflicts_with = "lsn", value_parser = parse_time)]
     time: Option<Timestamp>,
 }

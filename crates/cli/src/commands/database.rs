@@ -26,7 +26,7 @@ use super::{
     diagnosis::{format_retention, show_database},
     limits::{LimitArguments, format_limits, list_usage},
     transfer::TransferCommand,
-    versions::{BranchArguments, RewindArguments},
+    versions::{BranchArguments, LogArguments, RewindArguments},
 };
 use crate::output::{
     Confirmation, Output, ask_for_confirmation, format_table, format_variant, print_line,
@@ -76,6 +76,8 @@ pub enum DatabaseCommand {
     Branch(BranchArguments),
     /// Restore an earlier version in place, as a new commit
     Rewind(RewindArguments),
+    /// List commits with their LSN, their time and the size of the database, newest first
+    Log(LogArguments),
     /// Delete a database. It can be undeleted during the cluster's grace period
     Delete(DeleteArguments),
     /// Restore a deleted database with all its history, under a new id
@@ -190,6 +192,7 @@ impl DatabaseCommand {
                 })
             }
             Self::Branch(arguments) => arguments.run(client, output).await,
+            Self::Log(arguments) => arguments.run(client, output).await,
             Self::Rewind(arguments) => arguments.run(client, output).await,
             Self::Delete(arguments) => arguments.run(client, output).await,
             Self::Undelete(arguments) => arguments.run(client, output).await,

@@ -131,11 +131,20 @@ fn list_status(status: &DatabaseStatus) -> Vec<(&'static str, String)> {
     ]
 }
 
+fn format_latency(latency: Option<pagestore_types::LatencySummary>) -> String {
+    latency.map_or("no recent request".to_owned(), |latency| {
+        let [p50, p99] = [latency.p50_us, latency.p99_us].map(Duration::from_micros);
+        format!("p50 {p50:.1?}, p99 {p99:.1?} of {} recent requests", latency.count)
+    })
+}
+
 fn list_diagnostics(diagnostics: &DatabaseDiagnostics) -> Vec<(&'static str, String)> {
     let gate_holders = diagnostics.gate_holders.iter();
     let gate_holders = gate_holders.map(|(holder, count)| format!("{holder} ({count})"));
     vec![
         ("attachment", explain_state(&diagnostics.state)),
+        ("read latency", format_latency(diagnostics.read_latency)),
+        ("commit latency", format_latency(diagnostics.commit_latency)),
         ("commit lag", explain_commit_lag(diagnostics)),
         ("flushed LSN", diagnostics.flushed_lsn.to_string()),
         (

@@ -1,11 +1,43 @@
-//! `pagestore db branch` and `pagestore db rewind`.
+//! `pagestore db log`, `pagestore db branch` and `pagestore db rewind`.
 
 use anyhow::{Context, Result};
 use pagestore_client::{Client, DatabaseName, Lsn};
-use pagestore_http_api::models::{DatabaseDetails, DatabaseSummary};
+use pagestore_http_api::models::{CommitList, DatabaseDetails, DatabaseSummary};
 
 use super::arguments::{DatabaseArgument, VersionArguments};
-use crate::output::Output;
+use crate::output::{Output, format_bytes, format_table};
+
+#[derive(clap::Args)]
+pub struct LogArguments {
+    #[command(flatten)]
+    database: DatabaseArgument,
+    #[command(flatten)]
+    end: VersionArguments,
+    /// The maximum number of commits
+    #[arg(long, short = 'n', default_value_t = 20)]
+    limit: usize,
+}
+
+impl LogArguments {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let database = self.database.open_database(client).await?;
+        let commits = database.list_commits(self.end.to_query(), self.limit).await?;
+        output.print(&CommitList::new(commits, database.get_page_size().as_usize()), |list| {
+            let rows = list.commits.iter().map(|commit| {
+                let (version, size) = (&commit.version, format_bytes(commit.size_bytes));
+                [
+                    version.lsn.to_string(),
+                    version.time.clone(),
+                    version.page_count.to_string(),
+                    size,
+                ]
+            });
+            format_table(
+                [["LSN", "TIME", "PAGES", "SIZE"].map(String::from)].into_iter().chain(rows),
+            )
+        })
+    }
+}
 
 #[derive(clap::Args)]
 pub struct BranchArguments {

@@ -19,7 +19,7 @@ use crate::{
     body::{BodyReservation, JsonBody, discard_body, discard_stream_body, receive_commit},
     caller::Caller,
     error::{HttpError, HttpResult},
-    models::{Version, parse_time},
+    models::{CommitList, Version, parse_time},
     parameters::{DatabaseParameters, Parameters},
     record_stream::decode_record_stream,
     records::{CommitRequest, JsonRecord},
@@ -74,17 +74,47 @@ pub(super) async fn find_version(
     caller: Caller,
     mut parameters: Parameters,
 ) -> HttpResult<Json<Version>> {
+    let query = take_version_query(&mut parameters)?.ok_or_else(create_version_query_error)?;
+    Ok(Json(open_database(caller, parameters).await?.find_version(query).await?.into()))
+}
+
+/// Lists the commits at or before an LSN or a time, or else the latest ones, newest first.
+#[utoipa::path(
+    get, path = "/v1/databases/{name}/commits",
+    params(
+        DatabaseParameters,
+        ("lsn" = Option<u64>, Query),
+        ("time" = Option<String>, Query),
+        ("limit" = Option<usize>, Query),
+    ),
+    responses((status = OK, description = "The commits", body = CommitList))
+)]
+pub(super) async fn list_commits(
+    caller: Caller,
+    mut parameters: Parameters,
+) -> HttpResult<Json<CommitList>> {
+    let end = take_version_query(&mut parameters)?;
+    let limit = parameters.take_optional("limit")?.unwrap_or(20);
+    let database = open_database(caller, parameters).await?;
+    let commits = database.list_commits(end, limit).await?;
+    Ok(Json(CommitList::new(commits, database.get_page_size().as_usize())))
+}
+
+fn take_version_query(parameters: &mut Parameters) -> Result<Option<VersionQuery>, ApiError> {
     let lsn = parameters.take_bounded("lsn", Lsn::MAX.0)?;
-    let query = match (lsn, parameters.take_optional::<String>("time")?) {
-        (Some(lsn), None) => VersionQuery::Lsn(Lsn(lsn)),
+    Ok(match (lsn, parameters.take_optional::<String>("time")?) {
+        (lsn, None) => lsn.map(|lsn| VersionQuery::Lsn(Lsn(lsn))),
         // An unescaped `+` in the offset arrives as a space.
-        (None, Some(time)) => VersionQuery::Time(
+        (None, Some(time)) => Some(VersionQuery::Time(
             parse_time(&time)
                 .or_else(|error| parse_time(&time.replace(' ', "+")).map_err(|_| error))?,
-        ),
-        _ => Err(ApiError::invalid_argument("exactly one parameter, lsn or time, is required"))?,
-    };
-    Ok(Json(open_database(caller, parameters).await?.find_version(query).await?.into()))
+        )),
+        _ => return Err(create_version_query_error()),
+    })
+}
+
+fn create_version_query_error() -> ApiError {
+    ApiError::invalid_argument("exactly one parameter, lsn or time, is required")
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -61,7 +61,7 @@ pub(crate) fn create_router() -> Router<ApiState> {
         .routes(routes!(databases::evict_database))
         .routes(routes!(data::find_version))
         .routes(routes!(data::open_writer))
-        .routes(routes!(data::append_commit))
+        .routes(routes!(data::append_commit, data::list_commits))
         .routes(routes!(data::stream_commit))
         .routes(routes!(data::read_page))
         .routes(routes!(servers::list_servers))

@@ -28,6 +28,9 @@ async function fetchText(path, token, signal) {
 export async function fetchJson(path, token, signal) {
   if (/[^ -~]/.test(token)) throw createStatusError(401, "unauthenticated: the token has a character that is not printable ASCII");
   const [response, text] = await fetchText(path, token, signal);
+  if (!response.headers.get("Content-Type")?.includes("json")) {
+    throw new Error(`The response from ${location.host} has status ${response.status}, and is not from a controller.`);
+  }
   const body = JSON.parse(text, parseLsn);
   if (response.ok) return body;
   throw createStatusError(response.status, `${body.error.code}: ${body.error.message}`);

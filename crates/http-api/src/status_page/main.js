@@ -35,7 +35,8 @@ const SERVER_COLUMNS = [
 ];
 const NAME_COLUMN = [
   "Name",
-  ({ name }) => createHtml("a", { href: `#${new URLSearchParams({ database: name })}` }, name),
+  // With the id, the database also opens during an outage of the object store.
+  ({ name, id }) => createHtml("a", { href: `#${new URLSearchParams({ database: name, ...(id && { id }) })}` }, name),
   "wrapping",
 ];
 const LOG_SERVER_COLUMNS = [
@@ -44,7 +45,7 @@ const LOG_SERVER_COLUMNS = [
   ["Address", (server) => server.address],
   ["Zone", (server) => server.zone ?? ""],
   ["Logs", (server) => formatNumber(server.log_count), "number"],
-  ["Journal", ({ load }) => formatUsage(load.disk_bytes, load.disk_limit_bytes), "number"],
+  createLoadColumn("Journal", (load) => formatUsage(load.disk_bytes, load.disk_limit_bytes)),
   ["Failure", (server) => server.failure ?? ""],
 ];
 const DATABASE_COLUMNS = [NAME_COLUMN, ["State", createDatabaseState], ["Server", (database) => database.server]];
@@ -91,14 +92,17 @@ function updateChildren(id, ...children) {
   if (element.querySelector("a:active")) return;
   const replacement = element.cloneNode(false);
   replacement.append(...children);
-  if (!replacement.isEqualNode(element)) element.replaceChildren(...children);
+  if (replacement.isEqualNode(element)) return;
+  const focusedUrl = element.querySelector("a:focus")?.href;
+  element.replaceChildren(...children);
+  [...element.querySelectorAll("a")].find((link) => link.href === focusedUrl)?.focus({ preventScroll: true });
 }
 
-function renderTable(id, columns, rows) {
+function renderTable(id, columns, rows, emptyText = "None") {
   const createRow = (tag, getContent) =>
     createHtml("tr", {}, ...columns.map((column) => createHtml(tag, { class: column[2] ?? "" }, getContent(column))));
   const bodyRows = rows.map((row) => createRow("td", ([, getCell]) => getCell(row)));
-  const emptyRow = createHtml("tr", {}, createHtml("td", { class: "note", colspan: columns.length }, "None"));
+  const emptyRow = createHtml("tr", {}, createHtml("td", { class: "note", colspan: columns.length }, emptyText));
   updateChildren(id, createRow("th", ([heading]) => heading), ...(rows.length ? bodyRows : [emptyRow]));
 }
 
@@ -174,7 +178,8 @@ function renderPage() {
   getElement("status").hidden = !isSignedIn;
   getElement("status").classList.toggle("stale", cluster.isStale());
   renderCluster();
-  renderTable("databases", DATABASE_COLUMNS, listing.value?.databases ?? []);
+  const emptyText = listing.value ? "None" : listing.error ? "Unknown" : "Loading…";
+  renderTable("databases", DATABASE_COLUMNS, listing.value?.databases ?? [], emptyText);
   getElement("previous-page").disabled = !cursors.length;
   getElement("next-page").disabled = !listing.value?.next_cursor;
   renderSelection();

@@ -229,6 +229,11 @@ impl Connection {
             WriteEvent::Admitted(header, admission) => self.resume_writes(header, admission),
             WriteEvent::Durable(header, Ok(durable_lsn)) => {
                 self.metrics.commit_latency.record(header.arrival_time.elapsed(), 1);
+                if let Some(attachment) =
+                    self.attachments.get_readable(&self.server.engine, header.database_id)
+                {
+                    attachment.view.commit_latency.record_request(header.arrival_time, 1);
+                }
                 let response = self.create_acknowledgement(&header, durable_lsn);
                 self.finish_write(header, Ok(response));
             }

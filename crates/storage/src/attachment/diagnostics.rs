@@ -67,6 +67,8 @@ impl Attachment {
         DatabaseDiagnostics {
             status: self.versions.create_status(&durable),
             state: state.to_owned(),
+            read_latency: self.view.read_latency.compute_summary(),
+            commit_latency: self.view.commit_latency.compute_summary(),
             admitted_lsn,
             flushed_lsn: self.manifest.peek_committed().stored.manifest.flushed.lsn,
             unflushed_bytes,

@@ -13,6 +13,7 @@
 pub(crate) mod applier;
 pub(crate) mod durable_state;
 pub(crate) mod epoch_history;
+mod latency;
 pub(crate) mod lookup;
 mod lsn_waiters;
 pub(crate) mod read;
@@ -64,6 +65,8 @@ pub struct DatabaseView {
     durable: watch::Sender<DurableState>,
     lsn_waiters: LsnWaiters,
     traffic: Traffic,
+    pub read_latency: latency::LatencyHistogram,
+    pub commit_latency: latency::LatencyHistogram,
 }
 
 impl DatabaseView {
@@ -83,6 +86,8 @@ impl DatabaseView {
             map_lock: Mutex::new(()),
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),
             traffic: Traffic::default(),
+            read_latency: Default::default(),
+            commit_latency: Default::default(),
             durable: watch::Sender::new(durable),
             lsn_waiters: LsnWaiters::default(),
         }
