@@ -8,6 +8,7 @@ import urllib.request
 import pytest
 
 import pagestore
+from pagestore.errors import PermissionDeniedError, UnauthenticatedError
 
 
 def run_command(executable, *arguments):
@@ -39,11 +40,11 @@ def test_prefix_token_and_read_your_writes(client, name):
     replica = pagestore.sqlite.connect(f"{name}-1", token=read_token, max_lag_ms=100, min_lsn=lsn)
     pagestore.sqlite.set_min_lsn(replica, lsn)
     assert replica.execute("SELECT text FROM notes").fetchall() == [("hello",)]
-    with pytest.raises(pagestore.PermissionDeniedError):
+    with pytest.raises(PermissionDeniedError):
         pagestore.Client(token=token).delete_database(f"{name}-1")
     client.revoke_prefix_token(info.id)
     for revoked_token in (token, read_token):
-        with pytest.raises(pagestore.UnauthenticatedError):
+        with pytest.raises(UnauthenticatedError):
             pagestore.Client(token=revoked_token).open_database(f"{name}-1")
     writer.close()
     replica.close()

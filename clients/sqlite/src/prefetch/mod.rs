@@ -165,8 +165,10 @@ impl SnapshotReader {
     /// Descends to the leaves of all `row_ids` together, with one round trip for each uncached level.
     fn prefetch_rows(&mut self, table: Table, mut row_ids: Vec<i64>) -> Result<()> {
         let mut paths = Vec::from_iter(row_ids.iter().map(|&row_id| (row_id, table.root_page)));
+        row_ids.sort_unstable();
+        let row_ids = Some(Arc::from(row_ids));
         for _ in 0..table.interior_level_count {
-            self.prefetch_pages(paths.iter().map(|(_, page)| *page), None)?;
+            self.prefetch_pages(paths.iter().map(|(_, page)| *page), row_ids.clone())?;
             for (row_id, page) in std::mem::take(&mut paths) {
                 let content = match self.unread_pages.get(&page) {
                     Some(&position) => self.wait_for_page(position)?,
@@ -178,8 +180,7 @@ impl SnapshotReader {
                 paths.extend(child.map(|child| (row_id, child)));
             }
         }
-        row_ids.sort_unstable();
-        self.prefetch_pages(paths.into_iter().map(|(_, page)| page), Some(row_ids.into()))
+        self.prefetch_pages(paths.into_iter().map(|(_, page)| page), row_ids)
     }
 
     /// If `page` starts an overflow chain of `last_leaf`, requests the chains of the next leaves in its
@@ -222,15 +223,19 @@ impl SnapshotReader {
             move || runtime.spawn_task(database.clone().fetch_pages(snapshot, vec![page]));
         // A page that is needed now goes ahead of the predicted ones.
         let fetch = position.is_none().then(&start_fetch).transpose()?;
-        let max_window = MAX_WINDOW_BYTES / self.database.get_page_size();
-        let is_chained = self.next_overflow_page == Some(page);
-        let predicted_run =
-            self.sequential_predictor.predict_pages(page, is_chained, max_window as u64);
-        let get_cached_page = |page| self.database.get_store().get_page(self.snapshot, page);
-        let predicted_children =
-            self.tree_predictor.predict_pages(page, max_window, get_cached_page);
-        self.prefetch_pages(predicted_run, None)?;
-        self.prefetch_pages(predicted_children, None)?;
+        // The pages of an index scan's rows can be adjacent, but the pages between them are not needed.
+        let batch = position.and_then(|(number, _)| self.get_batch(number));
+        if batch.is_none_or(|batch| batch.row_ids.is_none()) {
+            let max_window = MAX_WINDOW_BYTES / self.database.get_page_size();
+            let is_chained = self.next_overflow_page == Some(page);
+            let predicted_run =
+                self.sequential_predictor.predict_pages(page, is_chained, max_window as u64);
+            let get_cached_page = |page| self.database.get_store().get_page(self.snapshot, page);
+            let predicted_children =
+                self.tree_predictor.predict_pages(page, max_window, get_cached_page);
+            self.prefetch_pages(predicted_run, None)?;
+            self.prefetch_pages(predicted_children, None)?;
+        }
         if let Some(position) = position
             && let Some(content) = self.wait_for_page(position)?
         {

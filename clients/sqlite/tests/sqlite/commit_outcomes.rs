@@ -38,7 +38,9 @@ fn an_interrupted_rollback_leaves_nothing_for_the_next_commit() {
             cluster.client.create_database(name.parse().unwrap(), CreateOptions::default());
         cluster.runtime.block_on(creation).unwrap();
         let rows = create_rows(2000, "0 AS value, zeroblob(3000)");
-        let setup = format!("CREATE TABLE events(value); CREATE TABLE items AS {rows}");
+        let setup = format!(
+            "PRAGMA page_size = 4096; CREATE TABLE events(value); CREATE TABLE items AS {rows}"
+        );
         cluster.open_isolated_connection(name, "").execute_batch(&setup).unwrap();
         let connection = cluster.open_isolated_connection(name, "");
         connection.busy_timeout(Duration::from_secs(120)).unwrap();

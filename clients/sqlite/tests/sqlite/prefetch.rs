@@ -75,8 +75,8 @@ fn overflow_chains_are_fetched_in_batches() {
         create_series(8),
     );
     let queries = [
-        ("SELECT checksum FROM files WHERE id = 3", 80),
-        ("SELECT checksum FROM files WHERE id = 4", 80),
+        ("SELECT checksum FROM files WHERE id = 3", 100),
+        ("SELECT checksum FROM files WHERE id = 4", 100),
         ("SELECT sum(checksum) FROM notes WHERE owner = 3", 80),
     ];
     assert_request_counts(&setup, &queries);

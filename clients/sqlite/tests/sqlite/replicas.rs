@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
-use pagestore_client::Access;
+use pagestore_client::{Access, Lsn, VersionQuery};
 use rusqlite::Connection;
 
 use crate::{requests::Proxy, support::*};
@@ -15,20 +15,23 @@ fn min_lsn_makes_a_lagging_replica_see_a_commit() {
     proxy.drops_feed_requests.store(true, SeqCst);
     let token = cluster.issue_token("items", Access::Read, 3600);
     let uri = cluster.create_uri_with_token("items", &token, "&max_lag_ms=3600000");
-    let (writer, replica) =
-        (cluster.open_isolated_connection("items", ""), Connection::open(&uri).unwrap());
-    let commit_update = || {
-        writer.execute_batch("UPDATE items SET value = value + 1").unwrap();
-        query_value::<i64>(&writer, "SELECT pagestore_commit_lsn()")
+    let updates =
+        "UPDATE items SET value = 1; UPDATE items SET value = 2; UPDATE items SET value = 0";
+    cluster.open_isolated_connection("items", "").execute_batch(updates).unwrap();
+    let (database, replica) = (cluster.open_database("items"), Connection::open(&uri).unwrap());
+    // A replica always sees the commits of its own process's extension, but not those of a client.
+    let commit_value = |value: u64| {
+        let rewind = database.rewind_to_version_if(VersionQuery::Lsn(Lsn(1 + value)), None);
+        cluster.runtime.block_on(rewind).unwrap().0 as i64
     };
     assert_eq!(query_value::<i64>(&replica, SELECT), 0);
-    let lsn = commit_update();
+    let lsn = commit_value(1);
     assert_eq!(query_value::<i64>(&replica, SELECT), 0);
     replica.pragma_update(None, "min_lsn", lsn).unwrap();
     assert_eq!(query_value::<i64>(&replica, SELECT), 1);
 
     // An LSN that the process knows costs no request.
-    let next_lsn = commit_update();
+    let next_lsn = commit_value(2);
     replica.pragma_update(None, "min_lsn", lsn).unwrap();
     assert_eq!(query_value::<i64>(&replica, SELECT), 1);
     let reopened = Connection::open(format!("{uri}&min_lsn={next_lsn}")).unwrap();

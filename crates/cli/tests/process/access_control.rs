@@ -100,6 +100,10 @@ fn list_http_calls(epoch: u64) -> Vec<(&'static str, Value)> {
         ("GET /v1/cluster?", Value::Null),
         ("GET /v1/cluster/defaults?", Value::Null),
         ("PATCH /v1/cluster/defaults?", json!({"max_reads_per_s": 1})),
+        ("GET /v1/databases/a/commits?", Value::Null),
+        ("GET /v1/tokens?", Value::Null),
+        ("POST /v1/tokens?", json!({"prefix": "a", "access": "read", "ttl_s": 60})),
+        ("DELETE /v1/tokens/7?", Value::Null),
         ("GET /v1/usage?", Value::Null),
         ("PATCH /v1/cluster?", json!({"is_rebalance_paused": true})),
     ]);
@@ -112,6 +116,7 @@ fn get_operation(request_line: &str) -> String {
     operation
         .replace("databases/a", "databases/{name}")
         .replace("server-0", "{id}")
+        .replace("tokens/7", "tokens/{token_id}")
         .replace("latest", "{id}")
         .replace("/0", "/{page}")
 }
@@ -125,6 +130,7 @@ async fn every_http_call_checks_its_token() {
         let required = match get_operation(request_line).as_str() {
             "GET /v1/databases/{name}"
             | "GET /v1/databases/{name}/pages/{page}"
+            | "GET /v1/databases/{name}/commits"
             | "GET /v1/databases/{name}/version" => Privilege::Read,
             "POST /v1/databases/{name}/writers"
             | "POST /v1/databases/{name}/commits"
