@@ -36,4 +36,5 @@ A `VACUUM` that changes nothing in 32 MiB, with a cache of 16 MiB, commits 40 by
 ## Wrong guesses
 
 - Descending table scans were reported as not prefetched. The tree predictor already followed them, and descending runs only add requests there. They stay for chains and encrypted files.
-- The first version let the other predictors see the prefetched rows. The entries of one key are in row order, so adjacent interior pages looked like a scan. RESULT
+- The first version let the other predictors see the prefetched rows. The entries of one key are in row order, so adjacent interior pages looked like a scan.
+  Without them, on new random data, 344 rows take 29 requests instead of 383, and 4,125 rows take 115 instead of 4,125. The table has the figures of the first version.
