@@ -32,8 +32,8 @@ class Server:
         )
 
     def run_client(self, program: str, *arguments: object) -> str:
-        connection_options = ["-h", self.node.directory, "-U", "postgres"]
-        return run_command(BINARY_DIRECTORY / program, *connection_options, *arguments)
+        connection_options = ["-h", self.node.directory, "-U", "postgres", "postgres"]
+        return run_command(BINARY_DIRECTORY / program, *arguments, *connection_options)
 
     def run_query(self, query: str) -> str:
         return self.run_client("psql", "-XAtc", query).strip()

@@ -14,7 +14,8 @@ const MAX_WINDOW_SIZE: u64 = 16 << 20;
 const MAX_REORDER_DISTANCE: u64 = 512 << 10;
 /// A shorter read is sequential only if it starts exactly at the end of the previous one.
 const MIN_REORDERED_READ_SIZE: u64 = 64 << 10;
-const MAX_STREAM_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
+const STREAMS_PER_FILE: usize = 8;
 
 #[derive(Default)]
 struct Stream {
@@ -24,26 +25,34 @@ struct Stream {
 }
 
 pub struct ReadAhead {
-    streams: LruCache<InodeNumber, Stream, FxBuildHasher>,
+    /// The most recent stream of a file is first.
+    streams: LruCache<InodeNumber, [Stream; STREAMS_PER_FILE], FxBuildHasher>,
     max_window_size: u64,
 }
 
 impl ReadAhead {
     pub fn new(cache_size_bytes: u64) -> Self {
         Self {
-            streams: LruCache::with_hasher(MAX_STREAM_COUNT, FxBuildHasher),
+            streams: LruCache::with_hasher(MAX_FILE_COUNT, FxBuildHasher),
             max_window_size: MAX_WINDOW_SIZE.min(cache_size_bytes / 16),
         }
     }
 
     /// Returns the range to fetch in advance. The window is as large as the sequence so far.
     pub fn record_read(&mut self, number: InodeNumber, range: &Range<u64>) -> Option<Range<u64>> {
-        let stream = self.streams.get_or_insert_mut(number, Stream::default);
+        let streams = self.streams.get_or_insert_mut(number, Default::default);
         let size = range.end - range.start;
         let max_distance = if size < MIN_REORDERED_READ_SIZE { 0 } else { MAX_REORDER_DISTANCE };
-        if range.start.abs_diff(stream.read_end) > max_distance {
-            *stream = Stream::default();
-        }
+        let is_continued = |stream: &Stream| range.start.abs_diff(stream.read_end) <= max_distance;
+        let index = streams.iter().position(is_continued).unwrap_or_else(|| {
+            // Random reads replace each other, and so evict no scan.
+            let index = streams.iter().rposition(|it| it.read_size < MIN_REORDERED_READ_SIZE);
+            let index = index.unwrap_or(STREAMS_PER_FILE - 1);
+            streams[index] = Stream::default();
+            index
+        });
+        streams[..=index].rotate_right(1);
+        let stream = &mut streams[0];
         stream.read_size += size;
         stream.read_end = stream.read_end.max(range.end);
         let start = stream.requested_end.max(stream.read_end);
@@ -71,6 +80,14 @@ mod tests {
         assert!(requests.windows(2).all(|pair| pair[0].end == pair[1].start));
         let distance = requests.last().unwrap().end - 1000 * READ_SIZE;
         assert!((MAX_WINDOW_SIZE - CHUNK_SIZE..=MAX_WINDOW_SIZE).contains(&distance));
+    }
+
+    #[test]
+    fn interleaved_scans_of_one_file_are_all_requested_ahead() {
+        let requests = list_requests((0..900).map(|index| index % 3 * 10_000 + index / 3));
+        for next_index in [300, 10_300, 20_300] {
+            assert!(requests.iter().any(|range| range.contains(&(next_index * READ_SIZE))));
+        }
     }
 
     #[test]
