@@ -33,4 +33,7 @@ snapshots valid while other processes write, and block until a commit is durable
 **Pausing, not killing, in a partition.** An instance that cannot reach the cluster may have been fenced, and PostgreSQL answers from shared buffers without any request. Killing it
 would turn each outage into a crash. `SIGSTOP` after 10 s bounds the stale answers and only delays queries. Process groups do not reach PostgreSQL's backends, which call `setsid`.
 
+**A guard process.** The first version relied on the parent-death signal, which reaches only the direct child. Below `sh -c`, PostgreSQL would outlive a killed daemon,
+with its shared buffers. A PID namespace needs privileges, and changes the ids in `postmaster.pid`. So a second process is the subreaper, and kills the tree.
+
 **An overlay for past versions.** A temporary branch needs the admin token, and leaks after a kill. Memory alone is unbounded, since recovery can rewrite gigabytes. So changes go to an unlinked file.

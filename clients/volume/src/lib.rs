@@ -13,5 +13,5 @@ mod mount;
 mod storage;
 
 pub use error::{Result, VolumeError};
-pub use mount::{RunOptions, run_command};
+pub use mount::{RunOptions, run_command, run_guard};
 pub use storage::{VolumeOptions, create_volume};

@@ -5,18 +5,26 @@
 
 mod attributes;
 mod fuse;
+mod guard;
 mod lock_files;
 mod mount_point;
 mod process_tree;
+mod signals;
 mod supervisor;
 
-use std::{ffi::OsString, panic, path::PathBuf, process, sync::Arc};
+use std::{
+    panic,
+    path::PathBuf,
+    process::{self, Command},
+    sync::Arc,
+};
 
 use nix::unistd::{User, getegid, geteuid};
 use pagestore_client::Database;
 use tokio::task::block_in_place;
 
-use self::{fuse::FuseAdapter, supervisor::Supervisor};
+pub use self::guard::run_guard;
+use self::{fuse::FuseAdapter, signals::Signals};
 use crate::{
     Result, VolumeError, VolumeOptions,
     file_system::format::ROOT_INODE,
@@ -26,14 +34,14 @@ use crate::{
 /// Holds the pages of many concurrent requests.
 const MIN_CACHE_SIZE: u64 = 16 << 20;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub struct RunOptions {
     pub volume: VolumeOptions,
     pub mount_point: PathBuf,
-    /// The name or id of the user who runs the command and owns the root directory.
+    /// The name or id of the user who owns the root directory.
     pub user: Option<String>,
-    pub program: OsString,
-    pub arguments: Vec<OsString>,
+    /// A program that passes the user's command to [`run_guard`].
+    pub guard: Command,
 }
 
 /// Mounts the volume, runs the command, makes its changes durable and unmounts. Returns the command's
@@ -55,21 +63,21 @@ pub async fn run_command(database: &Database, options: RunOptions) -> Result<u8>
     let volume_slot = Arc::default();
     let adapter = FuseAdapter::new(Arc::clone(&volume_slot));
     let session = mount_point::mount_file_system(adapter, &options.mount_point)?;
-    let mut supervisor = Supervisor::new()?;
+    let mut signals = Signals::install_handlers()?;
     let open_volume = async {
         let backend = Backend::open(database, options.volume).await?;
         let volume = Volume::start(backend, cache_size_bytes).await?;
         prepare_volume(&volume, user.as_ref()).await.map(|()| volume)
     };
-    let volume = supervisor.run_until_terminated("open the volume", open_volume).await?;
+    let volume = signals.run_until_terminated("open the volume", open_volume).await?;
     volume_slot.get_or_init(|| volume.clone());
     let session = session.spawn().map_err(VolumeError::wrap_io("start the FUSE threads"))?;
 
-    let result = supervisor.run_command(&volume, &options, user.as_ref()).await;
+    let result = supervisor::supervise_command(&volume, &mut signals, options.guard).await;
     // The kernel writes the dirty pages of memory mappings during the unmount at the latest.
     block_in_place(|| drop(session));
     let sync_result =
-        supervisor.run_until_terminated("sync the last changes", volume.sync_changes()).await;
+        signals.run_until_terminated("sync the last changes", volume.sync_changes()).await;
     volume.backend.release_hold().await;
     sync_result.and(result)
 }

@@ -3,7 +3,7 @@
 //! A process group would not do, because each PostgreSQL backend starts its own session. Instead this
 //! process is a subreaper, so every process that the command starts remains its descendant.
 
-use std::{ffi::CString, fs, io, os::unix::process::CommandExt, process::Command};
+use std::{ffi::CString, fs, io, os::unix::process::CommandExt, process::Command, time::Duration};
 
 use nix::{
     errno::Errno,
@@ -14,12 +14,16 @@ use nix::{
     unistd::{Pid, Uid, User, geteuid, getgrouplist, getpid, getppid, setgid, setgroups, setuid},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::process::{WaitOptions, wait};
+use tokio::time::{Instant, sleep};
 
-use super::RunOptions;
 use crate::{Result, VolumeError};
 
 /// The command needs no access to the cluster.
 const SECRET_VARIABLES: [&str; 2] = ["PAGESTORE_TOKEN", "PAGESTORE_TOKEN_FILE"];
+/// A killed process can remain in a system call of another file system.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub fn find_user(name_or_id: &str) -> Result<User> {
     let user = match name_or_id.parse() {
@@ -34,11 +38,14 @@ pub fn find_user(name_or_id: &str) -> Result<User> {
     Err(VolumeError::InvalidArgument(message))
 }
 
-/// The kernel kills the command when the calling thread ends. The caller reaps it.
-pub fn spawn_command(options: &RunOptions, user: Option<&User>) -> io::Result<Pid> {
+/// The command gets `exit_signal` when the calling thread ends. The caller reaps it.
+pub fn spawn_command(command: Command, user: Option<&User>, exit_signal: Signal) -> Result<Pid> {
+    let action = format!("run {}", command.get_program().display());
+    spawn_child(command, user, exit_signal).map_err(VolumeError::wrap_io(action))
+}
+
+fn spawn_child(mut command: Command, user: Option<&User>, exit_signal: Signal) -> io::Result<Pid> {
     prctl::set_child_subreaper(true)?;
-    let mut command = Command::new(&options.program);
-    command.args(&options.arguments);
     for name in SECRET_VARIABLES {
         command.env_remove(name);
     }
@@ -56,7 +63,7 @@ pub fn spawn_command(options: &RunOptions, user: Option<&User>) -> io::Result<Pi
             setuid(*user_id)?;
         }
         // A change of the user clears this setting, so it comes last.
-        prctl::set_pdeathsig(Signal::SIGKILL)?;
+        prctl::set_pdeathsig(exit_signal)?;
         if getppid() == parent_id { Ok(()) } else { Err(Errno::ESRCH.into()) }
     };
     // SAFETY: `prepare_child` only makes system calls, and allocates nothing.
@@ -101,4 +108,30 @@ fn read_parent_id(process_id: i32) -> Option<Pid> {
     // The state and the parent's id follow the name, which is in parentheses.
     let fields = str::from_utf8(status.rsplit(|&byte| byte == b')').next()?).ok()?;
     fields.split_whitespace().nth(1)?.parse().ok().map(Pid::from_raw)
+}
+
+pub async fn kill_descendants(command_id: Pid) {
+    let start_time = Instant::now();
+    while let (_, true) = reap_children(command_id)
+        && start_time.elapsed() < EXIT_TIMEOUT
+    {
+        signal_descendants(Signal::SIGKILL);
+        sleep(EXIT_POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the command's exit code if it was among the ended children, and whether any child is left.
+pub fn reap_children(command_id: Pid) -> (Option<u8>, bool) {
+    let mut exit_code = None;
+    loop {
+        match wait(WaitOptions::NOHANG) {
+            Ok(Some((id, status))) if id.as_raw_pid() == command_id.as_raw() => {
+                let signal_code = status.terminating_signal().map(|signal| 128 + signal);
+                exit_code = status.exit_status().or(signal_code).map(|code| code as u8);
+            }
+            Ok(Some(_)) => {}
+            Ok(None) => return (exit_code, true),
+            Err(_) => return (exit_code, false),
+        }
+    }
 }

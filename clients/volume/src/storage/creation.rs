@@ -32,7 +32,10 @@ pub async fn create_volume(
         Err(error) if error.code != ErrorCode::DatabaseNotFound => return Err(error.into()),
         _ if has_retention => {}
         _ => {
-            let cluster_default = client.get_cluster().await?.defaults.retention_s;
+            let cluster_default = match client.get_cluster().await {
+                Err(error) if error.code == ErrorCode::PermissionDenied => None,
+                cluster => cluster?.defaults.retention_s,
+            };
             options.retention_s = cluster_default.or(Some(DEFAULT_RETENTION_S));
         }
     }

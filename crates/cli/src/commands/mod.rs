@@ -55,6 +55,9 @@ pub enum Cli {
     Volume(ClientCommand<volume::VolumeCommand>),
     /// Issue, list and revoke tokens for all databases whose names have a prefix
     Token(ClientCommand<token::TokenCommand>),
+    /// The child process of `volume run`
+    #[command(hide = true)]
+    VolumeGuard(volume::GuardArguments),
     /// List, drain, activate and remove page servers
     Node(ClientCommand<node::NodeCommand>),
     /// Finalize an upgrade, or recover from damaged object storage
@@ -161,6 +164,7 @@ impl Cli {
             Self::Token(ClientCommand { command, output, connection }) => {
                 run_async(async { command.run(&connection.connect().await?, output).await })?;
             }
+            Self::VolumeGuard(arguments) => return run_async(arguments.run_guard()),
             Self::Cluster(command) => return run_async(command.run()),
             Self::Backup(options) => {
                 return tokio::runtime::Runtime::new()?.block_on(options.run_command());

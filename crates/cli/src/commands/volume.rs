@@ -2,8 +2,9 @@
 
 use std::{
     ffi::OsString,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
-    process::ExitCode,
+    process::{self, Command, ExitCode},
     thread,
     time::Duration,
 };
@@ -62,6 +63,25 @@ pub struct RunArguments {
     logging: LogOptions,
 }
 
+#[derive(clap::Args)]
+pub struct GuardArguments {
+    supervisor_id: u32,
+    #[arg(long)]
+    user: Option<String>,
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+impl GuardArguments {
+    pub async fn run_guard(self) -> Result<ExitCode> {
+        let mut command = Command::new(&self.command[0]);
+        command.args(&self.command[1..]);
+        Ok(pagestore_volume::run_guard(self.supervisor_id, self.user.as_deref(), command)
+            .await?
+            .into())
+    }
+}
+
 /// The value of the `--token-file` option, which `options` generates.
 struct TokenFile(Option<PathBuf>);
 
@@ -112,6 +132,10 @@ async fn run_command(client: &Client, mut arguments: RunArguments) -> Result<Exi
     arguments.logging.add_default_directive("fuser=error");
     arguments.logging.install_subscriber()?;
     let database = arguments.database.open_database(client).await?;
+    let mut guard = Command::new("/proc/self/exe");
+    guard.arg0("pagestore").arg("volume-guard").arg(process::id().to_string());
+    guard.args(arguments.user.iter().map(|user| format!("--user={user}")));
+    guard.arg("--").args(arguments.command);
     let options = RunOptions {
         volume: VolumeOptions {
             version: arguments.version.to_query(),
@@ -121,8 +145,7 @@ async fn run_command(client: &Client, mut arguments: RunArguments) -> Result<Exi
         },
         mount_point: arguments.mount_point,
         user: arguments.user,
-        program: arguments.command.remove(0),
-        arguments: arguments.command,
+        guard,
     };
     if let Some(path) = arguments.token_file.0.filter(|_| options.volume.is_token_renewable) {
         let client = client.clone();

@@ -129,16 +129,22 @@ async fn command_gets_signals_and_its_user_but_no_token() {
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
-async fn second_instance_stops_every_process_of_an_idle_first_one() {
+async fn fence_or_kill_ends_every_process_of_an_idle_instance() {
     let cluster = start_cluster().await;
     let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
-    let script = "(setsid sleep infinity & echo $! > mount/id); sync mount/id; echo started; \
-                  sleep infinity";
-    first.spawn_process(first.create_command("data", script));
-    first.wait_for_output("started").await;
-    let daemon_id = second.run_script("data", "cat mount/id").await;
-    assert_eq!(first.wait_for_exit().await, Some(1));
-    assert!(first.read_log().contains("this instance is fenced"));
-    let daemon_path = Path::new("/proc").join(daemon_id.trim());
-    wait_until("the daemon has ended", async || (!daemon_path.exists()).then_some(())).await;
+    for is_killed in [false, true] {
+        let script = "(setsid sleep infinity & echo $! > id); echo started; sleep infinity";
+        first.spawn_process(first.create_command("data", script));
+        first.wait_for_output("started").await;
+        if is_killed {
+            first.stop_process(Signal::KILL).await;
+        } else {
+            second.run_script("data", "true").await;
+            assert_eq!(first.wait_for_exit().await, Some(1));
+            assert!(first.read_log().contains("this instance is fenced"));
+        }
+        let daemon_id = fs::read_to_string(first.directory.path().join("id")).unwrap();
+        let daemon_path = Path::new("/proc").join(daemon_id.trim());
+        wait_until("the daemon has ended", async || (!daemon_path.exists()).then_some(())).await;
+    }
 }
