@@ -60,7 +60,9 @@ def start_cluster(stack: ExitStack) -> Path:
     (directory / "pagestore-dev.marker").touch()
     for index in range(3):
         (directory / f"log-server-{index}").symlink_to(create_directory(stack))
-    options = "--port=0 --servers=1 --log-servers=3 --memory-limit=8GiB --object-store-latency-ms=30"
+    options = (
+        "--port=0 --servers=1 --log-servers=3 --memory-limit=8GiB --object-store-latency-ms=30"
+    )
     command = [str(EXECUTABLE), "dev", f"--data-dir={directory}", *options.split()]
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL)
     stack.callback(stop_process, process, signal.SIGTERM)
@@ -87,7 +89,12 @@ class ComputeNode:
             prefix = [EXECUTABLE, "volume", "run", "data", self.data_directory]
             prefix += [f"--user={USER.pw_name}", f"--data-dir={self.cluster_directory}"]
         else:
-            prefix = ["setpriv", f"--reuid={USER.pw_uid}", f"--regid={USER.pw_gid}", "--init-groups"]
+            prefix = [
+                "setpriv",
+                f"--reuid={USER.pw_uid}",
+                f"--regid={USER.pw_gid}",
+                "--init-groups",
+            ]
         with self.log_path.open("w") as log_file:
             command = list(map(str, [*prefix, "--", *arguments]))
             process = subprocess.Popen(command, stdout=log_file, stderr=log_file, cwd="/")
