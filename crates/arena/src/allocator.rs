@@ -40,6 +40,12 @@ pub(crate) struct SlabState(u64);
 impl SlabState {
     /// No extent is allocated in a slab that has this flag.
     pub const EVACUATION_FLAG: u64 = 1 << 16;
+    /// The slab has been evacuated above the limit, so its remaining extents belong to readers.
+    const PINNED_FLAG: u64 = 1 << 17;
+
+    pub fn is_pinned(self) -> bool {
+        self.0 & Self::PINNED_FLAG != 0
+    }
 
     #[inline]
     pub fn get_reference_count(self) -> usize {
@@ -55,9 +61,17 @@ impl SlabState {
 /// An allocated extent of the cache.
 #[derive(Clone, Copy, Debug)]
 pub struct CachedExtent {
-    /// The argument of [`Arena::allocate_cached`]. It is arbitrary while that call is in progress.
-    pub tag: u64,
+    /// The arguments of [`Arena::allocate_cached`] and [`crate::SharedBuffer::replace_second_tag`].
+    /// They are arbitrary until the allocation has returned.
+    pub tags: [u64; 2],
     pub address: usize,
+}
+
+impl CachedExtent {
+    /// Returns the distinct tags.
+    pub fn iter_tags(self) -> impl Iterator<Item = u64> {
+        self.tags.into_iter().take(1 + usize::from(self.tags[0] != self.tags[1]))
+    }
 }
 
 /// The owner of the cached extents.
@@ -72,6 +86,7 @@ pub(crate) struct Allocator {
     pub evictor: OnceLock<Weak<dyn ExtentEvictor>>,
     /// Where the next search for a slab to evict starts.
     pub next_victim_index: AtomicUsize,
+    pub buffer_slab_count: AtomicUsize,
     /// The [`SlabState`] of each slab.
     states: WordArray,
     /// For each slab, the set of its free extents.
@@ -115,11 +130,12 @@ impl Arena {
             pool: SlabPool::new(slab_count),
             evictor: OnceLock::new(),
             next_victim_index: AtomicUsize::new(0),
+            buffer_slab_count: AtomicUsize::new(0),
             states: WordArray::new(slab_count),
             free_extents: WordArray::new(slab_count * MAX_EXTENT_COUNT / 64),
             partial_slabs: WordArray::new(sizes.classes.len() * slab_count.div_ceil(64)),
             cursors: sizes.classes.iter().map(|_| AtomicUsize::new(0)).collect(),
-            tags: WordArray::new(slab_count * MAX_EXTENT_COUNT),
+            tags: WordArray::new(2 * slab_count * MAX_EXTENT_COUNT),
             sizes,
         })))
     }
@@ -174,9 +190,9 @@ impl Allocator {
     }
 
     #[inline]
-    pub fn get_tag(&self, slab_index: usize, extent_index: usize) -> &AtomicU64 {
+    pub fn get_tags(&self, slab_index: usize, extent_index: usize) -> &[AtomicU64; 2] {
         let row_index = extent_index / TAG_ROW_LENGTH * self.pool.slab_count + slab_index;
-        &self.tags[row_index * TAG_ROW_LENGTH + extent_index % TAG_ROW_LENGTH]
+        &self.tags.as_chunks().0[row_index * TAG_ROW_LENGTH + extent_index % TAG_ROW_LENGTH]
     }
 
     #[inline]
@@ -199,12 +215,18 @@ impl Allocator {
         flags: u64,
         is_suitable: impl Fn(SlabState) -> bool,
     ) -> Option<SlabState> {
+        let cleared_flags = if flags == 0 { SlabState::PINNED_FLAG } else { 0 };
         let update = |bits| {
             let is_available =
                 SlabState(bits).get_reference_count() > 0 && bits & SlabState::EVACUATION_FLAG == 0;
-            (is_available && is_suitable(SlabState(bits))).then_some(bits + 1 + flags)
+            (is_available && is_suitable(SlabState(bits)))
+                .then_some((bits & !cleared_flags) + 1 + flags)
         };
         self.states[slab_index].fetch_update(SeqCst, SeqCst, update).ok().map(SlabState)
+    }
+
+    pub fn mark_as_pinned(&self, slab_index: usize) {
+        self.states[slab_index].fetch_or(SlabState::PINNED_FLAG, SeqCst);
     }
 
     /// Reverts [`Self::add_reference`].
@@ -217,6 +239,9 @@ impl Allocator {
         let state = SlabState(self.states[slab_index].fetch_sub(1 + flags, SeqCst));
         let (class_index, count) = (state.get_class_index(), state.get_reference_count());
         if count == 1 {
+            if !self.sizes.classes[class_index].is_cached {
+                self.buffer_slab_count.fetch_sub(1, Relaxed);
+            }
             self.pool.return_slab(slab_index);
         } else if flags != 0 || count == self.sizes.classes[class_index].extent_count {
             self.get_partial_slabs(class_index).insert(slab_index);
@@ -241,7 +266,7 @@ impl Allocator {
             }
         };
         if class.is_cached {
-            self.get_tag(slab_index, extent_index).store(tag, Relaxed);
+            self.get_tags(slab_index, extent_index).iter().for_each(|it| it.store(tag, Relaxed));
         }
         Some(self.locate_extent(class, slab_index, extent_index))
     }
@@ -276,7 +301,10 @@ impl Allocator {
 
     fn reserve_in_new_slab(&self, class_index: usize, limit_index: usize) -> Option<usize> {
         let slab_index = self.pool.take_slab(limit_index)?;
-        let extent_count = self.sizes.classes[class_index].extent_count;
+        let SizeClass { extent_count, is_cached, .. } = self.sizes.classes[class_index];
+        if !is_cached {
+            self.buffer_slab_count.fetch_add(1, Relaxed);
+        }
         self.get_free_extents(slab_index).fill_below(extent_count);
         self.states[slab_index].store((class_index as u64) << 32 | 1, SeqCst);
         if extent_count > 1 {
@@ -285,14 +313,20 @@ impl Allocator {
         Some(slab_index)
     }
 
+    /// Returns the indexes of the slab and of the allocated extent at `start`.
+    #[inline]
+    pub fn identify_extent(&self, start: NonNull<u8>) -> (usize, usize) {
+        let offset = self.pool.mapping.get_offset(start);
+        let class = &self.sizes.classes[self.get_state(offset / SLAB_BYTES).get_class_index()];
+        (offset / SLAB_BYTES, offset % SLAB_BYTES / class.extent_bytes)
+    }
+
     /// # Safety
     ///
     /// `start` must come from [`Self::allocate_extent`], and must not be used afterwards.
     pub unsafe fn free_extent(&self, start: NonNull<u8>) {
-        let offset = self.pool.mapping.get_offset(start);
-        let slab_index = offset / SLAB_BYTES;
-        let class = &self.sizes.classes[self.get_state(slab_index).get_class_index()];
-        self.get_free_extents(slab_index).insert(offset % SLAB_BYTES / class.extent_bytes);
+        let (slab_index, extent_index) = self.identify_extent(start);
+        self.get_free_extents(slab_index).insert(extent_index);
         // SAFETY: the extent had a reference.
         unsafe { self.drop_reference(slab_index, 0) };
     }

@@ -25,7 +25,7 @@ impl Evacuation<'_> {
         let free_extents = allocator.get_free_extents(slab_index);
         let indexes = (0..class.extent_count).filter(move |&index| !free_extents.contains(index));
         indexes.map(move |index| CachedExtent {
-            tag: allocator.get_tag(slab_index, index).load(Relaxed),
+            tags: allocator.get_tags(slab_index, index).each_ref().map(|tag| tag.load(Relaxed)),
             address: allocator.locate_extent(class, slab_index, index).addr().get(),
         })
     }
@@ -33,6 +33,9 @@ impl Evacuation<'_> {
 
 impl Drop for Evacuation<'_> {
     fn drop(&mut self) {
+        if self.slab_index >= self.allocator.pool.get_limit_index() {
+            self.allocator.mark_as_pinned(self.slab_index);
+        }
         // SAFETY: `Arena::start_evacuation` has added this reference.
         unsafe { self.allocator.drop_reference(self.slab_index, SlabState::EVACUATION_FLAG) };
     }
@@ -49,16 +52,16 @@ impl Arena {
     }
 
     /// Returns the index, state and class of each slab in use.
-    fn iter_used_slabs(&self) -> impl DoubleEndedIterator<Item = (usize, SlabState, &SizeClass)> {
+    fn iter_used_slabs(&self) -> impl Iterator<Item = (usize, SlabState, &SizeClass)> {
         (0..self.0.pool.get_end_index()).filter_map(|slab_index| {
             let state = self.0.get_state(slab_index);
             Some((slab_index, state, self.0.get_class(state)?))
         })
     }
 
-    /// Returns the slabs of the cache that are above the limit, and then the emptiest ones whose extents
-    /// fit in the other slabs of their class.
-    pub fn plan_evacuations(&self) -> Vec<Evacuation<'_>> {
+    /// Returns the emptiest slabs of the cache whose extents fit in the other slabs of their class, and
+    /// then those above the limit.
+    pub fn plan_evacuations(&self) -> impl Iterator<Item = Evacuation<'_>> {
         let (classes, limit_index) = (&self.0.sizes.classes, self.0.pool.get_limit_index());
         let (mut slab_indexes, mut partial_slabs) = (Vec::new(), vec![Vec::new(); classes.len()]);
         let mut slab_counts = vec![0; classes.len()];
@@ -78,7 +81,7 @@ impl Arena {
             slabs.sort_unstable();
             slab_indexes.extend(slabs.iter().rev().take(excess_count).map(|&(_, index)| index));
         }
-        slab_indexes.into_iter().filter_map(|index| self.start_evacuation(index)).collect()
+        slab_indexes.into_iter().rev().filter_map(|index| self.start_evacuation(index))
     }
 
     /// Evicts the extents of one slab of the cache. Returns `false` if there is none to try.
@@ -109,15 +112,47 @@ impl Arena {
     /// Sets the resident size that the arena has once [`Self::plan_evacuations`] has been carried out
     /// and [`Self::release_excess_slabs`] has been called. Only buffers can exceed it.
     pub fn set_limit_bytes(&self, limit_bytes: u64) {
+        self.0.pool.set_limit_index(self.compute_limit_index(limit_bytes));
+    }
+
+    /// Like [`Self::set_limit_bytes`], but never raises the limit. It does not allocate.
+    pub fn lower_limit_bytes(&self, limit_bytes: u64) {
+        self.0.pool.lower_limit_index(self.compute_limit_index(limit_bytes));
+    }
+
+    fn compute_limit_index(&self, limit_bytes: u64) -> usize {
         let mut limit_index = limit_bytes as usize / SLAB_BYTES;
-        // A buffer cannot be moved, so each slab of buffers above the limit lowers the limit.
-        for (slab_index, ..) in self.iter_used_slabs().rev().filter(|it| !it.2.is_cached) {
+        // A buffer cannot be moved, and neither can an evicted extent that a reader still holds. Each
+        // such slab above the limit lowers it.
+        for slab_index in (0..self.0.pool.get_end_index()).rev() {
             if slab_index < limit_index {
                 break;
             }
-            limit_index = limit_index.saturating_sub(1);
+            let state = self.0.get_state(slab_index);
+            if self.0.get_class(state).is_some_and(|class| !class.is_cached || state.is_pinned()) {
+                limit_index = limit_index.saturating_sub(1);
+            }
         }
-        self.0.pool.set_limit_index(limit_index);
+        limit_index
+    }
+
+    /// Returns the size of the slabs below the limit that hold no buffer.
+    pub fn get_cacheable_bytes(&self) -> u64 {
+        let limit_index = self.0.pool.get_limit_index();
+        let slabs = self.iter_used_slabs().take_while(|it| it.0 < limit_index);
+        ((limit_index - slabs.filter(|it| !it.2.is_cached).count()) * SLAB_BYTES) as u64
+    }
+
+    /// Evicts the cache from the slabs above the limit, and releases them. It does not allocate or wait.
+    pub fn evict_excess_slabs(&self) {
+        self.release_excess_slabs();
+        let Some(evictor) = self.0.evictor.get().and_then(Weak::upgrade) else { return };
+        let slab_indexes = self.0.pool.get_limit_index()..self.0.pool.get_end_index();
+        for evacuation in slab_indexes.filter_map(|index| self.start_evacuation(index)) {
+            evacuation.iter_extents().for_each(|extent| evictor.evict_extent(extent));
+            drop(evacuation);
+            self.release_excess_slabs();
+        }
     }
 
     /// Returns the free slabs above the limit to the kernel.
@@ -127,6 +162,6 @@ impl Arena {
 
     /// Returns the size of the slabs that hold buffers.
     pub fn get_buffer_bytes(&self) -> u64 {
-        (self.iter_used_slabs().filter(|it| !it.2.is_cached).count() * SLAB_BYTES) as u64
+        (self.0.buffer_slab_count.load(Relaxed) * SLAB_BYTES) as u64
     }
 }

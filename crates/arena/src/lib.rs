@@ -22,7 +22,7 @@ mod slab_pool;
 mod tests;
 
 pub use allocator::{Arena, CachedExtent, ExtentEvictor};
-pub use buffer::{AppendBuffer, ArenaBuffer};
+pub use buffer::{AppendBuffer, ArenaBuffer, SharedBuffer};
 pub use evacuation::Evacuation;
 
 const SLAB_BYTES: usize = 256 << 10;
@@ -33,10 +33,10 @@ pub const BUFFER_ALIGNMENT: usize = 4096;
 
 /// Starts to load the first CPU cache line of `value`, so that several misses can overlap.
 #[inline]
-pub fn prefetch_value<T: ?Sized>(value: &T) {
-    let _pointer = std::ptr::from_ref(value).cast::<i8>();
+pub fn prefetch_value<T: ?Sized>(value: *const T) {
+    let _pointer = value.cast::<i8>();
     #[cfg(target_arch = "x86_64")]
-    // SAFETY: every x86-64 CPU has SSE, and a prefetch changes no content.
+    // SAFETY: every x86-64 CPU has SSE, and a prefetch accepts any address.
     unsafe {
         std::arch::x86_64::_mm_prefetch(_pointer, std::arch::x86_64::_MM_HINT_T0);
     }

@@ -56,6 +56,10 @@ impl SlabPool {
         self.limit_index.store(limit_index.min(self.slab_count), Relaxed);
     }
 
+    pub fn lower_limit_index(&self, limit_index: usize) {
+        self.limit_index.fetch_min(limit_index, Relaxed);
+    }
+
     #[inline]
     pub fn get_end_index(&self) -> usize {
         self.end_index.load(Relaxed)

@@ -14,7 +14,7 @@ struct TestCache(Mutex<BTreeMap<u64, ArenaBuffer>>);
 
 impl ExtentEvictor for TestCache {
     fn evict_extent(&self, extent: CachedExtent) {
-        self.0.lock().unwrap().remove(&extent.tag);
+        self.0.lock().unwrap().remove(&extent.tags[0]);
     }
 }
 
@@ -40,10 +40,10 @@ impl TestCache {
     fn evacuate_slabs(&self, arena: &Arena) {
         for evacuation in arena.plan_evacuations() {
             for extent in evacuation.iter_extents() {
-                let entry = self.0.lock().unwrap().remove(&extent.tag);
+                let entry = self.0.lock().unwrap().remove(&extent.tags[0]);
                 if let Some(buffer) = entry {
-                    assert!(buffer.iter().all(|&byte| byte == extent.tag as u8));
-                    self.insert_entry(arena, extent.tag, buffer.len());
+                    assert!(buffer.iter().all(|&byte| byte == extent.tags[0] as u8));
+                    self.insert_entry(arena, extent.tags[0], buffer.len());
                 }
             }
         }
@@ -110,6 +110,19 @@ fn a_lower_limit_counts_the_buffers_above_it() {
     cache.evacuate_slabs(&arena);
     assert_eq!((arena.get_resident_bytes(), cache.0.lock().unwrap().len()), (3 * MIB, 256));
     assert!(buffers.iter().flatten().all(|&byte| byte == 7));
+}
+
+#[test]
+fn slabs_that_readers_hold_above_the_limit_are_taken_from_the_cache() {
+    let arena = Arena::new(8 * MIB);
+    let cache = TestCache::new(&arena);
+    cache.fill_arena(&arena, 0, 8192);
+    let _held_entries = [1023, 990, 950, 900].map(|key| cache.0.lock().unwrap().remove(&key));
+    for expected_bytes in [5 * MIB, 4 * MIB] {
+        arena.set_limit_bytes(4 * MIB);
+        arena.evict_excess_slabs();
+        assert_eq!(arena.get_resident_bytes(), expected_bytes);
+    }
 }
 
 #[test]

@@ -44,10 +44,6 @@ pub struct StorageConfig {
     pub is_compression_enabled: bool,
     /// Caches compressed pages as they are stored. More of them fit, and each read decompresses one.
     pub keeps_pages_compressed: bool,
-    /// Makes a shrinking cache free one range of the heap, and not scattered blocks. A server process
-    /// turns it on. It is off by default because addresses differ between two runs of a simulation.
-    /// See `journal/heap.md`.
-    pub shrinks_cache_by_address: bool,
     /// Keeps the pages that reads return in the cache, as bases for later reads.
     pub is_page_cache_enabled: bool,
     /// The number of entries in one index block or commit block of a layer file.
@@ -93,7 +89,6 @@ impl StorageConfig {
             is_compression_enabled: true,
             // Data that is expected to exceed memory makes capacity worth more than a microsecond.
             keeps_pages_compressed: local_disk_bytes > 2 * memory_bytes,
-            shrinks_cache_by_address: false,
             is_page_cache_enabled: true,
             layer_block_length: MAX_BLOCK_LENGTH,
             layer_list_length: 256,

@@ -17,6 +17,8 @@ const PEAK_DECAY_DIVISOR: u64 = 128;
 /// Without a cache, the read of each page would fetch the index blocks of all its layers again.
 /// It is a sixteenth of the pool of the smallest server.
 const MIN_CACHE_BYTES: u64 = 2 << 20;
+/// The arena is larger than the pool, since each size class has a slab that is not full.
+const PARTIAL_SLAB_BYTES: u64 = 16 << 20;
 
 pub struct MemoryPool {
     /// Supplies buffers. Their user must hold a permit of one of the resources below.
@@ -69,7 +71,7 @@ impl MemoryPool {
         let stream_bytes = config.get_large_commit_bytes() / 2;
         let stream_job_bytes = stream_bytes / 6 * 5;
         Self {
-            arena: Arena::new(shared_memory_bytes),
+            arena: Arena::new(shared_memory_bytes + shared_memory_bytes / 16 + PARTIAL_SLAB_BYTES),
             total_bytes: shared_memory_bytes,
             final_flush_headroom_bytes: file_buffer_bytes,
             final_flushes: create_resource("final_flush_bytes", config.max_final_flush_bytes),
@@ -208,7 +210,7 @@ impl MemoryPool {
         self.final_flushes.get_usage().saturating_sub(self.final_flush_headroom_bytes)
     }
 
-    /// Makes the cache smaller by `byte_count`, for a process that is near its limit.
+    /// Makes the cache smaller by `byte_count`, for an allocation that has no permit.
     pub fn set_withheld_bytes(&self, byte_count: u64) {
         if self.withheld_bytes.swap(byte_count, Relaxed) < byte_count {
             self.pressure.notify_one();

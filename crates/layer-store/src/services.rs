@@ -39,12 +39,13 @@ impl FileServices {
         foreground_bucket: Bucket,
         background_bucket: Bucket,
     ) -> Arc<Self> {
+        let memory = MemoryPool::new(&config, scheduler);
         Arc::new(Self {
             process,
             counters: Counters::default(),
-            memory: MemoryPool::new(&config, scheduler),
             check_queue: CheckQueue::default(),
-            block_cache: BlockCache::new(&config),
+            block_cache: BlockCache::new(&config, &memory.arena),
+            memory,
             disk_cache: DiskCache::new(&config, disk),
             remote: RemoteStorage::new(&config, scheduler, foreground_bucket, background_bucket),
             config,
@@ -118,6 +119,8 @@ impl FileServices {
         EngineStatistics {
             unflushed_bytes: memory.unflushed.get_usage() + memory.large_commits.get_usage(),
             cache_bytes: block_cache.get_used_bytes() + memory.new_files.get_usage(),
+            arena_bytes: memory.arena.get_resident_bytes(),
+            arena_buffer_bytes: memory.arena.get_buffer_bytes(),
             local_disk_bytes: disk_cache.get_used_bytes(),
             ..counters.take_snapshot()
         }

@@ -90,6 +90,8 @@ define_statistics! {
         layer_count: "Layer files of the attached databases, counted once per second.",
         unflushed_bytes: "Memory occupied by commits that are not flushed.",
         cache_bytes: "Memory occupied by cached blocks, pages and files.",
+        arena_bytes: "Resident memory for cached blocks and buffers, whether in use or free.",
+        arena_buffer_bytes: "The part of the arena that holds commits and files.",
         local_disk_bytes: "Local disk space occupied by layer files.",
     }
 }

@@ -4,7 +4,7 @@
 //! commit blocks, and an index entry has its chunk's. The summary also names its database and
 //! itself. A decoded block is fully validated, so using it cannot fail.
 
-use std::sync::Arc;
+use std::{marker::PhantomData, ops::Deref, sync::Arc};
 
 use crate::{
     ChecksumKind, checksum::CRC_RESIDUE, page_filter::PageFilter, shrink_list::ShrinkList,
@@ -94,8 +94,8 @@ impl BlockAddress {
 #[derive(Clone, Debug)]
 pub enum Block {
     Summary(Arc<Summary>),
-    Index(Arc<[IndexEntry]>),
-    Commits(Arc<[CommitEntry]>),
+    Index(EntryArray<IndexEntry>),
+    Commits(EntryArray<CommitEntry>),
     Chunk(Chunk),
 }
 
@@ -128,8 +128,10 @@ impl Block {
                 }
                 Self::Summary(Arc::new(summary))
             }
-            BlockKind::Index => Self::Index(decode_array(stored)?),
-            BlockKind::Commits => Self::Commits(decode_array(stored)?),
+            BlockKind::Index => Self::Index(EntryArray::decode(Bytes::copy_from_slice(stored))?),
+            BlockKind::Commits => {
+                Self::Commits(EntryArray::decode(Bytes::copy_from_slice(stored))?)
+            }
             BlockKind::Chunk { has_image, is_compressed, .. } => {
                 let image_length = if has_image { page_size.as_usize() } else { 0 };
                 let chunk = if is_compressed {
@@ -157,16 +159,6 @@ impl Block {
         matches!(self, Self::Chunk(chunk) if !chunk.image.is_empty() && chunk.records.is_empty())
     }
 
-    /// Returns the address of the block's main allocation.
-    pub fn get_heap_address(&self) -> usize {
-        match self {
-            Self::Summary(summary) => Arc::as_ptr(summary).addr(),
-            Self::Index(entries) => entries.as_ptr().addr(),
-            Self::Commits(entries) => entries.as_ptr().addr(),
-            Self::Chunk(chunk) => chunk.get_image().unwrap_or(&chunk.records).as_ptr().addr(),
-        }
-    }
-
     /// Returns the heap memory that the block occupies.
     pub fn get_byte_count(&self) -> usize {
         match self {
@@ -188,15 +180,37 @@ fn create_malformed_error(message: impl ToString) -> FormatError {
     FormatError::Malformed(message.to_string())
 }
 
-fn decode_array<T: FromBytes + Immutable + Clone>(stored: &[u8]) -> Result<Arc<[T]>, FormatError> {
-    match <[T]>::ref_from_bytes(stored) {
-        Ok(entries) if !entries.is_empty() => Ok(entries.into()),
-        _ => Err(create_malformed_error("the block is not a nonempty array of whole entries")),
+/// The entries of an index block or a commit block, as they are stored.
+#[derive(Clone, Debug)]
+pub struct EntryArray<T>(Bytes, PhantomData<T>);
+
+impl<T: FromBytes + Immutable + Unaligned> EntryArray<T> {
+    #[inline]
+    pub fn decode(stored: Bytes) -> Result<Self, FormatError> {
+        match !stored.is_empty() && stored.len().is_multiple_of(size_of::<T>()) {
+            true => Ok(Self(stored, PhantomData)),
+            false => {
+                Err(create_malformed_error("the block is not a nonempty array of whole entries"))
+            }
+        }
+    }
+
+    pub fn get_stored_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl<T: FromBytes + Immutable + Unaligned> Deref for EntryArray<T> {
+    type Target = [T];
+
+    #[inline]
+    fn deref(&self) -> &[T] {
+        <[T]>::ref_from_bytes(&self.0).unwrap_or_else(|_| unreachable!("the length was validated"))
     }
 }
 
 /// Returns the stored form of a chunk, in `buffer`, if compression saves an eighth of it.
-pub(crate) fn compress_chunk<'a>(content: &[u8], buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+pub fn compress_chunk<'a>(content: &[u8], buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
     let max_length = 4 + lz4_flex::block::get_maximum_output_size(content.len());
     buffer.resize(buffer.len().max(max_length), 0);
     buffer[..4].copy_from_slice(&(content.len() as u32).to_le_bytes());
@@ -453,6 +467,17 @@ pub struct Chunk {
 impl Chunk {
     pub fn from_image(image: Bytes) -> Self {
         Self { image, records: Bytes::new() }
+    }
+
+    /// `content` must be the concatenated [`Self::get_parts`] of a chunk.
+    #[inline]
+    pub fn from_parts(mut content: Bytes, image_length: usize) -> Self {
+        Self { image: content.split_to(image_length), records: content }
+    }
+
+    /// Returns the image and the encoded records.
+    pub fn get_parts(&self) -> [&[u8]; 2] {
+        [&self.image, &self.records]
     }
 
     pub(crate) fn decode(

@@ -32,8 +32,8 @@ mod validation;
 mod written_pages;
 
 pub use block::{
-    Block, BlockAddress, BlockKind, Chunk, IndexEntry, LayerIdentity, RunPosition, Shrink, Summary,
-    decompress_chunk,
+    Block, BlockAddress, BlockKind, Chunk, EntryArray, IndexEntry, LayerIdentity, RunPosition,
+    Shrink, Summary, compress_chunk, decompress_chunk,
 };
 pub use checksum::ChecksumKind;
 pub use compaction_policy::{

@@ -6,9 +6,10 @@
 use std::{borrow::Borrow, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use pagestore_arena::{ArenaBuffer, SharedBuffer};
 use pagestore_types::{Lsn, Operation};
 
-use crate::{Chunk, MemoryLayer};
+use crate::{Chunk, MemoryLayer, PageImage};
 
 /// The work of one slice, in bytes that are copied. It takes about half a millisecond.
 pub(crate) const SLICE_WORK: usize = 16 << 20;
@@ -162,35 +163,73 @@ impl PageReplay {
     }
 }
 
-/// A page that is copied on its first change.
-#[derive(Default)]
-pub(crate) struct PageBuffer {
-    base: Bytes,
-    copy: Vec<u8>,
+/// A page that is copied on its first change, unless nothing else refers to it.
+pub(crate) enum PageBuffer {
+    Shared(Bytes),
+    Heap(Vec<u8>),
+    Arena(ArenaBuffer),
+}
+
+impl Default for PageBuffer {
+    fn default() -> Self {
+        Self::Shared(Bytes::new())
+    }
 }
 
 impl PageBuffer {
     #[inline]
     pub fn new(base: Bytes) -> Self {
-        Self { base, copy: Vec::new() }
+        Self::Shared(base)
+    }
+
+    #[inline]
+    pub fn from_image(image: PageImage) -> Self {
+        match image {
+            PageImage::Cached(page) => {
+                page.try_into_mut().map_or_else(|page| Self::Shared(page.into_bytes()), Self::Arena)
+            }
+            image => Self::Shared(image.into_page()),
+        }
     }
 
     #[inline]
     pub fn apply(&mut self, operation: Operation<'_>) {
-        if self.copy.is_empty() {
-            // This copies nothing if the base was decompressed for this read.
-            self.copy = std::mem::take(&mut self.base).into();
+        match self {
+            Self::Shared(base) => {
+                // This copies nothing if the base was decompressed for this read.
+                let mut page = Vec::from(std::mem::take(base));
+                operation.apply(&mut page);
+                *self = Self::Heap(page);
+            }
+            Self::Heap(page) => operation.apply(page),
+            Self::Arena(page) => operation.apply(page),
         }
-        operation.apply(&mut self.copy);
     }
 
     #[inline]
     pub fn as_slice(&self) -> &[u8] {
-        if self.copy.is_empty() { &self.base } else { &self.copy }
+        match self {
+            Self::Shared(page) => page,
+            Self::Heap(page) => page,
+            Self::Arena(page) => page,
+        }
     }
 
     #[inline]
     pub fn into_bytes(self) -> Bytes {
-        if self.copy.is_empty() { self.base } else { self.copy.into() }
+        self.into_parts().0
+    }
+
+    /// Returns the page, and its buffer if that is in the arena.
+    #[inline]
+    pub fn into_parts(self) -> (Bytes, Option<SharedBuffer>) {
+        match self {
+            Self::Shared(page) => (page, None),
+            Self::Heap(page) => (page.into(), None),
+            Self::Arena(page) => {
+                let page = SharedBuffer::from(page);
+                (page.clone().into_bytes(), Some(page))
+            }
+        }
     }
 }

@@ -1,51 +1,30 @@
 //! A page over a range of LSNs, from which a read can start instead of from an image file.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
+use pagestore_arena::SharedBuffer;
 use pagestore_types::Lsn;
 
-use crate::{BaseKey, block::compress_chunk, decompress_chunk, page_replay::ZEROS};
+use crate::{BaseKey, decompress_chunk, page_replay::ZEROS};
 
 /// The content of a page. Clones share it.
 #[derive(Clone, Debug)]
 pub enum PageImage {
     Plain(Bytes),
+    /// A replay that has the only reference changes it in place.
+    Cached(SharedBuffer),
     /// A verified chunk that is only the page, as it is stored.
-    Compressed(Arc<[u8]>),
+    Compressed(SharedBuffer),
 }
 
 impl PageImage {
-    /// Returns a copy of `page`, which is compressed if that saves enough.
-    pub fn compress_page(page: &[u8]) -> Self {
-        match compress_chunk(page, &mut Vec::new()) {
-            Some(stored) => Self::Compressed(stored.into()),
-            None => Self::Plain(Bytes::copy_from_slice(page)),
-        }
-    }
-
     #[inline]
     pub fn into_page(self) -> Bytes {
         match self {
             Self::Plain(page) => page,
-            Self::Compressed(_) => self.to_page(),
-        }
-    }
-
-    #[inline]
-    pub fn to_page(&self) -> Bytes {
-        match self {
-            Self::Plain(page) => page.clone(),
+            Self::Cached(page) => page.into_bytes(),
             Self::Compressed(stored) => {
-                decompress_chunk(stored).expect("the chunk was verified").into()
+                decompress_chunk(&stored).expect("the chunk was verified").into()
             }
-        }
-    }
-
-    pub fn get_stored_bytes(&self) -> &[u8] {
-        match self {
-            Self::Plain(page) => page,
-            Self::Compressed(stored) => stored,
         }
     }
 }
@@ -77,6 +56,8 @@ pub enum BaseOrigin {
 #[derive(Debug)]
 pub struct Reconstruction {
     pub content: Bytes,
+    /// The buffer of `content`, if that is the [`PageImage::Cached`] which the caller has given up.
+    pub reused_buffer: Option<SharedBuffer>,
     /// The page has not changed since this LSN.
     pub start_lsn: Lsn,
     pub base: BaseOrigin,

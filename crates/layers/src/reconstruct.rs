@@ -298,7 +298,7 @@ impl<M: Borrow<Arc<MemoryLayer>>> PageSearch<M> {
             return None;
         }
         let zeros = Bytes::from_static(&ZEROS[..self.page_size]);
-        let mut page = PageBuffer::new(self.base.take().map_or(zeros, PageImage::into_page));
+        let mut page = PageBuffer::from_image(self.base.take().unwrap_or(PageImage::Plain(zeros)));
         let newest_base_index = self.chunk_steps.iter().position(|step| step.base_key.is_some());
         let (mut work, mut remaining_slice_work) = (0, SLICE_WORK);
         let mut is_replayed = !self.memory_steps.is_empty();
@@ -351,8 +351,10 @@ impl<M: Borrow<Arc<MemoryLayer>>> PageSearch<M> {
         }
         let is_unchanged = self.base_origin == BaseOrigin::Version && !is_replayed;
         let max_start_lsn = if is_unchanged { self.floor_lsn } else { self.write_lsn };
+        let (content, reused_buffer) = page.into_parts();
         Some(Reconstruction {
-            content: page.into_bytes(),
+            content,
+            reused_buffer,
             start_lsn: self.change_lsn.unwrap_or(self.floor_lsn).min(max_start_lsn),
             base: self.base_origin,
             is_replayed,

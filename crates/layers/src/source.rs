@@ -7,8 +7,8 @@ use pagestore_manifest::LayerId;
 use pagestore_types::{CommitInfo, Lsn};
 
 use crate::{
-    Block, BlockAddress, BlockKind, Chunk, IndexEntry, LayerHandle, PageReplay, Summary,
-    block::CommitEntry,
+    Block, BlockAddress, BlockKind, Chunk, EntryArray, IndexEntry, LayerHandle, PageReplay,
+    Summary, block::CommitEntry,
 };
 
 /// Identifies the state of a page at one position in one layer. Since layers only grow, that
@@ -79,14 +79,22 @@ pub trait BlockSource<L: LayerHandle> {
         }
     }
 
-    fn get_index(&mut self, layer: &Arc<L>, address: BlockAddress) -> Option<Arc<[IndexEntry]>> {
+    fn get_index(
+        &mut self,
+        layer: &Arc<L>,
+        address: BlockAddress,
+    ) -> Option<EntryArray<IndexEntry>> {
         match self.get_block(layer, address)? {
             Block::Index(entries) => Some(entries),
             _ => unreachable!("an index address yields an index block"),
         }
     }
 
-    fn get_commits(&mut self, layer: &Arc<L>, address: BlockAddress) -> Option<Arc<[CommitEntry]>> {
+    fn get_commits(
+        &mut self,
+        layer: &Arc<L>,
+        address: BlockAddress,
+    ) -> Option<EntryArray<CommitEntry>> {
         match self.get_block(layer, address)? {
             Block::Commits(entries) => Some(entries),
             _ => unreachable!("a commit block address yields a commit block"),
@@ -115,7 +123,8 @@ pub trait BlockSource<L: LayerHandle> {
         let blocks = summary.index_blocks.iter().take(block_indexes.end).skip(block_indexes.start);
         let blocks: Vec<_> =
             blocks.map(|block| self.get_index(layer, block.get_address())).collect();
-        Some(blocks.into_iter().collect::<Option<Vec<_>>>()?.concat())
+        let blocks = blocks.iter().map(Option::as_deref);
+        Some(blocks.collect::<Option<Vec<_>>>()?.concat())
     }
 
     /// Returns the whole commit table of `layer`.
@@ -124,7 +133,7 @@ pub trait BlockSource<L: LayerHandle> {
         let blocks = summary.commit_blocks.iter();
         let blocks: Vec<_> =
             blocks.map(|block| self.get_commits(layer, block.get_address())).collect();
-        let entries = blocks.into_iter().collect::<Option<Vec<_>>>()?.concat();
+        let entries = blocks.iter().map(Option::as_deref).collect::<Option<Vec<_>>>()?.concat();
         let commits = entries.into_iter().map(CommitInfo::from);
         Some(commits.take_while(|commit| commit.lsn <= layer.get_descriptor().end_lsn).collect())
     }

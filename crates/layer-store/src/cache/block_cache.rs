@@ -5,28 +5,38 @@
 //!
 //! A `page_reads_per_s` is the mean read rate of one page of the block's database.
 
-use std::{hash::BuildHasher, sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
+use pagestore_arena::Arena;
 use pagestore_layers::{
-    BaseKey, Block, BlockAddress, BlockKind, Chunk, FileContent, IndexEntry, LayerHandle,
-    LayerIdentity, PageImage, PageVersion, visit_blocks,
+    BaseKey, Block, BlockAddress, BlockKind, FileContent, IndexEntry, LayerHandle, LayerIdentity,
+    visit_blocks,
 };
 use pagestore_manifest::LayerId;
 use pagestore_types::envelope::FormatError;
-use rustc_hash::FxBuildHasher;
 
 use super::{
     chunk_group::{ChunkGroup, get_group_index},
-    sampled_cache::{CacheKey, CacheValue, Estimate, SampledCache},
+    entry_store::{ContentKind, ENTRY_OVERHEAD_BYTES, Entry, EntryStore},
+    sampled_cache::{CacheKey, Estimate},
 };
 use crate::{
     StorageConfig,
     byte_budget::{ByteBudget, Reservation},
 };
 
-/// The slot in a hash table that is two thirds full, and the reference count of the content.
-const ENTRY_OVERHEAD_BYTES: u32 = 192;
+/// The cache loses useful entries whenever it shrinks, so each resize takes back only one part in this
+/// many of what the arena has regained.
+const REGROWTH_DIVISOR: u64 = 32;
+/// About half a slab for each size class.
+const MAX_PARTIAL_SLAB_BYTES: u64 = 12 << 20;
 /// A block that was just read is expected to be read again within a minute, even in an idle database.
 pub(super) const MIN_FETCHED_READS_PER_S: f32 = 1.0 / 60.0;
 /// One that was only written is expected to be read within an hour.
@@ -42,63 +52,6 @@ const DISK_READ_WORK: f32 = 200.0;
 /// Is set in the `position` of a key that names a chunk group. No file has 2^61 bytes.
 const GROUP_FLAG: u64 = 1 << 63;
 
-#[derive(Clone)]
-pub(super) enum Entry {
-    Decoded(Block),
-    /// A verified chunk that is one page, as it is stored.
-    CompressedPage(Arc<[u8]>),
-    Group(ChunkGroup),
-    Version(PageVersion),
-}
-
-impl Entry {
-    fn get_byte_count(&self) -> usize {
-        match self {
-            Self::Decoded(block) => block.get_byte_count(),
-            Self::CompressedPage(stored) => stored.len(),
-            Self::Group(group) => group.get_byte_count(),
-            Self::Version(version) => version.image.get_stored_bytes().len(),
-        }
-    }
-
-    #[inline]
-    fn into_block(self) -> Option<Block> {
-        match self {
-            Self::Decoded(block) => Some(block),
-            Self::CompressedPage(stored) => {
-                Some(Block::Chunk(Chunk::from_image(PageImage::Compressed(stored).into_page())))
-            }
-            Self::Group(_) | Self::Version(_) => None,
-        }
-    }
-}
-
-impl CacheValue for Entry {
-    /// An uncompressed page may share its content with another entry, so it stays.
-    fn reallocate_content(&mut self) {
-        if let Self::CompressedPage(stored)
-        | Self::Version(PageVersion { image: PageImage::Compressed(stored), .. }) = self
-        {
-            *stored = Arc::from(&stored[..]);
-        }
-    }
-
-    fn get_heap_address(&self) -> usize {
-        match self {
-            Self::Decoded(block) => block.get_heap_address(),
-            Self::CompressedPage(stored) => stored.as_ptr().addr(),
-            Self::Group(group) => group.get_heap_address(),
-            Self::Version(version) => version.image.get_stored_bytes().as_ptr().addr(),
-        }
-    }
-}
-
-impl CacheKey for BaseKey {
-    fn get_group_hash(&self) -> u64 {
-        FxBuildHasher.hash_one(self.layer_id)
-    }
-}
-
 /// Names the empty entry which records that a whole file has been offered to the cache.
 fn get_file_key(layer_id: LayerId) -> BaseKey {
     BaseKey::for_file(layer_id, BaseKey::BLOCK_MARKER)
@@ -106,14 +59,6 @@ fn get_file_key(layer_id: LayerId) -> BaseKey {
 
 fn get_group_key(layer_id: LayerId, group_index: u64) -> BaseKey {
     BaseKey { layer_id, page: BaseKey::BLOCK_MARKER, position: GROUP_FLAG | group_index }
-}
-
-pub(super) fn create_estimate(byte_count: usize, reads_per_s: f32) -> Estimate {
-    // Allocators have four size classes between two powers of two.
-    let allocated_bytes = byte_count.next_multiple_of((byte_count.next_power_of_two() / 8).max(1));
-    let byte_count =
-        u32::try_from(allocated_bytes).unwrap_or(u32::MAX).saturating_add(ENTRY_OVERHEAD_BYTES);
-    Estimate { byte_count, reads_per_s, is_irreplaceable: false }
 }
 
 /// Returns what a reconstructed page saves each of its reads, as a part of one disk read.
@@ -137,31 +82,36 @@ pub trait CachedLayer: LayerHandle {
 /// A verified chunk that a read has fetched, and that has not been cached yet.
 pub struct FetchedChunk<'a> {
     pub(super) key: BaseKey,
-    pub(super) entry: Entry,
-    _stored: &'a [u8],
+    pub(super) form: CachedForm<'a>,
+}
+
+pub(super) enum CachedForm<'a> {
+    Decoded(Block),
+    CompressedPage(&'a [u8]),
 }
 
 pub struct BlockCache {
-    pub(super) entries: SampledCache<BaseKey, Entry>,
+    pub(super) entries: Arc<EntryStore>,
+    /// The part of the arena that the capacity was last derived from.
+    arena_bytes: AtomicU64,
     /// The summaries that layer handles hold.
     pinned_memory: Arc<ByteBudget>,
     max_pinned_bytes: u64,
     page_table_memory: Arc<ByteBudget>,
     pub(super) is_page_cache_enabled: bool,
     pub(super) keeps_pages_compressed: bool,
-    shrinks_by_address: bool,
 }
 
 impl BlockCache {
-    pub fn new(config: &StorageConfig) -> Self {
+    pub fn new(config: &StorageConfig, arena: &Arena) -> Self {
         Self {
-            entries: SampledCache::new(config.shared_memory_bytes),
+            entries: EntryStore::new(config.shared_memory_bytes, arena),
+            arena_bytes: AtomicU64::new(u64::MAX),
             pinned_memory: Arc::default(),
             page_table_memory: Arc::default(),
             max_pinned_bytes: config.shared_memory_bytes / 32,
             is_page_cache_enabled: config.is_page_cache_enabled,
             keeps_pages_compressed: config.keeps_pages_compressed,
-            shrinks_by_address: config.shrinks_cache_by_address,
         }
     }
 
@@ -184,24 +134,25 @@ impl BlockCache {
     ) -> Option<Block> {
         let layer_id = layer.get_cache_id();
         if let Some(index) = get_group_index(address)
-            && let Some(Entry::Group(group)) =
-                self.entries.get(&get_group_key(layer_id, index), counts_as_read)
+            && let Some(Entry::Content(ContentKind::Group, content)) =
+                self.entries.get_entry(&get_group_key(layer_id, index), counts_as_read)
+            && let group = ChunkGroup(content)
             && let Some(stored) = group.find_member(address)
             && let Ok(block) = Block::decode(address, stored, &layer.get_identity())
         {
             return Some(block);
         }
-        self.entries.get(&BaseKey::for_block(layer_id, address), counts_as_read)?.into_block()
+        self.entries.get_entry(&BaseKey::for_block(layer_id, address), counts_as_read)?.into_block()
     }
 
     #[inline]
     pub fn get_base(&self, key: BaseKey) -> Option<Bytes> {
-        self.entries.get(&key, true)?.into_block()?.into_image()
+        self.entries.get_entry(&key, true)?.into_block()?.into_image()
     }
 
     /// Like [`Self::get_base`], but does not count as a read of the page.
     pub fn peek_base(&self, key: BaseKey) -> Option<Bytes> {
-        self.entries.get(&key, false)?.into_block()?.into_image()
+        self.entries.get_entry(&key, false)?.into_block()?.into_image()
     }
 
     /// Adds a block that a read has fetched. `stored` is what it was decoded from, if known.
@@ -215,11 +166,8 @@ impl BlockCache {
     ) {
         let reads_per_s =
             (page_reads_per_s * count_dependent_pages(address)).max(MIN_FETCHED_READS_PER_S);
-        self.insert_entry(
-            BaseKey::for_block(layer_id, address),
-            self.create_entry(address, block, stored),
-            reads_per_s,
-        );
+        let form = self.select_form(address, &block, stored);
+        self.insert_block(BaseKey::for_block(layer_id, address), &form, reads_per_s);
     }
 
     pub fn describe_chunk<'a>(
@@ -229,12 +177,12 @@ impl BlockCache {
         block: &Block,
         stored: &'a [u8],
     ) -> FetchedChunk<'a> {
-        let entry = self.create_entry(address, block.clone(), Some(stored));
-        FetchedChunk { key: BaseKey::for_block(layer_id, address), entry, _stored: stored }
+        let form = self.select_form(address, block, Some(stored));
+        FetchedChunk { key: BaseKey::for_block(layer_id, address), form }
     }
 
     pub fn insert_chunk(&self, chunk: FetchedChunk, page_reads_per_s: f32) {
-        self.insert_entry(chunk.key, chunk.entry, page_reads_per_s.max(MIN_FETCHED_READS_PER_S));
+        self.insert_block(chunk.key, &chunk.form, page_reads_per_s.max(MIN_FETCHED_READS_PER_S));
     }
 
     /// Adds a reconstructed page that saves each of its reads `work`, unless the entries that it
@@ -242,12 +190,12 @@ impl BlockCache {
     pub fn insert_base(&self, key: BaseKey, page: &[u8], page_reads_per_s: f32, work: usize) {
         let saved_read_count = convert_work_to_disk_reads(work);
         let reads_per_s = page_reads_per_s.max(MIN_FETCHED_READS_PER_S);
-        let estimate = create_estimate(page.len(), reads_per_s * saved_read_count);
+        let estimate = self.entries.create_estimate(page.len(), reads_per_s * saved_read_count);
         if self.is_page_cache_enabled
-            && (saved_read_count >= 1.0 || self.entries.is_worth_inserting(estimate))
+            && (saved_read_count >= 1.0 || self.entries.table.is_worth_inserting(estimate))
         {
-            let block = Block::Chunk(Chunk::from_image(Bytes::copy_from_slice(page)));
-            self.entries.insert(key, Entry::Decoded(block), estimate);
+            let kind = ContentKind::Chunk { image_length: page.len() as u32 };
+            self.entries.insert_content(key, kind, &[page], estimate.reads_per_s);
         }
     }
 
@@ -262,24 +210,23 @@ impl BlockCache {
     ) -> Result<(), FormatError> {
         let (layer_id, identity) = (layer.get_cache_id(), layer.get_identity());
         let page_reads_per_s = page_reads_per_s.max(MIN_WRITTEN_READS_PER_S);
-        let mut index_blocks = Vec::new();
+        let mut index = Vec::new();
         let insert_index = |address, block: Block| {
             if let Block::Index(entries) = &block {
-                index_blocks.push(entries.clone());
+                index.extend_from_slice(entries);
             }
             let reads_per_s = page_reads_per_s * count_dependent_pages(address);
-            self.insert_entry(
+            self.insert_block(
                 BaseKey::for_block(layer_id, address),
-                Entry::Decoded(block),
+                &CachedForm::Decoded(block),
                 reads_per_s,
             );
         };
-        let marker = Entry::Decoded(Block::Index(Arc::default()));
-        self.insert_entry(get_file_key(layer_id), marker, page_reads_per_s * WRITTEN_RATE_FACTOR);
+        let estimate = self.entries.create_estimate(0, page_reads_per_s * WRITTEN_RATE_FACTOR);
+        self.entries.table.insert(get_file_key(layer_id), Entry::FileMarker, estimate);
         let summary_address = BlockAddress::for_summary(layer.get_descriptor());
         visit_blocks(content, summary_address, &identity, |_| false, insert_index)?;
 
-        let mut index = index_blocks.concat();
         index.sort_by_key(|entry| entry.get_address().extent.offset);
         let mut members = Vec::new();
         for entries in index.chunk_by(|a, b| a.get_page() == b.get_page()) {
@@ -296,13 +243,15 @@ impl BlockCache {
                 let reads_per_s = page_reads_per_s * factor;
                 let is_member = get_group_index(address).is_some();
                 let is_selected = (is_member && is_current)
-                    || self.entries.is_worth_inserting(create_estimate(stored.len(), reads_per_s));
+                    || self.entries.table.is_worth_inserting(
+                        self.entries.create_estimate(stored.len(), reads_per_s),
+                    );
                 if is_selected && is_member {
                     members.push((address, stored));
                 } else if is_selected {
                     let block = Block::decode(address, stored, &identity)?;
-                    let entry = self.create_entry(address, block, Some(stored));
-                    self.insert_entry(BaseKey::for_block(layer_id, address), entry, reads_per_s);
+                    let form = self.select_form(address, &block, Some(stored));
+                    self.insert_block(BaseKey::for_block(layer_id, address), &form, reads_per_s);
                 }
             }
         }
@@ -320,36 +269,47 @@ impl BlockCache {
         {
             let byte_count = members.iter().map(|(_, stored)| stored.len()).sum();
             let reads_per_s = page_reads_per_s * GROUP_RATE_FACTOR * members.len() as f32;
+            let estimate = Estimate {
+                is_irreplaceable: true,
+                ..self.entries.create_estimate(byte_count, reads_per_s)
+            };
             if let Some(index) = get_group_index(members[0].0)
-                && self.entries.is_worth_inserting(create_estimate(byte_count, reads_per_s))
+                && self.entries.table.is_worth_inserting(estimate)
+                && let key = get_group_key(layer_id, index)
+                && let Some(content) =
+                    self.entries.copy_content(&key, &[&ChunkGroup::new(members).0])
             {
-                let entry = Entry::Group(ChunkGroup::new(members));
-                let estimate = Estimate {
-                    is_irreplaceable: true,
-                    ..create_estimate(entry.get_byte_count(), reads_per_s)
-                };
-                self.entries.insert(get_group_key(layer_id, index), entry, estimate);
+                let byte_count =
+                    self.entries.create_estimate(content.len(), reads_per_s).byte_count;
+                let entry = Entry::Content(ContentKind::Group, content);
+                self.entries.table.insert(key, entry, Estimate { byte_count, ..estimate });
             }
         }
     }
 
     /// Returns whether [`Self::insert_file`] has recently been called for a layer.
     pub fn has_file(&self, layer_id: LayerId) -> bool {
-        self.entries.get(&get_file_key(layer_id), false).is_some()
+        self.entries.get_entry(&get_file_key(layer_id), false).is_some()
     }
 
     /// Like [`Self::has_file`], but `false` if the cache is so full that it may have dropped blocks.
     pub fn has_whole_file(&self, layer_id: LayerId) -> bool {
-        self.entries.get_used_bytes() < self.entries.get_capacity_bytes() / 8 * 7
+        self.entries.table.get_used_bytes() < self.entries.table.get_capacity_bytes() / 8 * 7
             && self.has_file(layer_id)
     }
 
     /// Returns whether `byte_count` more bytes leave a margin for expansion and for other borrowers.
     pub fn has_free_space(&self, byte_count: u64) -> bool {
-        self.entries.get_needed_bytes() + byte_count <= self.entries.get_capacity_bytes() / 4 * 3
+        self.entries.table.get_needed_bytes() + byte_count
+            <= self.entries.table.get_capacity_bytes() / 4 * 3
     }
 
-    fn create_entry(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) -> Entry {
+    fn select_form<'a>(
+        &self,
+        address: BlockAddress,
+        block: &Block,
+        stored: Option<&'a [u8]>,
+    ) -> CachedForm<'a> {
         let is_compressed_page = matches!(
             address.kind,
             BlockKind::Chunk { is_compressed: true, final_page: Some(_), .. }
@@ -357,19 +317,37 @@ impl BlockCache {
         match stored
             .filter(|_| self.keeps_pages_compressed && is_compressed_page && block.is_only_image())
         {
-            Some(stored) => Entry::CompressedPage(stored.into()),
-            None => Entry::Decoded(block),
+            Some(stored) => CachedForm::CompressedPage(stored),
+            None => CachedForm::Decoded(block.clone()),
         }
     }
 
-    fn insert_entry(&self, key: BaseKey, entry: Entry, reads_per_s: f32) {
-        let estimate = create_estimate(entry.get_byte_count(), reads_per_s);
-        self.entries.insert(key, entry, estimate);
+    fn insert_block(&self, key: BaseKey, form: &CachedForm, reads_per_s: f32) {
+        let (kind, parts) = match form {
+            CachedForm::CompressedPage(stored) => (ContentKind::CompressedPage, [*stored, &[]]),
+            CachedForm::Decoded(Block::Index(entries)) => {
+                (ContentKind::Index, [entries.get_stored_bytes(), &[]])
+            }
+            CachedForm::Decoded(Block::Commits(entries)) => {
+                (ContentKind::Commits, [entries.get_stored_bytes(), &[]])
+            }
+            CachedForm::Decoded(Block::Chunk(chunk)) => {
+                let parts = chunk.get_parts();
+                (ContentKind::Chunk { image_length: parts[0].len() as u32 }, parts)
+            }
+            CachedForm::Decoded(block @ Block::Summary(summary)) => {
+                let estimate = self.entries.create_estimate(block.get_byte_count(), reads_per_s);
+                return self.entries.table.insert(key, Entry::Summary(summary.clone()), estimate);
+            }
+        };
+        self.entries.insert_content(key, kind, &parts, reads_per_s);
     }
 
     /// Records whether reads of the latest version have stopped using a layer.
     pub fn set_layer_retired(&self, layer_id: LayerId, is_retired: bool) {
-        self.entries.set_group_retired(BaseKey::for_file(layer_id, 0).get_group_hash(), is_retired);
+        self.entries
+            .table
+            .set_group_retired(BaseKey::for_file(layer_id, 0).get_group_hash(), is_retired);
     }
 
     pub fn reserve_pinned_bytes(&self, block: &Block) -> Option<Reservation> {
@@ -384,24 +362,30 @@ impl BlockCache {
 
     /// Sets the time since the start of the engine.
     pub fn set_clock(&self, elapsed: Duration) {
-        self.entries.set_clock(elapsed);
+        self.entries.table.set_clock(elapsed);
     }
 
     pub async fn set_capacity(&self, capacity_bytes: u64) {
         let capacity_bytes = capacity_bytes.saturating_sub(
             self.pinned_memory.get_used_bytes() + self.page_table_memory.get_used_bytes(),
         );
-        match self.shrinks_by_address {
-            true => {
-                self.entries.set_capacity_by_address(capacity_bytes).await;
-                self.entries.defragment_entries().await;
-            }
-            false => self.entries.set_capacity(capacity_bytes).await,
-        }
+        let cacheable_bytes = self.entries.arena.get_cacheable_bytes();
+        let regained_bytes = cacheable_bytes.saturating_sub(self.arena_bytes.load(Relaxed));
+        let arena_bytes =
+            cacheable_bytes - regained_bytes + regained_bytes.div_ceil(REGROWTH_DIVISOR);
+        self.arena_bytes.store(arena_bytes, Relaxed);
+        // Free extents let the mix of sizes change between two evacuations.
+        let free_bytes = arena_bytes / 128 + (arena_bytes / 8).min(MAX_PARTIAL_SLAB_BYTES);
+        let heap_bytes = self.entries.table.count_entries() * u64::from(ENTRY_OVERHEAD_BYTES);
+        self.entries
+            .table
+            .set_capacity(capacity_bytes.min(arena_bytes - free_bytes + heap_bytes))
+            .await;
+        self.entries.evacuate_slabs().await;
     }
 
     /// Redundant entries do not count, since most share their content with another.
     pub fn get_used_bytes(&self) -> u64 {
-        self.entries.get_needed_bytes() + self.pinned_memory.get_used_bytes()
+        self.entries.table.get_needed_bytes() + self.pinned_memory.get_used_bytes()
     }
 }

@@ -3,8 +3,6 @@
 //! A delta has thousands of chunks of a few hundred bytes. Each costs a read as much disk time as a
 //! page does, but as an entry of its own it would need more bookkeeping than content.
 
-use std::sync::Arc;
-
 use pagestore_layers::{BlockAddress, BlockKind};
 
 /// A group has chunks that start within one aligned range of this size, so it is about as large as
@@ -27,10 +25,9 @@ fn get_range_offset(address: BlockAddress) -> u16 {
 
 /// The member count; for each member, its offset in the range and in the content; and the content,
 /// which is the members as they are stored. The numbers have two bytes each.
-#[derive(Clone)]
-pub(super) struct ChunkGroup(Arc<[u8]>);
+pub(super) struct ChunkGroup<T>(pub T);
 
-impl ChunkGroup {
+impl ChunkGroup<Vec<u8>> {
     /// `members` must have one group index and ascending offsets.
     pub fn new(members: &[(BlockAddress, &[u8])]) -> Self {
         let byte_count = 2 + members.iter().map(|(_, stored)| 4 + stored.len()).sum::<usize>();
@@ -43,17 +40,11 @@ impl ChunkGroup {
             content_offset += stored.len();
         }
         members.iter().for_each(|(_, stored)| encoded.extend_from_slice(stored));
-        Self(encoded.into())
+        Self(encoded)
     }
+}
 
-    pub fn get_heap_address(&self) -> usize {
-        self.0.as_ptr().addr()
-    }
-
-    pub fn get_byte_count(&self) -> usize {
-        self.0.len()
-    }
-
+impl<T: std::ops::Deref<Target = [u8]>> ChunkGroup<T> {
     /// Returns the stored bytes of a member, which have not been verified.
     #[inline]
     pub fn find_member(&self, address: BlockAddress) -> Option<&[u8]> {

@@ -2,6 +2,7 @@
 
 mod block_cache;
 mod chunk_group;
+mod entry_store;
 mod page_versions;
 mod sampled_cache;
 

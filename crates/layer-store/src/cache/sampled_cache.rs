@@ -6,11 +6,10 @@
 //!
 //! Invariants:
 //! - `used_bytes` is the sum of the sizes of all entries whenever no shard is locked for writing.
-//! - Nothing waits for a shard's lock, whose holder may have been preempted. A lookup misses and an
+//! - Nothing sleeps on a shard's lock, whose holder may have been preempted. A lookup misses and an
 //!   insertion is skipped instead, which costs one read an I/O and does not stall its thread.
 
 use std::{
-    collections::VecDeque,
     hash::{BuildHasher, Hash},
     sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     time::Duration,
@@ -21,6 +20,8 @@ use parking_lot::RwLock;
 use rustc_hash::FxBuildHasher;
 
 const SAMPLE_LENGTH: usize = 16;
+/// About 5 µs, which is less than the CPU time of the disk read that a miss costs.
+const LOCK_ATTEMPT_COUNT: usize = 32;
 const MAX_BUCKETS_PER_ENTRY: usize = 16;
 /// The caller's estimate of a read rate counts as much as this many hits.
 const PRIOR_HIT_COUNT: f32 = 0.5;
@@ -29,6 +30,8 @@ const PRIOR_HIT_COUNT: f32 = 0.5;
 const MAX_SKIPPED_READ_COUNT: f32 = 3.0;
 /// An estimate from a few hits can be too low by about this factor.
 const IRREPLACEABLE_WEIGHT: f32 = 3.0;
+/// Even a rarely read entry can have this many hits soon after its insertion.
+const ACCIDENTAL_HIT_COUNT: u32 = 2;
 const TICK_S: f32 = 0.1;
 /// The expected read rate of a redundant entry, which is below that of any other.
 const REDUNDANT_READS_PER_S: f32 = 1e-7;
@@ -38,31 +41,27 @@ const RETIRED_GROUP_SLOT_COUNT: usize = 1 << 14;
 const RETIRED_RATE_FACTOR: f32 = 1.0 / 16.0;
 /// An entry of a retired group keeps its worth for this long after a hit.
 const RETIREMENT_IDLE_TICK_COUNT: u32 = 30;
-/// Defragmentation visits all shards in this many ticks, and moves one entry in `MOVED_ENTRY_DIVISOR`.
-const DEFRAGMENTATION_STEP_COUNT: usize = 20;
-const MOVED_ENTRY_DIVISOR: usize = 8;
-/// Keeps a shard locked for about 0.1 ms at most.
-const MAX_DEFRAGMENTED_ENTRY_COUNT: usize = 512;
-/// A sweep evicts useful entries, so it is made only after a loss of one part in this many. The free
-/// part of the heap and defragmentation absorb less.
-const MIN_SWEEP_DIVISOR: u64 = 5;
-/// New entries get the lowest free addresses, so a smaller cache also vacates the highest ones by
-/// itself. Each update assumes that for one part in this many.
-const SPAN_DECAY_DIVISOR: u64 = 64;
-/// The addresses of this many entries determine the limit of a sweep, to about a sixteenth of the
-/// smallest excess.
-const ADDRESS_SAMPLE_LENGTH: usize = 4096;
 
 pub(super) trait CacheKey: Copy + Eq + Hash {
     /// Identifies the entries that lose their readers together.
     fn get_group_hash(&self) -> u64;
+
+    #[inline]
+    fn compute_hash(&self) -> u64 {
+        FxBuildHasher.hash_one(self)
+    }
 }
 
-pub(super) trait CacheValue: Clone {
-    fn get_heap_address(&self) -> usize;
-
-    /// Moves the content to a new allocation, if it is worth moving.
-    fn reallocate_content(&mut self) {}
+/// Outlasts a holder that is running, but not one that has been preempted.
+#[inline]
+fn spin_for_lock<T>(try_lock: impl Fn() -> Option<T>) -> Option<T> {
+    for _ in 0..LOCK_ATTEMPT_COUNT {
+        match try_lock() {
+            None => (0..8).for_each(|_| std::hint::spin_loop()),
+            guard => return guard,
+        }
+    }
+    None
 }
 
 /// The size of a new entry, and how often it is expected to be read.
@@ -128,11 +127,9 @@ struct Usage {
     used_bytes: AtomicU64,
     /// The part of `used_bytes` that redundant entries have.
     redundant_bytes: AtomicU64,
-    /// The estimated size of the heap range over which the entries are scattered.
-    span_bytes: AtomicU64,
+    entry_count: AtomicU64,
     /// The bits of the moving average of the victims' reads per second and byte.
     victim_score: AtomicU32,
-    defragmentation_tick: AtomicU32,
 }
 
 impl<K: CacheKey, V: Clone> SampledCache<K, V> {
@@ -150,32 +147,46 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     #[inline]
     fn find_shard(&self, key: &K) -> (&RwLock<Table<K, V>>, u64) {
-        let hash = FxBuildHasher.hash_one(key);
-        // A table uses the lowest bits and the highest seven.
-        (&self.shards[(hash >> 40) as usize & (self.shards.len() - 1)].0, hash)
+        let hash = key.compute_hash();
+        (self.get_shard(hash), hash)
     }
 
     #[inline]
-    pub fn get(&self, key: &K, counts_as_read: bool) -> Option<V> {
-        self.read_entry(key, counts_as_read, V::clone)
+    fn get_shard(&self, hash: u64) -> &RwLock<Table<K, V>> {
+        // A table uses the lowest bits and the highest seven.
+        &self.shards[(hash >> 40) as usize & (self.shards.len() - 1)].0
     }
 
+    #[inline]
+    pub fn prefetch_shard(&self, key: &K) {
+        pagestore_arena::prefetch_value(self.find_shard(key).0);
+    }
+
+    #[cfg(test)]
+    fn get(&self, key: &K, counts_as_read: bool) -> Option<V> {
+        self.read_entry(key, counts_as_read, |value, _| value.clone())
+    }
+
+    /// `read` also gets a low estimate of the entry's reads per second.
     #[inline]
     pub fn read_entry<T>(
         &self,
         key: &K,
         counts_as_read: bool,
-        read: impl FnOnce(&V) -> T,
+        read: impl FnOnce(&V, f32) -> T,
     ) -> Option<T> {
         let (shard, hash) = self.find_shard(key);
-        let table = shard.try_read()?;
+        let table = spin_for_lock(|| shard.try_read())?;
         let slot = table.slots.find(hash, |slot| slot.key == *key)?;
         if counts_as_read {
             // Concurrent hits may count as one.
             slot.hit_count.store(slot.hit_count.load(Relaxed).saturating_add(1), Relaxed);
             slot.last_read_tick.store(self.tick.load(Relaxed), Relaxed);
         }
-        Some(read(&slot.value))
+        let age_s =
+            (self.tick.load(Relaxed).saturating_sub(slot.insertion_tick) + 1) as f32 * TICK_S;
+        let hit_count = slot.hit_count.load(Relaxed).saturating_sub(ACCIDENTAL_HIT_COUNT);
+        Some(read(&slot.value, hit_count as f32 / age_s))
     }
 
     /// Returns whether an entry fits easily, or is worth more than the entries that are being evicted.
@@ -198,7 +209,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
             && let Some(slot) = table.slots.find_mut(hash, |slot| slot.key == *key)
             && let Some(byte_count) = update(&mut slot.value)
         {
-            self.usage.used_bytes.fetch_add(byte_count.into(), Relaxed);
+            self.charge_bytes(byte_count);
             self.release_bytes(slot);
             (slot.estimate.byte_count, slot.is_redundant) = (byte_count, false);
         }
@@ -227,7 +238,13 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         Some(slot.value.clone())
     }
 
+    fn charge_bytes(&self, byte_count: u32) {
+        self.usage.entry_count.fetch_add(1, Relaxed);
+        self.usage.used_bytes.fetch_add(byte_count.into(), Relaxed);
+    }
+
     fn release_bytes(&self, slot: &Slot<K, V>) {
+        self.usage.entry_count.fetch_sub(1, Relaxed);
         self.usage.used_bytes.fetch_sub(slot.estimate.byte_count.into(), Relaxed);
         if slot.is_redundant {
             self.usage.redundant_bytes.fetch_sub(slot.estimate.byte_count.into(), Relaxed);
@@ -261,7 +278,29 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
             is_redundant: false,
         };
         table.slots.insert_unique(hash, slot, |slot| FxBuildHasher.hash_one(slot.key));
-        self.usage.used_bytes.fetch_add(estimate.byte_count.into(), Relaxed);
+        self.charge_bytes(estimate.byte_count);
+    }
+
+    /// Evicts one entry, as an insertion of `key` into a full cache would.
+    pub fn evict_for(&self, key: &K) {
+        drop(self.find_shard(key).0.try_write().and_then(|mut table| self.evict_entry(&mut table)));
+    }
+
+    /// Finds the entry whose key has `hash` and whose value `is_match`. Removes it if it is redundant,
+    /// or `relocate` returns `false`.
+    pub fn relocate_entry(
+        &self,
+        hash: u64,
+        is_match: impl Fn(&V) -> bool,
+        relocate: impl FnOnce(&K, &mut V) -> bool,
+    ) {
+        if let Some(mut table) = spin_for_lock(|| self.get_shard(hash).try_write())
+            && let Ok(mut entry) = table.slots.find_entry(hash, |slot| is_match(&slot.value))
+            && let Slot { key, value, is_redundant, .. } = entry.get_mut()
+            && (*is_redundant || !relocate(key, value))
+        {
+            self.release_bytes(&entry.remove().0);
+        }
     }
 
     fn is_over_capacity(&self, added_bytes: u32) -> bool {
@@ -336,8 +375,12 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
             shards.take_while(|_| self.get_used_bytes() > capacity_bytes + capacity_bytes / 256)
         {
             drop(shard.try_write().and_then(|mut table| self.evict_entry(&mut table)));
-            tokio::task::coop::consume_budget().await;
+            pagestore_platform::yield_after_time_slice().await;
         }
+    }
+
+    pub fn count_entries(&self) -> u64 {
+        self.usage.entry_count.load(Relaxed)
     }
 
     pub fn get_capacity_bytes(&self) -> u64 {
@@ -351,95 +394,6 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     pub fn get_used_bytes(&self) -> u64 {
         self.usage.used_bytes.load(Relaxed)
-    }
-}
-
-impl<K: CacheKey, V: CacheValue> SampledCache<K, V> {
-    /// Like [`Self::set_capacity`], but after a large loss it evicts the entries with the highest heap
-    /// addresses. The worst entries are scattered, so evicting those would free no range that
-    /// a large allocation can use.
-    pub async fn set_capacity_by_address(&self, capacity_bytes: u64) {
-        let (capacity, used_bytes) = (&self.usage.capacity_bytes, self.get_used_bytes());
-        let gap_bytes = self.usage.span_bytes.load(Relaxed).saturating_sub(used_bytes);
-        let span_bytes = used_bytes + gap_bytes - gap_bytes.div_ceil(SPAN_DECAY_DIVISOR);
-        if span_bytes <= capacity_bytes + capacity_bytes / MIN_SWEEP_DIVISOR {
-            self.usage.span_bytes.store(span_bytes, Relaxed);
-            return self.set_capacity(capacity_bytes).await;
-        }
-        self.usage.span_bytes.store(0, Relaxed);
-        let address_limit = self.find_address_quantile(capacity_bytes as f64 / span_bytes as f64);
-        let keeps_irreplaceable = capacity_bytes > span_bytes / 3 * 2;
-        let is_victim = |slot: &mut Slot<K, V>| {
-            slot.value.get_heap_address() >= address_limit
-                && !(keeps_irreplaceable && slot.estimate.is_irreplaceable)
-        };
-        let mut shards = VecDeque::from_iter(&self.shards);
-        // A shard that stays locked is skipped in the end.
-        for _ in 0..2 * self.shards.len() {
-            let Some(shard) = shards.pop_front() else { return };
-            if let Some(mut table) = shard.0.try_write() {
-                let victims = Vec::from_iter(table.slots.extract_if(is_victim));
-                victims.iter().for_each(|slot| self.release_bytes(slot));
-                capacity.fetch_min(self.get_used_bytes().max(capacity_bytes), Relaxed);
-                drop(table);
-            } else {
-                shards.push_back(shard);
-            }
-            tokio::task::coop::consume_budget().await;
-        }
-    }
-
-    /// Moves, in one tick's share of a full cache, the entries with the highest addresses among those
-    /// of their size. When entries of one size give way to those of another, a few hot ones would
-    /// otherwise keep every slab allocated. Their copies fill the lowest slabs. See `journal/heap.md`.
-    pub async fn defragment_entries(&self) {
-        let tick = self.tick.load(Relaxed);
-        if self.usage.defragmentation_tick.swap(tick, Relaxed) == tick || self.has_room_for(0) {
-            return;
-        }
-        let shards = self.shards.iter().skip(tick as usize % DEFRAGMENTATION_STEP_COUNT);
-        // They are freed last, or the allocator's thread cache would return their addresses at once.
-        let mut former_values = Vec::new();
-        for Shard(shard) in shards.step_by(DEFRAGMENTATION_STEP_COUNT) {
-            if let Some(mut table) = shard.try_write() {
-                let mut slots =
-                    Vec::from_iter(table.slots.iter_mut().take(MAX_DEFRAGMENTED_ENTRY_COUNT));
-                slots
-                    .sort_by_cached_key(|it| (it.estimate.byte_count, it.value.get_heap_address()));
-                for slots in
-                    slots.chunk_by_mut(|a, b| a.estimate.byte_count == b.estimate.byte_count)
-                {
-                    let moved_count = slots.len() / MOVED_ENTRY_DIVISOR;
-                    for slot in slots.iter_mut().rev().take(moved_count) {
-                        former_values.push(slot.value.clone());
-                        slot.value.reallocate_content();
-                    }
-                }
-            }
-            tokio::task::yield_now().await;
-        }
-    }
-
-    /// Returns the address below which about `fraction` of the cached bytes are.
-    fn find_address_quantile(&self, fraction: f64) -> usize {
-        let mut samples = Vec::new();
-        for table in self.shards.iter().filter_map(|shard| shard.0.try_read()) {
-            let slots = table.slots.iter().take(ADDRESS_SAMPLE_LENGTH);
-            samples.extend(
-                slots.map(|it| (it.value.get_heap_address(), f64::from(it.estimate.byte_count))),
-            );
-            if samples.len() >= ADDRESS_SAMPLE_LENGTH {
-                break;
-            }
-        }
-        samples.sort_unstable_by_key(|&(address, _)| address);
-        let mut remaining_bytes =
-            fraction * samples.iter().map(|(_, byte_count)| byte_count).sum::<f64>();
-        let first_excess = samples.iter().find(|(_, byte_count)| {
-            remaining_bytes -= byte_count;
-            remaining_bytes < 0.0
-        });
-        first_excess.map_or(usize::MAX, |&(address, _)| address)
     }
 }
 
@@ -502,50 +456,6 @@ mod tests {
         cache.set_clock(Duration::from_secs(60));
         insert_entries(&cache, 100..300, 1000);
         assert_eq!(count_entries(&cache, 0..100, false), 0);
-    }
-
-    impl CacheValue for usize {
-        fn get_heap_address(&self) -> usize {
-            *self
-        }
-
-        fn reallocate_content(&mut self) {
-            *self = 0;
-        }
-    }
-
-    #[tokio::test]
-    async fn a_large_excess_evicts_the_highest_addresses() {
-        let cache = SampledCache::new(1_000_000);
-        for key in 0..1000_u64 {
-            cache.insert(
-                key,
-                key as usize,
-                Estimate { byte_count: 1000, reads_per_s: 0.1, is_irreplaceable: false },
-            );
-        }
-        for (capacity_bytes, expected_count) in [(1_000_000, 1000), (750_000, 750), (0, 0)] {
-            cache.set_capacity_by_address(capacity_bytes).await;
-            assert!((0..1000).filter_map(|key| cache.get(&key, false)).eq(0..expected_count));
-            assert_eq!(cache.get_used_bytes(), expected_count as u64 * 1000);
-        }
-    }
-
-    #[tokio::test]
-    async fn defragmentation_moves_the_highest_entries_of_each_size() {
-        let cache = SampledCache::new(240_000);
-        for key in 1..=160_u64 {
-            let byte_count = if key <= 80 { 1000 } else { 2000 };
-            cache.insert(
-                key,
-                key as usize,
-                Estimate { byte_count, reads_per_s: 0.1, is_irreplaceable: false },
-            );
-        }
-        cache.tick.store(DEFRAGMENTATION_STEP_COUNT as u32, Relaxed);
-        cache.defragment_entries().await;
-        let moved_keys = (1..=160).filter(|key| cache.get(key, false) == Some(0));
-        assert!(moved_keys.eq((71..=80).chain(151..=160)));
     }
 
     #[tokio::test]

@@ -204,6 +204,11 @@ impl LayerStore {
         self.block_cache.find_version(self.get_version_cache_id(), page, counts_as_read)
     }
 
+    #[inline]
+    pub fn prefetch_version(&self, page: u64) {
+        self.block_cache.prefetch_version(self.get_version_cache_id(), page);
+    }
+
     pub fn find_version_entry(&self, page: u64) -> VersionEntry<'_> {
         self.block_cache.find_version_entry(self.get_version_cache_id(), page)
     }

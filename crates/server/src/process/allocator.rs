@@ -225,7 +225,7 @@ pub(super) mod tests {
         map_permanent_range(1).unwrap();
         set_purge_delay_ms(-1);
         purge_free_pages();
-        std::thread::spawn(|| HEAP_LIMIT.serve_purges(purge_free_pages));
+        std::thread::spawn(|| HEAP_LIMIT.serve_reclaims(purge_free_pages));
         // SAFETY: each block is written within its size, and freed at most once. A freed block stays
         // mapped, and no other thread uses the arena.
         unsafe {
@@ -238,7 +238,7 @@ pub(super) mod tests {
             let holes = Vec::from_iter(blocks.into_iter().step_by(2));
             holes.iter().for_each(|&hole| free(hole));
             let limit_bytes = HEAP_LIMIT.get_committed_bytes();
-            HEAP_LIMIT.set_max_committed_bytes(limit_bytes);
+            HEAP_LIMIT.set_max_bytes(limit_bytes);
 
             free(allocate_block(HOLE_BYTES));
             assert_eq!(HEAP_LIMIT.count_started_purges(), 0, "a free range needs no purge");
@@ -252,7 +252,7 @@ pub(super) mod tests {
             allocate_block(HOLE_BYTES * HOLE_COUNT);
             assert!(HEAP_LIMIT.get_committed_bytes() > limit_bytes);
         }
-        HEAP_LIMIT.set_max_committed_bytes(u64::MAX);
+        HEAP_LIMIT.set_max_bytes(u64::MAX);
     }
 
     #[test]

@@ -164,7 +164,6 @@ impl ServerConfig {
             enable_failpoints: self.enable_failpoints,
             ..ServerSettings::new(self.id.clone(), memory_bytes, disk_bytes)
         };
-        settings.storage.shrinks_cache_by_address = true;
         self.tuning.apply_overrides(&mut settings.storage)?;
         // An eighth of the descriptors is for layer files, and an eighth for object storage.
         let descriptor_share = usize::try_from(descriptor_limit / 8).unwrap_or(usize::MAX);

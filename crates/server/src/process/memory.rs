@@ -1,121 +1,142 @@
 //! Keeps the process within its memory limit.
 //!
-//! The engine's budgets count allocated bytes only, and the allocator keeps what is freed. A thread
-//! therefore shrinks the cache whenever the heap is about to run out of free pages. If the resident
-//! size passes the limit nevertheless, another thread purges the free pages, and [`HEAP_LIMIT`] lets the
-//! heap grow no faster than that returns them.
+//! The arena gets all the memory that the rest of the process does not occupy. A thread measures that
+//! rest and sets the arena's limit, and the engine then shrinks its cache. If the heap grows faster,
+//! [`HEAP_LIMIT`] takes slabs from the arena before the new pages are touched.
 //!
-//! The executable must use jemalloc with [`super::ALLOCATOR_OPTIONS`]. See `journal/heap.md`.
+//! The executable must use jemalloc with [`super::ALLOCATOR_OPTIONS`]. See `journal/arena.md`.
 
 use std::{
-    fs, io, mem,
+    fs, io,
     sync::{Arc, Weak},
     thread,
     time::Duration,
 };
 
-use futures::executor::block_on;
 use pagestore_storage::StorageEngine;
 use rustix::param::page_size;
 
 use super::{
-    allocator::{get_active_bytes, purge_free_pages, set_purge_delay_ms},
-    heap::{ExpectedDemand, HeapPopulator, SAMPLE_INTERVAL},
+    allocator::{HUGE_PAGE_BYTES, get_active_bytes, purge_free_pages, set_purge_delay_ms},
     heap_limit::HEAP_LIMIT,
+    populator::{ExpectedDemand, Populator, SAMPLE_INTERVAL},
 };
 use crate::Server;
 
 const INTERVAL: Duration = Duration::from_millis(10);
 const CHECKS_PER_SAMPLE: u32 = (SAMPLE_INTERVAL.as_millis() / INTERVAL.as_millis()) as u32;
-const CHECKS_PER_PERIOD: u32 = 4 * CHECKS_PER_SAMPLE;
-/// The cache gets back one part in this many of what is withheld, per period.
-const RELEASE_DIVISOR: u64 = 32;
+/// Free pages of the heap are returned only if they have not been needed for this many checks.
+const CHECKS_PER_PURGE: u32 = 100 * CHECKS_PER_SAMPLE;
 const MIB: u64 = 1 << 20;
+/// What the arena keeps beside its buffers, so that the cache is never empty.
+const MIN_CACHE_BYTES: u64 = 4 * MIB;
 
 struct MemoryLimits {
-    /// Allocations that would exceed this resident size wait for a purge.
-    blocking_resident_bytes: u64,
-    /// A purge starts above this resident size.
-    max_resident_bytes: u64,
-    heap_bytes: u64,
-    max_active_bytes: u64,
+    /// The arena's limit is set for this resident size.
+    target_bytes: u64,
+    /// Above this resident size, slabs are evicted without waiting for the engine to move their entries.
+    eviction_bytes: u64,
+    /// The heap does not grow beyond this resident size while memory can be reclaimed.
+    max_bytes: u64,
+    /// The heap may keep this much in free pages.
+    max_free_heap_bytes: u64,
 }
 
 impl MemoryLimits {
     fn new(limit_bytes: u64) -> Self {
         // The kernel charges the rest to the process for sockets, page tables and files.
-        let max_resident_bytes = limit_bytes - (limit_bytes / 32 + 32 * MIB).min(limit_bytes / 4);
-        let heap_bytes =
-            max_resident_bytes - (max_resident_bytes / 16 + 36 * MIB).min(limit_bytes / 4);
-        // The rest absorbs bursts, and the free ranges that are too short for an allocation.
-        let max_active_bytes = heap_bytes - (heap_bytes / 14).min(256 * MIB);
-        let blocking_resident_bytes = max_resident_bytes + (limit_bytes - max_resident_bytes) / 3;
-        Self { blocking_resident_bytes, max_resident_bytes, heap_bytes, max_active_bytes }
+        let eviction_bytes = limit_bytes - (limit_bytes / 32 + 32 * MIB).min(limit_bytes / 4);
+        Self {
+            target_bytes: eviction_bytes - limit_bytes / 128 - 2 * MIB,
+            eviction_bytes,
+            max_bytes: eviction_bytes + (limit_bytes - eviction_bytes) / 3,
+            max_free_heap_bytes: limit_bytes / 24 + 8 * MIB,
+        }
     }
 }
 
 /// Starts the threads that manage memory until the engine of `server` is dropped.
 pub(super) fn start_memory_manager(server: &Server, limit_bytes: u64) -> io::Result<()> {
-    let limits = MemoryLimits::new(limit_bytes);
+    let (engine, limits) = (server.get_engine(), MemoryLimits::new(limit_bytes));
     set_purge_delay_ms(-1);
+    engine.get_arena().enable_huge_pages();
+    HEAP_LIMIT.set_arena(engine.get_arena().clone());
     let demand = ExpectedDemand {
-        restart_bytes: server.get_engine().get_statistics().local_disk_bytes,
+        restart_bytes: engine.get_statistics().local_disk_bytes,
         takeover_bytes: server.watch_takeover_memory(),
     };
-    let populator = HeapPopulator::start(limits.heap_bytes as usize, demand)?;
-    let engine = Arc::downgrade(server.get_engine());
+    let populator = Populator::start(engine.get_arena().clone(), limit_bytes, demand)?;
     thread::Builder::new()
-        .name("purge".into())
-        .spawn(|| HEAP_LIMIT.serve_purges(purge_free_pages))?;
+        .name("reclaim".into())
+        .spawn(|| HEAP_LIMIT.serve_reclaims(purge_free_pages))?;
+    let engine = Arc::downgrade(engine);
     let manage = move || manage_memory(&engine, populator, &limits);
     thread::Builder::new().name("memory".into()).spawn(manage).map(drop)
 }
 
-fn manage_memory(
-    engine: &Weak<StorageEngine>,
-    mut populator: Option<HeapPopulator>,
-    &MemoryLimits { blocking_resident_bytes, max_resident_bytes, max_active_bytes, .. }: &MemoryLimits,
-) {
-    // What was withheld at the start of this period. The cache takes a period to shrink, so the
-    // excesses that are seen within one are the same memory, and do not add up.
-    let (mut withheld_bytes, mut base_bytes) = (0_u64, 0);
-    let mut purge_count = 0;
-    for index in (0..CHECKS_PER_PERIOD).cycle() {
+fn manage_memory(engine: &Weak<StorageEngine>, mut populator: Populator, limits: &MemoryLimits) {
+    let (mut arena_limit_bytes, mut min_free_heap_bytes) = (0, 0);
+    for index in (0..CHECKS_PER_PURGE).cycle() {
         let Some(engine) = engine.upgrade() else { return };
-        if index == 0 {
-            withheld_bytes -= withheld_bytes.div_ceil(RELEASE_DIVISOR);
-            base_bytes = withheld_bytes;
-        }
+        let arena = engine.get_arena();
         // After an outage of the store, a checkpoint allocates faster than the cache can shrink.
-        let expected_bytes = get_active_bytes() + engine.estimate_checkpoint_bytes();
-        let mut excess_bytes = expected_bytes.saturating_sub(max_active_bytes);
-        let committed_bytes = HEAP_LIMIT.get_committed_bytes();
+        let checkpoint_bytes = engine.estimate_checkpoint_bytes();
+        engine.withhold_cache_memory(checkpoint_bytes);
+        let (heap_bytes, arena_bytes) =
+            (HEAP_LIMIT.get_committed_bytes(), arena.get_resident_bytes());
         // A failure, as when descriptors are exhausted, skips this one check.
         if let Ok(ResidentSize { total_bytes, file_bytes }) = read_resident_size() {
-            let non_heap_bytes = total_bytes.saturating_sub(committed_bytes).max(file_bytes);
-            HEAP_LIMIT
-                .set_max_committed_bytes(blocking_resident_bytes.saturating_sub(non_heap_bytes));
-            if mem::replace(&mut purge_count, HEAP_LIMIT.count_finished_purges()) < purge_count {
-                let target_bytes = max_resident_bytes - max_resident_bytes / 24;
-                excess_bytes = excess_bytes.max(total_bytes.saturating_sub(target_bytes));
+            let other_bytes = total_bytes.saturating_sub(heap_bytes + arena_bytes).max(file_bytes);
+            HEAP_LIMIT.set_max_bytes(limits.max_bytes.saturating_sub(other_bytes));
+            let available_bytes =
+                limits.target_bytes.saturating_sub(heap_bytes + other_bytes + checkpoint_bytes);
+            arena_limit_bytes = adjust_arena_limit(arena_limit_bytes, available_bytes);
+            engine.limit_arena(arena_limit_bytes.max(arena.get_buffer_bytes() + MIN_CACHE_BYTES));
+            if total_bytes > limits.eviction_bytes {
+                arena.evict_excess_slabs();
+                let released_bytes = arena_bytes.saturating_sub(arena.get_resident_bytes());
+                if total_bytes > limits.eviction_bytes + released_bytes {
+                    HEAP_LIMIT.request_purge();
+                }
             }
-            if total_bytes > max_resident_bytes {
+        }
+        if index % CHECKS_PER_SAMPLE == 0 {
+            let used_bytes = engine.get_used_memory_bytes();
+            populator.record_usage(used_bytes);
+            let free_heap_bytes = heap_bytes.saturating_sub(get_active_bytes());
+            min_free_heap_bytes = free_heap_bytes.min(min_free_heap_bytes);
+            // A purge costs page faults, so it waits until the cache needs the memory.
+            let is_wasted = free_heap_bytes > limits.max_free_heap_bytes + arena_limit_bytes
+                || (index == 0 && min_free_heap_bytes > limits.max_free_heap_bytes);
+            if is_wasted && used_bytes >= arena_limit_bytes / 2 {
                 HEAP_LIMIT.request_purge();
             }
-        }
-        withheld_bytes = withheld_bytes.max(base_bytes + excess_bytes).min(max_resident_bytes);
-        engine.withhold_cache_memory(withheld_bytes);
-        if HEAP_LIMIT.is_exceeded() {
-            // The engine's own task may be waiting for a CPU.
-            block_on(engine.resize_cache());
-        }
-        // A purged page that is touched again is not counted, and no later purge returns it.
-        populator.take_if(|it| it.is_finished() || HEAP_LIMIT.count_started_purges() > 0);
-        if let Some(populator) = populator.as_mut().filter(|_| index % CHECKS_PER_SAMPLE == 0) {
-            populator.record_usage(engine.get_used_memory_bytes());
+            if index == 0 {
+                min_free_heap_bytes = free_heap_bytes;
+                let (purge_count, wait_us) =
+                    (HEAP_LIMIT.count_started_purges(), HEAP_LIMIT.get_wait_us());
+                tracing::debug!(
+                    heap_bytes,
+                    free_heap_bytes,
+                    arena_bytes,
+                    purge_count,
+                    wait_us,
+                    "memory"
+                );
+            }
         }
         drop(engine);
         thread::sleep(INTERVAL);
+    }
+}
+
+/// Returns whole huge pages, and ignores a small increase, so that no page is repeatedly released and
+/// faulted in.
+fn adjust_arena_limit(limit_bytes: u64, available_bytes: u64) -> u64 {
+    let page_bytes = HUGE_PAGE_BYTES as u64;
+    match (limit_bytes..limit_bytes + 3 * page_bytes).contains(&available_bytes) {
+        true => limit_bytes,
+        false => available_bytes - available_bytes % page_bytes,
     }
 }
 

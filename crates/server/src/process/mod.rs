@@ -6,9 +6,9 @@
 mod allocator;
 mod config;
 mod data_directory;
-mod heap;
 mod heap_limit;
 mod memory;
+mod populator;
 mod resources;
 mod tuning;
 
@@ -77,7 +77,7 @@ pub fn run(config: ServerConfig) -> Result<(), ServerError> {
         }
         Err(error) => Err(error),
     };
-    heap::stop_population();
+    populator::stop_population();
     // Neither call waits for a thread, which may be stuck.
     drop(runtimes);
     main_runtime.shutdown_background();

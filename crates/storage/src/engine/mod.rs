@@ -437,13 +437,28 @@ impl StorageEngine {
         self.files.set_max_open_file_count(base_count + count.min(2 * base_count));
     }
 
-    /// Makes the cache smaller than its share by `byte_count`, for a process that is near its limit.
+    /// Makes the cache smaller than its share by `byte_count`, for an allocation that has no permit.
     pub fn withhold_cache_memory(&self, byte_count: u64) {
         self.files.memory.set_withheld_bytes(byte_count);
     }
 
+    pub fn get_arena(&self) -> &pagestore_arena::Arena {
+        &self.files.memory.arena
+    }
+
+    /// Sets the resident size of the arena. The cache soon vacates what exceeds it, and the next call
+    /// returns that to the kernel.
+    pub fn limit_arena(&self, limit_bytes: u64) {
+        let memory = &self.files.memory;
+        memory.arena.set_limit_bytes(limit_bytes);
+        memory.arena.release_excess_slabs();
+        if memory.arena.get_resident_bytes() > limit_bytes {
+            memory.pressure.notify_one();
+        }
+    }
+
     /// Gives the cache the memory that all other uses leave, and evicts what exceeds it.
-    pub async fn resize_cache(&self) {
+    async fn resize_cache(&self) {
         let registry_bytes = self.registry.lock().get_deferred_maintenance_bytes();
         let follower_bytes = self.attachments.followers.get_memory_bytes()
             + self.follower_planner.get_link_services().backlog_bytes.load(Ordering::Relaxed);

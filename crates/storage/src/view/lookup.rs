@@ -132,6 +132,7 @@ impl DatabaseView {
     /// Starts the loads from memory that [`Self::look_up_page`] begins with.
     #[inline]
     pub fn prefetch_page(&self, page: u64) {
+        self.store.prefetch_version(page);
         self.page_table.prefetch_entry(page);
     }
 
@@ -152,16 +153,18 @@ impl DatabaseView {
             return Ok(PageLookup::Slow);
         }
         let query = self.create_query(page, lsn);
-        let (entry, version) = self.store.find_version(page, true);
-        let is_current = |it: &&PageVersion| it.start_lsn <= lsn && query.write_lsn <= it.end_lsn;
-        if let Some(version) = version.as_ref().filter(is_current)
-            && lsn >= self.get_oldest_lsn()
+        let (mut entry, mut version) = self.store.find_version(page, true);
+        let is_current =
+            |it: &mut PageVersion| it.start_lsn <= lsn && query.write_lsn <= it.end_lsn;
+        if let Some(PageVersion { image, .. }) = version.take_if(is_current) {
+            let content = image.into_page();
             // Only a page of zeros can be above the page count.
-            && let content = version.image.to_page()
-            && !has_only_zeros(&content)
-        {
-            self.traffic.read_count.add(1);
-            return Ok(PageLookup::Hit(self.check_page(query, content)));
+            if lsn >= self.get_oldest_lsn() && !has_only_zeros(&content) {
+                entry.record_hit(&content);
+                self.traffic.read_count.add(1);
+                return Ok(PageLookup::Hit(self.check_page(query, content)));
+            }
+            (entry, version) = self.store.find_version(page, false);
         }
         self.search_page(query, &entry, version)
     }

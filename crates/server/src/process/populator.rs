@@ -2,26 +2,30 @@
 //!
 //! The first touch of a huge page takes up to milliseconds in a virtual machine, and the kernel may
 //! not preempt it. A server therefore keeps the memory that it frees, and threads at idle priority
-//! touch more before it is needed. They take no lock. See `journal/heap.md`.
+//! touch more of the arena and the heap before it is needed. They take no lock. See `journal/heap.md`.
 
 use std::{
     collections::VecDeque,
     io, ptr,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
+use pagestore_arena::Arena;
 use pagestore_platform::{list_allowed_cpus, set_affinity, set_idle_thread_priority};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::allocator::{HUGE_PAGE_BYTES, map_permanent_range};
+use super::{
+    allocator::{HUGE_PAGE_BYTES, map_permanent_range, purge_free_pages},
+    heap_limit::HEAP_LIMIT,
+};
 
-/// How often [`HeapPopulator::record_usage`] must be called.
+/// How often [`Populator::record_usage`] must be called.
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 const SAMPLES_PER_S: usize = (1000 / SAMPLE_INTERVAL.as_millis()) as usize;
 /// One thread faults in about 330 MB/s in a virtual machine, which a bulk load outruns.
@@ -56,25 +60,14 @@ struct Heap {
     start_address: usize,
     byte_count: usize,
     populated_bytes: AtomicUsize,
-    /// How much the thread on the background CPU populates.
-    target_bytes: AtomicUsize,
-    /// How much the threads on all other CPUs populate, where a fault can delay a reactor.
-    urgent_target_bytes: AtomicUsize,
 }
 
 impl Heap {
     fn reserve(byte_count: usize) -> Option<Self> {
-        Some(Self {
-            start_address: map_permanent_range(byte_count)?,
-            byte_count,
-            populated_bytes: AtomicUsize::new(0),
-            target_bytes: AtomicUsize::new(0),
-            urgent_target_bytes: AtomicUsize::new(0),
-        })
-    }
-
-    fn is_populated(&self) -> bool {
-        self.populated_bytes.load(Relaxed) + HUGE_PAGE_BYTES > self.byte_count
+        let start_address = map_permanent_range(byte_count)?;
+        // Otherwise the untouched range would count as committed.
+        purge_free_pages();
+        Some(Self { start_address, byte_count, populated_bytes: AtomicUsize::new(0) })
     }
 
     /// Faults in one more huge page, unless `target_bytes` are populated. Returns whether it did.
@@ -125,32 +118,61 @@ pub(super) struct ExpectedDemand {
     pub takeover_bytes: watch::Receiver<u64>,
 }
 
+/// What the threads populate.
+struct Targets {
+    /// `None` if the allocator could not reserve it.
+    heap: Option<Heap>,
+    arena: Arena,
+    /// How much of the heap is populated beyond its committed size.
+    heap_margin_bytes: AtomicU64,
+    /// How much of the arena the thread on the background CPU populates.
+    arena_bytes: AtomicU64,
+    /// How much of it the threads on all other CPUs populate, where a fault can delay a reactor.
+    urgent_arena_bytes: AtomicU64,
+}
+
+impl Targets {
+    /// Returns `false` if there is nothing to populate.
+    fn populate_next_page(&self, is_background: bool) -> bool {
+        let margin_bytes = self.heap_margin_bytes.load(Relaxed) / if is_background { 1 } else { 2 };
+        let heap_bytes = (HEAP_LIMIT.get_committed_bytes() + margin_bytes) as usize;
+        // A purged page that is touched again is not counted, and no later purge returns it.
+        let is_heap_due =
+            margin_bytes >= HUGE_PAGE_BYTES as u64 && HEAP_LIMIT.count_started_purges() == 0;
+        let arena_bytes = if is_background { &self.arena_bytes } else { &self.urgent_arena_bytes };
+        self.heap.as_ref().is_some_and(|heap| is_heap_due && heap.populate_next_page(heap_bytes))
+            || self.arena.populate_huge_page(arena_bytes.load(Relaxed))
+    }
+}
+
 /// Dropping it ends its threads.
-pub(super) struct HeapPopulator {
-    heap: Arc<Heap>,
+pub(super) struct Populator {
+    targets: Arc<Targets>,
+    max_heap_margin_bytes: u64,
     demand: ExpectedDemand,
     /// The memory in use during the last second, oldest first.
     samples: VecDeque<u64>,
 }
 
-impl HeapPopulator {
-    /// Returns `None` if the allocator cannot reserve `byte_count` bytes.
-    pub fn start(byte_count: usize, demand: ExpectedDemand) -> io::Result<Option<Self>> {
-        let Some(heap) = Heap::reserve(byte_count).map(Arc::new) else { return Ok(None) };
-        heap.urgent_target_bytes.store(demand.restart_bytes as usize, Relaxed);
+impl Populator {
+    pub fn start(arena: Arena, limit_bytes: u64, demand: ExpectedDemand) -> io::Result<Self> {
+        let targets = Arc::new(Targets {
+            heap: Heap::reserve(limit_bytes as usize),
+            arena,
+            heap_margin_bytes: AtomicU64::new(0),
+            arena_bytes: AtomicU64::new(0),
+            urgent_arena_bytes: AtomicU64::new(0),
+        });
         let mut background_cpu = list_allowed_cpus()?.pop();
         for _ in 0..THREAD_COUNT {
-            let (heap, cpu) = (Arc::downgrade(&heap), background_cpu.take());
+            let (targets, cpu) = (Arc::downgrade(&targets), background_cpu.take());
             let handle = thread::Builder::new()
                 .name("populate".into())
-                .spawn(move || populate_heap(&heap, cpu))?;
+                .spawn(move || populate_memory(&targets, cpu))?;
             THREADS.lock().push(handle);
         }
-        Ok(Some(Self { heap, demand, samples: VecDeque::from([0; SAMPLES_PER_S]) }))
-    }
-
-    pub fn is_finished(&self) -> bool {
-        self.heap.is_populated()
+        let samples = VecDeque::from([0; SAMPLES_PER_S]);
+        Ok(Self { targets, max_heap_margin_bytes: limit_bytes / 64, demand, samples })
     }
 
     /// Stays ahead of `used_bytes`, but in proportion, so that an idle server stays small.
@@ -163,22 +185,20 @@ impl HeapPopulator {
         let takeover_bytes = *self.demand.takeover_bytes.borrow() / 4 * 5;
         let margin_bytes = burst_bytes.max(used_bytes * 3 / 2).max(takeover_bytes);
         let urgent_bytes = used_bytes + MIN_MARGIN_BYTES + growth_bytes_per_s * MARGIN_S;
-        self.heap.target_bytes.store((used_bytes + margin_bytes) as usize, Relaxed);
+        self.targets.heap_margin_bytes.store(used_bytes.min(self.max_heap_margin_bytes), Relaxed);
+        self.targets.arena_bytes.store(used_bytes + margin_bytes, Relaxed);
         let urgent_bytes = urgent_bytes.min(used_bytes * 2).max(self.demand.restart_bytes);
-        self.heap.urgent_target_bytes.store(urgent_bytes as usize, Relaxed);
+        self.targets.urgent_arena_bytes.store(urgent_bytes, Relaxed);
     }
 }
 
-fn populate_heap(heap: &Weak<Heap>, background_cpu: Option<usize>) {
+fn populate_memory(targets: &Weak<Targets>, background_cpu: Option<usize>) {
     set_idle_thread_priority();
     if let Some(cpu) = background_cpu {
         set_affinity(None, &[cpu]);
     }
-    while let Some(heap) =
-        heap.upgrade().filter(|heap| !heap.is_populated() && !IS_STOPPED.load(Relaxed))
-    {
-        let target_bytes = background_cpu.map_or(&heap.urgent_target_bytes, |_| &heap.target_bytes);
-        if !heap.populate_next_page(target_bytes.load(Relaxed)) {
+    while let Some(targets) = targets.upgrade().filter(|_| !IS_STOPPED.load(Relaxed)) {
+        if !targets.populate_next_page(background_cpu.is_some()) {
             thread::park_timeout(2 * SAMPLE_INTERVAL);
         }
     }
@@ -221,6 +241,6 @@ mod tests {
         let heap = Heap::reserve(8 * HUGE_PAGE_BYTES).unwrap();
         set_purge_delay_ms(0);
         while heap.populate_next_page(usize::MAX) {}
-        assert!(heap.is_populated());
+        assert_eq!(heap.populated_bytes.load(Relaxed), heap.byte_count);
     }
 }

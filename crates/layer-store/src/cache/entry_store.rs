@@ -1,0 +1,182 @@
+//! The entries of the cache, whose content is in the arena.
+//!
+//! Invariant: each entry that holds an extent has the hash of its key among the tags of that extent, so
+//! an evacuation finds it.
+
+use std::{hash::BuildHasher, sync::Arc};
+
+use pagestore_arena::{Arena, CachedExtent, ExtentEvictor, MAX_EXTENT_BYTES, SharedBuffer};
+use pagestore_layers::{BaseKey, Block, Chunk, EntryArray, PageImage, Summary};
+use pagestore_platform::yield_after_time_slice;
+use pagestore_types::Lsn;
+use rustc_hash::FxBuildHasher;
+
+use super::sampled_cache::{CacheKey, Estimate, SampledCache};
+
+/// The heap memory of an entry: its slot in a hash table that is two thirds full, and a reference count.
+pub(super) const ENTRY_OVERHEAD_BYTES: u32 = 240;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ContentKind {
+    Index,
+    Commits,
+    Chunk {
+        image_length: u32,
+    },
+    /// A verified chunk that is one page, as it is stored.
+    CompressedPage,
+    Group,
+    Version {
+        is_compressed: bool,
+        start_lsn: Lsn,
+        end_lsn: Lsn,
+    },
+}
+
+#[derive(Clone)]
+pub(super) enum Entry {
+    Content(ContentKind, SharedBuffer),
+    Summary(Arc<Summary>),
+    /// Records that a whole file has been offered to the cache.
+    FileMarker,
+}
+
+impl Entry {
+    #[inline]
+    pub fn into_block(self) -> Option<Block> {
+        let (kind, content) = match self {
+            Self::Content(kind, content) => (kind, content),
+            Self::Summary(summary) => return Some(Block::Summary(summary)),
+            Self::FileMarker => return None,
+        };
+        Some(match kind {
+            ContentKind::Index => Block::Index(EntryArray::decode(content.into_bytes()).ok()?),
+            ContentKind::Commits => Block::Commits(EntryArray::decode(content.into_bytes()).ok()?),
+            ContentKind::Chunk { image_length } => {
+                Block::Chunk(Chunk::from_parts(content.into_bytes(), image_length as usize))
+            }
+            ContentKind::CompressedPage => {
+                Block::Chunk(Chunk::from_image(PageImage::Compressed(content).into_page()))
+            }
+            ContentKind::Group | ContentKind::Version { .. } => return None,
+        })
+    }
+
+    fn holds_address(&self, address: usize) -> bool {
+        matches!(self, Self::Content(_, content) if content.get_address() == address)
+    }
+}
+
+impl CacheKey for BaseKey {
+    fn get_group_hash(&self) -> u64 {
+        FxBuildHasher.hash_one(self.layer_id)
+    }
+}
+
+pub(super) struct EntryStore {
+    pub table: SampledCache<BaseKey, Entry>,
+    pub arena: Arena,
+}
+
+impl EntryStore {
+    pub fn new(capacity_bytes: u64, arena: &Arena) -> Arc<Self> {
+        let store =
+            Arc::new(Self { table: SampledCache::new(capacity_bytes), arena: arena.clone() });
+        arena.set_evictor(Arc::<Self>::downgrade(&store));
+        store
+    }
+
+    #[inline]
+    pub fn get_entry(&self, key: &BaseKey, counts_as_read: bool) -> Option<Entry> {
+        self.table.read_entry(key, counts_as_read, |entry, _| entry.clone())
+    }
+
+    pub fn create_estimate(&self, byte_count: usize, reads_per_s: f32) -> Estimate {
+        let byte_count = u32::try_from(self.arena.get_cached_size(byte_count)).unwrap_or(u32::MAX);
+        let byte_count = byte_count.saturating_add(ENTRY_OVERHEAD_BYTES);
+        Estimate { byte_count, reads_per_s, is_irreplaceable: false }
+    }
+
+    /// Concatenates `parts` in an extent for the entry `key`. If the arena has none, it evicts an entry
+    /// instead, so that a later call succeeds.
+    pub fn copy_content(&self, key: &BaseKey, parts: &[&[u8]]) -> Option<SharedBuffer> {
+        let length = parts.iter().map(|part| part.len()).sum();
+        let buffer = match length > MAX_EXTENT_BYTES {
+            true => Some(self.arena.allocate_buffer(length)),
+            false => self.arena.allocate_cached(length, key.compute_hash()),
+        };
+        let Some(mut buffer) = buffer else {
+            self.table.evict_for(key);
+            return None;
+        };
+        let mut offset = 0;
+        for part in parts {
+            buffer[offset..][..part.len()].copy_from_slice(part);
+            offset += part.len();
+        }
+        Some(buffer.into())
+    }
+
+    /// Lets the entry `key` hold the `content` of another. An extent has two tags, so this evicts the
+    /// entry that has shared it before, which is a version of an earlier attachment.
+    pub fn share_content(&self, key: &BaseKey, content: &SharedBuffer) {
+        if let Some(hash) = content.replace_second_tag(key.compute_hash()) {
+            self.table.relocate_entry(
+                hash,
+                |it| it.holds_address(content.get_address()),
+                |_, _| false,
+            );
+        }
+    }
+
+    /// Does nothing if `key` is present.
+    pub fn insert_content(
+        &self,
+        key: BaseKey,
+        kind: ContentKind,
+        parts: &[&[u8]],
+        reads_per_s: f32,
+    ) {
+        if let Some(content) = self.copy_content(&key, parts) {
+            let estimate = self.create_estimate(content.len(), reads_per_s);
+            self.table.insert(key, Entry::Content(kind, content), estimate);
+        }
+    }
+
+    /// Moves entries out of the slabs that are above the arena's limit or mostly empty.
+    pub async fn evacuate_slabs(&self) {
+        let relocate = |key: &BaseKey, entry: &mut Entry| {
+            let Entry::Content(_, content) = entry else { return false };
+            let buffer = self.arena.allocate_cached(content.len(), key.compute_hash());
+            let Some(mut buffer) = buffer else { return false };
+            buffer.copy_from_slice(content);
+            *content = buffer.into();
+            true
+        };
+        for evacuation in self.arena.plan_evacuations() {
+            for extent in evacuation.iter_extents() {
+                for hash in extent.iter_tags() {
+                    self.table.relocate_entry(
+                        hash,
+                        |entry| entry.holds_address(extent.address),
+                        relocate,
+                    );
+                }
+            }
+            drop(evacuation);
+            yield_after_time_slice().await;
+        }
+    }
+}
+
+impl ExtentEvictor for EntryStore {
+    fn evict_extent(&self, extent: CachedExtent) {
+        for hash in extent.iter_tags() {
+            self.table.relocate_entry(
+                hash,
+                |entry| entry.holds_address(extent.address),
+                |_, _| false,
+            );
+        }
+    }
+}
