@@ -23,7 +23,7 @@ async fn every_call_refuses_an_unknown_query_parameter_or_field() {
     let mut accepted_calls = Vec::new();
     for (path, operations) in paths.filter(|(path, _)| !path.starts_with("/v1/backups")) {
         let path = path.replace("{name}", "orders").replace("{id}", "server-0");
-        let path = path.replace("{page}", "0");
+        let path = path.replace("{token_id}", "7").replace("{page}", "0");
         for method in operations.as_object().unwrap().keys().map(|key| key.to_uppercase()) {
             let body = match (method.as_str(), path.as_str()) {
                 ("PATCH", "/v1/cluster") => r#"{"is_rebalance_paused": true}"#,
