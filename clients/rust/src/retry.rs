@@ -69,29 +69,42 @@ impl RetryBudget {
 
 /// Ties the retries of throttled reads to the database's successes, however many reads are waiting.
 ///
-/// A backlog thus costs an overloaded server at most one refusal per read that it serves. Once the
-/// server has room, the retries double with each round trip.
+/// A backlog thus costs an overloaded server about one refusal per eight reads that it serves. Once the
+/// server refuses none, the retries double with each round trip.
 pub(crate) struct RetryPacer {
     tokens: Semaphore,
+    last_refusal_time: parking_lot::Mutex<Instant>,
     /// Held by the one read that is retried even without a token.
     probe_lock: Mutex<()>,
 }
 
 impl RetryPacer {
-    /// A success at the first attempt earns one token.
-    const TOKENS_PER_RETRY: usize = 4;
+    /// During congestion a success earns one token, besides those that its own retry has used.
+    const TOKENS_PER_RETRY: usize = 8;
     const MAX_TOKEN_COUNT: usize = 64 * Self::TOKENS_PER_RETRY;
     const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(20);
+    /// Two round trips to an overloaded server, whose queue holds 25 ms of reads.
+    const CONGESTION_DURATION: Duration = Duration::from_millis(50);
 
     pub fn new() -> Self {
-        Self { tokens: Semaphore::new(Self::MAX_TOKEN_COUNT), probe_lock: Mutex::new(()) }
+        Self {
+            tokens: Semaphore::new(Self::MAX_TOKEN_COUNT),
+            last_refusal_time: Instant::now().into(),
+            probe_lock: Mutex::new(()),
+        }
     }
 
     #[inline]
     pub fn record_success(&self, was_retried: bool) {
         if self.tokens.available_permits() < Self::MAX_TOKEN_COUNT {
-            self.tokens.add_permits(if was_retried { 2 * Self::TOKENS_PER_RETRY } else { 1 });
+            let is_congested = self.last_refusal_time.lock().elapsed() < Self::CONGESTION_DURATION;
+            let growth = if is_congested { 1 } else { Self::TOKENS_PER_RETRY };
+            self.tokens.add_permits(growth + usize::from(was_retried) * Self::TOKENS_PER_RETRY);
         }
+    }
+
+    pub fn record_refusal(&self) {
+        *self.last_refusal_time.lock() = Instant::now();
     }
 
     pub async fn wait_for_token(&self, refusal: &ApiError) {

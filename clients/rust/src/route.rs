@@ -359,6 +359,7 @@ impl Route {
                     self.finish_round(round, &error, failure_start, may_redirect_at_once).await
                 }
                 ErrorCode::Throttled => {
+                    self.retry_pacer.record_refusal();
                     sleep(self.generate_delay(failure_start, &error)).await;
                     if !retry.is_read {
                         return Ok(());

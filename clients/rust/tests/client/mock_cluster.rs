@@ -57,6 +57,8 @@ pub struct Model {
     pub last_read_end: Option<Instant>,
     /// How many of the next reads get `throttled`.
     pub throttled_read_count: usize,
+    /// If it is set, only this many further reads are served, and the others get `throttled`.
+    pub read_quota: Option<usize>,
     /// How many of the next requests the active controller leaves unfinished after 60 s.
     pub unfinished_operation_count: usize,
     /// The answers to the next requests that begin or finish a stream. Later ones get `Open`.
@@ -165,6 +167,10 @@ impl Model {
         if self.throttled_read_count > 0 {
             self.throttled_read_count -= 1;
             return Err(ApiError::throttled("overloaded"));
+        }
+        if let Some(quota) = &mut self.read_quota {
+            let refusal = ApiError::throttled("overloaded").with_retry_after_ms(25);
+            *quota = quota.checked_sub(1).ok_or(refusal)?;
         }
         if read.lsn > self.get_durable_lsn() {
             return Err(ApiError::lsn_not_durable(format!("timeout_ms {}", read.timeout_ms)));

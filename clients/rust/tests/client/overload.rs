@@ -154,6 +154,25 @@ async fn excess_of_an_overload_is_refused_without_being_sent() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backlog_drains_at_the_capacity_of_the_server_with_few_refusals() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await.with_retry_budget(false);
+    cluster.lock_model().read_quota = Some(0);
+    let mut reads = offer_reads(&database, 10, 500).await;
+    let earlier_count = cluster.lock_model().get_request_count("server-a");
+    // The capacity is twice the rate of new reads.
+    for _ in 0..700 {
+        cluster.lock_model().read_quota = Some(20);
+        reads.extend(offer_reads(&database, 10, 1).await);
+    }
+    let served_count = reads.iter().filter(|read| read.is_finished()).count();
+    let request_count = cluster.lock_model().get_request_count("server-a") - earlier_count;
+    assert!(served_count >= 11_900, "{served_count} of 12,000 reads were served");
+    assert!(request_count < served_count * 6 / 5, "{request_count} requests were sent");
+    expect_successes(reads, 1300).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn retries_do_not_grow_with_the_backlog() {
     let cluster = MockCluster::start(1).await;
     let database = cluster.open_database().await.with_retry_budget(false);
