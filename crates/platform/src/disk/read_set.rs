@@ -96,7 +96,7 @@ pub struct DiskReadSet<Tag> {
 
 impl<Tag> Default for DiskReadSet<Tag> {
     fn default() -> Self {
-        Self { tags: Slab::with_capacity(1), inbox: Inbox::default(), futures: None }
+        Self { tags: Slab::new(), inbox: Inbox::default(), futures: None }
     }
 }
 

@@ -119,7 +119,9 @@ impl SystemFile {
         Ok(Self {
             byte_count: job.make_call(|| file.metadata())?.len().into(),
             descriptor: Arc::new(Descriptor { file: ManuallyDrop::new(file), device }),
-            alignment: direct_alignment.unwrap_or(1),
+            // A device serves a third more reads of whole 4 KiB blocks than of single sectors, although
+            // they are longer. See `journal/disk-submission.md`.
+            alignment: direct_alignment.map_or(1, |_| MAX_ALIGNMENT),
             uses_io_uring,
         })
     }

@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use io_uring::{opcode, squeue, types};
 use pagestore_scheduler::Permit;
 use rustix::io::{pread, retry_on_intr};
@@ -41,7 +41,11 @@ impl ReadOperation {
     pub fn new(ReadRequest { descriptor, offset, length, alignment }: ReadRequest) -> Self {
         let prefix_length = (offset % alignment as u64) as usize;
         let aligned_length = (prefix_length + length).next_multiple_of(alignment);
-        let mut buffer = Vec::<u8>::with_capacity(aligned_length + alignment - 1);
+        // The server's allocator usually aligns such a size, which saves the padding.
+        let mut buffer = Vec::<u8>::with_capacity(aligned_length);
+        if buffer.as_ptr().align_offset(alignment) > 0 {
+            buffer = Vec::with_capacity(aligned_length + alignment - 1);
+        }
         let start = buffer.as_ptr().align_offset(alignment);
         buffer.resize(start, 0);
         Self {
@@ -70,7 +74,10 @@ impl ReadOperation {
 
     /// Returns the requested bytes of a complete read.
     pub fn into_content(self) -> Bytes {
-        Bytes::from(self.buffer).slice(self.requested_range)
+        let mut content = Bytes::from(self.buffer);
+        content.advance(self.requested_range.start);
+        content.truncate(self.requested_range.len());
+        content
     }
 
     /// Returns a submission that points to this operation's descriptor and buffer.

@@ -24,7 +24,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use io_uring::{IoUring, cqueue, opcode};
+use io_uring::{IoUring, cqueue, opcode, squeue};
 use pagestore_scheduler::{Consumer, Resource};
 use parking_lot::Mutex;
 use slab::Slab;
@@ -46,8 +46,12 @@ use crate::{
     OperationGuard, ReadReply, disk::create_revocation_error, executor::is_in_executor_task,
 };
 
-/// About the latency of a fast disk. A read waits for its batch no longer than for the device.
-const MAX_BATCH_DELAY: Duration = Duration::from_micros(50);
+/// About the latency of a loaded disk. A read waits for its batch no longer than for the device.
+const MAX_BATCH_DELAY: Duration = Duration::from_micros(150);
+/// The kernel notifies the device once per read of a smaller batch, and otherwise once for all.
+const MIN_PLUGGED_ENTRY_COUNT: usize = 3;
+/// The key of a no-op that brings a batch to that size.
+const PADDING_KEY: usize = usize::MAX;
 
 /// The ring of each runtime, for a thread that takes a runtime over from another.
 static RINGS: Mutex<Vec<(runtime::Id, Weak<SharedRing>)>> = Mutex::new(Vec::new());
@@ -237,7 +241,7 @@ impl SharedRing {
         } else {
             driver.queue_read(read);
         }
-        if let Some(&key) = driver.unsubmitted_keys.first() {
+        if let Some(&key) = driver.unsubmitted_keys.iter().find(|&&key| key != PADDING_KEY) {
             driver.waker.wake_by_ref();
             if driver.last_reap_time - driver.in_flight[key].start_time >= MAX_BATCH_DELAY {
                 driver.submit_reads();
@@ -363,18 +367,35 @@ impl Driver {
         }
         let submission = read.operation.create_submission();
         let key = self.in_flight.insert(read);
-        self.unsubmitted_keys.push(key);
         // SAFETY: `in_flight` keeps the descriptor and the buffer alive until the completion.
-        unsafe { self.ring.submission().push(&submission.user_data(key as u64)) }
-            .expect("the submission queue has an entry for every read in flight");
+        unsafe { self.push_entry(submission, key) };
+    }
+
+    /// # Safety
+    ///
+    /// What `entry` refers to must stay valid until its completion.
+    unsafe fn push_entry(&mut self, entry: squeue::Entry, key: usize) {
+        self.unsubmitted_keys.push(key);
+        // SAFETY: the caller guarantees it.
+        unsafe { self.ring.submission().push(&entry.user_data(key as u64)) }
+            .expect("the submission queue has more entries than there can be reads in flight");
     }
 
     fn submit_reads(&mut self) {
         self.accounts.iter_mut().for_each(RingAccount::update_charge);
+        if self.unsubmitted_keys.len() == MIN_PLUGGED_ENTRY_COUNT - 1
+            && self.ring.params().is_feature_skip_cqe_on_success()
+        {
+            let padding = opcode::Nop::new().build().flags(squeue::Flags::SKIP_SUCCESS);
+            // SAFETY: a no-op refers to no memory.
+            unsafe { self.push_entry(padding, PADDING_KEY) };
+        }
         let result = self.ring.submit();
         let submitted_count = self.unsubmitted_keys.len() - self.ring.submission().len();
         for key in self.unsubmitted_keys.drain(..submitted_count) {
-            self.in_flight[key].start_time = self.last_reap_time;
+            if key != PADDING_KEY {
+                self.in_flight[key].start_time = self.last_reap_time;
+            }
         }
         if let Err(error) = result
             && !matches!(error.raw_os_error(), Some(libc::EAGAIN | libc::EBUSY | libc::EINTR))
@@ -382,7 +403,9 @@ impl Driver {
             tracing::warn!(%error, "io_uring_enter failed; this reactor now uses pread");
             self.has_failed = true;
             for key in mem::take(&mut self.unsubmitted_keys) {
-                self.remove_read(key).finish_on_thread();
+                if key != PADDING_KEY {
+                    self.remove_read(key).finish_on_thread();
+                }
             }
             self.admit_queued_reads();
         } else if !self.unsubmitted_keys.is_empty() {
@@ -392,7 +415,7 @@ impl Driver {
     }
 
     fn pop_completion(&mut self) -> Option<cqueue::Entry> {
-        self.ring.completion().next()
+        self.ring.completion().find(|entry| entry.user_data() != PADDING_KEY as u64)
     }
 
     fn reap_completions(&mut self) {
