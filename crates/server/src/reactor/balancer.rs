@@ -3,7 +3,10 @@
 //! Traffic is skewed, so equal connection counts are not equal load. Every [`BALANCE_INTERVAL`] the
 //! balancer pairs the busiest reactors with the least busy ones, and orders each of the former to
 //! shed half the difference. Connections claim parts of an order at the end of their turns, so no
-//! list of connections is needed. A *load* is the fraction of time spent in turns.
+//! list of connections is needed. A *load* is the busy fraction of a period.
+//!
+//! A saturated reactor builds a backlog, so it does not wait for that interval. It sheds connections
+//! after [`SATURATION_CHECK_INTERVAL`] if another has clearly more room.
 //!
 //! Three rules prevent oscillation: a small difference is left alone, an order expires with its
 //! interval, and a connection that has moved stays for [`MIGRATION_COOLDOWN`].
@@ -24,8 +27,13 @@ use tokio::{
 };
 
 const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
-const MIGRATION_COOLDOWN: Duration = Duration::from_secs(2);
-/// At this mean load of the other reactors, the reserve ones take a full share.
+const SATURATION_CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// The loads of such a short period vary more, so they must differ by this multiple of the threshold.
+const SATURATION_THRESHOLD_FACTOR: f64 = 1.5;
+const MIGRATION_COOLDOWN: Duration = Duration::from_millis(500);
+/// A migration costs about as much as a read, so an order is not divided into more parts than this.
+const MAX_MIGRATIONS_PER_ORDER: usize = 128;
+/// A reactor with this load spends the rest of its time polling its sockets.
 const SATURATION_LOAD: f64 = 0.9;
 /// The smallest difference in load between two reactors that starts a migration.
 pub(crate) const DEFAULT_BALANCE_THRESHOLD: f64 = 0.1;
@@ -37,13 +45,14 @@ struct MigrationOrder {
     remaining_load: f64,
     /// A connection with up to this load may move even if that overshoots the order.
     forced_load: f64,
-    is_claimed: bool,
+    migration_count: usize,
 }
 
 /// What the connections of one reactor share with the balancer.
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct ReactorLoad {
+    /// The total duration of turns.
     busy_ns: AtomicU64,
     /// A hint that `order` is set, so that a turn normally takes no lock.
     has_order: AtomicBool,
@@ -64,7 +73,10 @@ impl ReactorLoad {
             order.remaining_load > 0.0 && load <= order.forced_load.max(1.5 * order.remaining_load)
         })?;
         order.remaining_load -= load;
-        order.is_claimed = true;
+        order.migration_count += 1;
+        if order.migration_count == MAX_MIGRATIONS_PER_ORDER {
+            order.remaining_load = 0.0;
+        }
         self.has_order.store(order.remaining_load > 0.0, Relaxed);
         Some(order.target_index)
     }
@@ -109,6 +121,36 @@ impl ConnectionLoad {
     }
 }
 
+/// The cumulative busy times of the workers.
+#[derive(Clone)]
+struct BusyTimes {
+    sample_time: Instant,
+    turn_times: Vec<Duration>,
+    /// Of the reactors that are no service workers. It includes disk submissions and the scheduler.
+    runtime_time: Duration,
+    task_time: Duration,
+}
+
+impl BusyTimes {
+    /// Returns the loads since `earlier`, with the penalty of the service workers.
+    fn compute_loads(&self, earlier: &Self, primary_count: usize) -> Vec<f64> {
+        let elapsed = self.sample_time - earlier.sample_time;
+        let times = self.turn_times.iter().zip(&earlier.turn_times);
+        let mut loads =
+            Vec::from_iter(times.map(|(&time, &start)| (time - start).div_duration_f64(elapsed)));
+        let runtime_load = (self.runtime_time - earlier.runtime_time).div_duration_f64(elapsed);
+        // The work outside turns is caused by them, and moves with them.
+        let turn_load = loads[..primary_count].iter().sum::<f64>().max(f64::EPSILON);
+        loads.iter_mut().for_each(|load| *load *= (runtime_load / turn_load).clamp(1.0, 2.0));
+        let demand = runtime_load / primary_count as f64;
+        let service_count = (loads.len() - primary_count).max(1);
+        let pool_demand =
+            (self.task_time - earlier.task_time).div_duration_f64(elapsed) / service_count as f64;
+        add_service_penalty(&mut loads, primary_count, demand, pool_demand);
+        loads
+    }
+}
+
 /// Issues migration orders. The reactors beyond `primary_count` are the service workers of `executor`.
 /// It never returns.
 pub(crate) async fn balance_reactors(
@@ -118,25 +160,36 @@ pub(crate) async fn balance_reactors(
     executor: Executor,
     threshold: f64,
 ) {
+    let sample_times = || BusyTimes {
+        sample_time: Instant::now(),
+        turn_times: Vec::from_iter(
+            reactors.iter().map(|it| Duration::from_nanos(it.busy_ns.load(Relaxed))),
+        ),
+        runtime_time: runtimes[..primary_count].iter().map(get_runtime_busy_time).sum(),
+        task_time: executor.get_task_time(),
+    };
+    let mut interval_start = sample_times();
+    let mut previous = interval_start.clone();
     loop {
-        let service_count = (reactors.len() - primary_count).max(1);
-        // Unlike a load, this includes work outside turns, such as submitting disk reads.
-        let sum_primary_times =
-            || runtimes[..primary_count].iter().map(get_runtime_busy_time).sum::<Duration>();
-        let start_time = Instant::now();
-        let (primary_time, pool_time) = (sum_primary_times(), executor.get_task_time());
-        sleep(BALANCE_INTERVAL).await;
-        let elapsed = start_time.elapsed();
-        let measure_load =
-            |it: &Arc<ReactorLoad>| it.busy_ns.swap(0, Relaxed) as f64 / elapsed.as_nanos() as f64;
-        let mut loads: Vec<_> = reactors.iter().map(measure_load).collect();
-        let demand =
-            (sum_primary_times() - primary_time).div_duration_f64(elapsed) / primary_count as f64;
-        let pool_demand =
-            (executor.get_task_time() - pool_time).div_duration_f64(elapsed) / service_count as f64;
-        add_service_penalty(&mut loads, primary_count, demand, pool_demand);
-        issue_orders(&reactors[..loads.len()], &loads, threshold);
+        sleep(SATURATION_CHECK_INTERVAL).await;
+        let current = sample_times();
+        let recent_loads = current.compute_loads(&previous, primary_count);
+        let saturation_threshold = SATURATION_THRESHOLD_FACTOR * threshold;
+        if has_avoidable_saturation(&recent_loads, saturation_threshold) {
+            issue_orders(&reactors, &recent_loads, saturation_threshold);
+            interval_start = current.clone();
+        } else if current.sample_time - interval_start.sample_time >= BALANCE_INTERVAL {
+            let loads = current.compute_loads(&interval_start, primary_count);
+            issue_orders(&reactors, &loads, threshold);
+            interval_start = current.clone();
+        }
+        previous = current;
     }
+}
+
+fn has_avoidable_saturation(loads: &[f64], threshold: f64) -> bool {
+    let max_load = loads.iter().copied().fold(0.0, f64::max);
+    max_load >= SATURATION_LOAD && loads.iter().any(|load| max_load - load >= threshold)
 }
 
 /// Makes the service workers look busy, so that they shed their connections, unless the mean busy
@@ -163,12 +216,12 @@ fn issue_orders(reactors: &[Arc<ReactorLoad>], loads: &[f64], threshold: f64) {
         }
         // Only large connections are left. One of two may move although that does not help at
         // once, because its new reactor can then shed its small ones.
-        let is_stuck = expired_orders[source_index].is_some_and(|order| !order.is_claimed);
+        let is_stuck = expired_orders[source_index].is_some_and(|order| order.migration_count == 0);
         reactors[source_index].replace_order(Some(MigrationOrder {
             target_index,
             remaining_load: difference / 2.0,
             forced_load: if is_stuck { loads[source_index] / 2.0 } else { 0.0 },
-            is_claimed: false,
+            migration_count: 0,
         }));
     }
 }
@@ -213,6 +266,12 @@ mod tests {
         assert_eq!(adjust(vec![0.5, 0.5, 0.0]), [0.5, 0.5]);
         assert_eq!(adjust(vec![0.25, 0.25, 0.25]), [0.25, 0.25, 1.25]);
         assert_eq!(adjust(vec![0.9, 0.9, 0.0]), [0.9, 0.9, 0.0]);
+    }
+
+    #[test]
+    fn saturation_is_avoidable_only_if_another_reactor_has_room() {
+        let cases = [[0.95, 0.6], [0.95, 0.9], [0.7, 0.2]];
+        assert_eq!(cases.map(|loads| has_avoidable_saturation(&loads, 0.15)), [true, false, false]);
     }
 
     #[test]
