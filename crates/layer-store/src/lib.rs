@@ -29,7 +29,7 @@ mod write;
 pub use cache::VersionEntry;
 pub use config::{MAX_STREAM_BYTES, StorageConfig};
 pub use disk_cache::prepare_cache_directory;
-pub use layer::{FileMap, Layer};
+pub use layer::{FileMap, Layer, LocalFilePin};
 pub use memory_pool::MemoryPool;
 pub use page_table::{PageTable, PageTableWriter};
 pub use process::{Priority, Process};

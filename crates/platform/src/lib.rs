@@ -13,6 +13,7 @@ mod environment;
 mod executor;
 mod failpoints;
 mod network;
+mod prefetch_list;
 mod process;
 mod reactors;
 mod runtimes;
@@ -36,6 +37,7 @@ pub use executor::{
 };
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
 pub use network::{AcceptedConnection, Listener, NameResolver, Network, Stream, TcpNetwork};
+pub use prefetch_list::{PrefetchList, prefetch_value};
 pub use process::replace_process_image;
 pub use reactors::Reactors;
 pub use runtimes::{RuntimeConfig, Runtimes};

@@ -11,6 +11,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
+use pagestore_platform::PrefetchList;
 use pagestore_types::ApiError;
 use tokio::io::AsyncRead;
 use tokio_util::io::poll_read_buf;
@@ -76,6 +77,12 @@ impl FrameReader {
     /// Returns the number of bytes read from the stream so far.
     pub(crate) fn get_received_bytes(&self) -> u64 {
         self.received_bytes
+    }
+
+    /// Adds the memory that the next small frame will occupy.
+    #[inline]
+    pub fn list_next_lines(&self, list: &mut PrefetchList) {
+        list.add_line(self.buffer.as_ptr_range().end);
     }
 
     /// Returns the size of the receive buffer.

@@ -57,7 +57,9 @@ pub use ingest::{
 };
 pub use maintenance::scheduler::Maintenance;
 pub use metadata::{limits::LimitEnforcer, settings::Settings, tokens::TokenValidity};
-pub use pagestore_layer_store::{EngineStatistics, StorageConfig, prepare_cache_directory};
+pub use pagestore_layer_store::{
+    EngineStatistics, LocalFilePin, StorageConfig, prepare_cache_directory,
+};
 pub use pagestore_scheduler::Permit as MemoryReservation;
 pub use prefetch::HotSet;
 pub use replica::Replica;

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pagestore_platform::PrefetchList;
 use pagestore_types::{Lsn, PageSize, ReadTarget};
 
 use crate::{Attachment, DatabaseView, Result, follower::Follower};
@@ -34,6 +35,18 @@ impl Replica {
         match self {
             Self::Owner(attachment) => attachment.get_page_size(),
             Self::Follower(follower) => follower.get_page_size(),
+        }
+    }
+
+    /// Adds the memory that every read touches.
+    #[inline]
+    pub fn list_read_lines(&self, list: &mut PrefetchList) {
+        if let Self::Owner(attachment) = self {
+            list.add_line(&attachment.view);
+            list.add_line(&attachment.store);
+            attachment.limits.list_read_lines(list);
+            list.add_value(&*attachment.view);
+            list.add_value(&*attachment.store);
         }
     }
 

@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use pagestore_layers::{FileContent, LayerHandle};
 use pagestore_manifest::{LayerId, ObjectName};
-use pagestore_platform::{Backoff, DiskFile, is_disk_unavailable};
+use pagestore_platform::{Backoff, DiskFile, DiskRead, is_disk_unavailable};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -156,7 +156,25 @@ impl Drop for LocalFile {
     }
 }
 
+/// Keeps a local file from being unlinked or overwritten during a read.
+pub struct LocalFilePin {
+    _file: Arc<LocalFile>,
+}
+
 impl Layer {
+    /// Prepares a client's read of `range`. Returns `None` unless that is in an open local file, or if
+    /// the layer should be loaded whole. The caller must verify the bytes.
+    #[inline]
+    pub fn prepare_local_read(&self, range: Range<u64>) -> Option<(DiskRead, LocalFilePin)> {
+        let disk_cache = &self.store.disk_cache;
+        let (copy, range) = self.locate_range(range).filter(|_| !self.needs_load())?;
+        let file = disk_cache.open_files.get(&copy.copy_id)?;
+        let (_, guard) = copy.store.enter_disk(Priority::Foreground, "read file").ok()?;
+        copy.usage.record_read(disk_cache.get_clock_s());
+        let (offset, length) = (range.start, (range.end - range.start) as usize);
+        Some((DiskRead { file, offset, length, guard }, LocalFilePin { _file: copy }))
+    }
+
     fn set_local_file(self: &Arc<Self>, file: LocalFile) {
         let disk_cache = &self.store.disk_cache;
         disk_cache.register(file.copy_id, file.usage.clone());

@@ -3,11 +3,12 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
+use rustix::net::{SendFlags, sendmsg};
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncWrite, Interest, ReadBuf},
     net::TcpStream,
     runtime::{self, Handle},
 };
@@ -64,7 +65,17 @@ impl AsyncWrite for MigratingStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.get_registered_stream()?.poll_write_vectored(context, slices)
+        // tokio would call `writev`, which passes through the kernel's file layer first.
+        let stream = self.get_registered_stream()?;
+        let send_slices =
+            || Ok(sendmsg(&*stream, slices, &mut Default::default(), SendFlags::NOSIGNAL)?);
+        loop {
+            ready!(stream.poll_write_ready(context))?;
+            match stream.try_io(Interest::WRITABLE, send_slices) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
     }
 
     fn is_write_vectored(&self) -> bool {

@@ -17,6 +17,6 @@ pub(crate) use self::{
     resources::FrontEndResources,
     turn::{
         Bottleneck, INPUT_QUANTUM_BYTES, MAX_FIRST_TURN_DURATION, MIN_TURN_COST,
-        PAGES_PER_CLOCK_READ, Turn,
+        PAGE_POLL_COST_BYTES, PAGES_PER_CLOCK_READ, Turn,
     },
 };

@@ -26,6 +26,9 @@ const REPLAY_SLICE_DURATION: Duration = Duration::from_micros(500);
 /// A page may need a replay, so its size says little about its cost. Lookups are also limited by time.
 pub(crate) const PAGES_PER_CLOCK_READ: usize = 8;
 
+/// The cost of advancing the fetch of one page: starting its I/O, or decoding what has arrived.
+pub(crate) const PAGE_POLL_COST_BYTES: usize = 8 << 10;
+
 /// What the refused read would have waited for. It indexes `Reactor::read_refusals`.
 #[derive(Clone, Copy)]
 pub(crate) enum Bottleneck {
@@ -43,6 +46,22 @@ pub(crate) struct Turn {
     pub response_cost_bytes: usize,
     pub refusal_counts: RefusalCounts,
     pages_since_clock_read: usize,
+}
+
+/// Limits the pages that one turn decodes after their disk reads. Their start has already been charged to
+/// the quantum of an earlier turn.
+pub(crate) struct CompletionQuota {
+    remaining_page_count: usize,
+    deadline: Instant,
+}
+
+impl CompletionQuota {
+    /// Returns whether another page may follow.
+    #[inline]
+    pub fn record_page(&mut self) -> bool {
+        self.remaining_page_count -= 1;
+        self.remaining_page_count > 0 && Instant::now() < self.deadline
+    }
 }
 
 impl Turn {
@@ -70,6 +89,17 @@ impl Turn {
         (MIN_TURN_COST + Duration::from_nanos(work_ns as u64)).max(duration / 2)
     }
 
+    fn get_time_limit(&self) -> Duration {
+        Duration::from_nanos((self.quantum_bytes / BYTES_PER_NS) as u64)
+    }
+
+    pub fn start_completion_quota(&self) -> CompletionQuota {
+        CompletionQuota {
+            remaining_page_count: self.quantum_bytes / PAGE_POLL_COST_BYTES,
+            deadline: Instant::now() + self.get_time_limit(),
+        }
+    }
+
     /// Uses up the quantum if the lookup that has just failed may have run a whole slice of a replay.
     pub fn record_miss(&mut self) {
         if self.start_time.elapsed() >= REPLAY_SLICE_DURATION {
@@ -83,8 +113,7 @@ impl Turn {
         self.pages_since_clock_read += page_count;
         if self.pages_since_clock_read >= PAGES_PER_CLOCK_READ {
             self.pages_since_clock_read = 0;
-            let time_limit = Duration::from_nanos((self.quantum_bytes / BYTES_PER_NS) as u64);
-            if self.start_time.elapsed() >= time_limit {
+            if self.start_time.elapsed() >= self.get_time_limit() {
                 self.response_cost_bytes += self.quantum_bytes;
             }
         }

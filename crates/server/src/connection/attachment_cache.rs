@@ -1,7 +1,7 @@
 //! The replicas that one connection has used, so that a request does not touch the engine's
 //! shared registry or a shared reference count.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::sync::Arc;
 
 use pagestore_protocol::Principal;
 use pagestore_storage::{Attachment, Replica, StorageEngine};
@@ -12,12 +12,14 @@ const MAX_ENTRY_COUNT: usize = 4096;
 
 pub(super) struct AttachmentCache {
     principal: Principal,
+    /// The entry that was used last is not in `entries`. Most connections have only one database.
+    latest_entry: Option<(DatabaseId, Replica)>,
     entries: FxHashMap<DatabaseId, Replica>,
 }
 
 impl AttachmentCache {
     pub fn new(principal: Principal) -> Self {
-        Self { principal, entries: FxHashMap::default() }
+        Self { principal, latest_entry: None, entries: FxHashMap::default() }
     }
 
     /// Returns the attachment of `database_id` if it serves reads and has not revoked the token.
@@ -38,24 +40,36 @@ impl AttachmentCache {
         database_id: DatabaseId,
         target: ReadTarget,
     ) -> Option<&Replica> {
-        if self.entries.len() > MAX_ENTRY_COUNT {
-            self.entries.clear();
+        let is_latest = (self.latest_entry.as_ref())
+            .is_some_and(|(id, replica)| *id == database_id && replica.serves_reads(target));
+        if !is_latest {
+            let replica = self.entries.remove(&database_id).filter(|it| it.serves_reads(target));
+            let replica = replica.or_else(|| engine.get_replica(database_id, target))?;
+            if self.entries.len() > MAX_ENTRY_COUNT {
+                self.entries.clear();
+            }
+            let previous_entry = self.latest_entry.replace((database_id, replica));
+            self.entries.extend(previous_entry.filter(|(id, _)| *id != database_id));
         }
-        let replica = match self.entries.entry(database_id) {
-            Entry::Occupied(entry) if entry.get().serves_reads(target) => entry.into_mut(),
-            entry => entry.insert_entry(engine.get_replica(database_id, target)?).into_mut(),
-        };
+        let (_, replica) = self.latest_entry.as_ref()?;
         self.principal
             .check_revocation(|| replica.get_token_generation())
             .is_ok()
             .then_some(replica)
     }
 
+    #[inline]
+    pub fn get_latest_replica(&self) -> Option<&(DatabaseId, Replica)> {
+        self.latest_entry.as_ref()
+    }
+
     /// Drops the references that would keep stopped attachments in memory.
     pub fn remove_inactive(&mut self) {
-        self.entries.retain(|_, replica| match replica {
+        let is_active = |replica: &Replica| match replica {
             Replica::Owner(attachment) => attachment.is_active(),
             Replica::Follower(_) => replica.check_lease().is_ok(),
-        });
+        };
+        self.latest_entry.take_if(|(_, replica)| !is_active(replica));
+        self.entries.retain(|_, replica| is_active(replica));
     }
 }

@@ -32,6 +32,10 @@ impl MeteredStream {
         self.has_deferred_io
     }
 
+    pub fn get_inner(&self) -> &dyn Stream {
+        &*self.stream
+    }
+
     pub fn into_inner(self) -> Box<dyn Stream> {
         self.stream
     }

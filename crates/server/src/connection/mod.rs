@@ -38,6 +38,7 @@ use std::{
 
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagestore_node::{AuthenticatedConnection, close_with_error};
+use pagestore_platform::{PrefetchList, prefetch_value};
 use pagestore_protocol::{
     FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, Principal, RequestId, Response,
 };
@@ -117,6 +118,8 @@ struct Connection {
     turn_duration: Duration,
     /// When the previous turn ended, if the socket did not accept all its output.
     output_block_time: Option<Instant>,
+    /// What the next read will touch outside this struct.
+    prefetch_list: PrefetchList,
 }
 
 /// Serves `connection` until the client closes it, it fails or it times out.
@@ -174,6 +177,7 @@ impl Connection {
             turn_cost: MIN_TURN_COST,
             turn_duration: MAX_FIRST_TURN_DURATION,
             output_block_time: None,
+            prefetch_list: PrefetchList::default(),
             server,
         }
     }
@@ -212,7 +216,10 @@ impl Connection {
             match outcome {
                 Ok(TurnOutcome::Idle) => {
                     permit = None;
+                    self.update_prefetch_list();
                     wait_until_woken().await;
+                    prefetch_value(&*self);
+                    self.prefetch_list.prefetch_lines();
                 }
                 Ok(TurnOutcome::Backlog) => {}
                 Ok(TurnOutcome::Migration(reactor_index)) => {
@@ -227,6 +234,19 @@ impl Connection {
                     return None;
                 }
             }
+        }
+    }
+
+    /// Most connections are idle for so long that their memory leaves the CPU's caches. It is loaded
+    /// again during the system call that receives the next request.
+    fn update_prefetch_list(&mut self) {
+        let list = &mut self.prefetch_list;
+        list.clear();
+        list.add_line(self.stream.get_inner());
+        self.input.list_next_lines(list);
+        self.output.list_next_lines(list);
+        if let Some((_, replica)) = self.attachments.get_latest_replica() {
+            replica.list_read_lines(list);
         }
     }
 
@@ -267,7 +287,7 @@ impl Connection {
             false => Poll::Ready(ControlFlow::Continue(())),
         };
         self.continue_lookups();
-        self.poll_pending(context);
+        self.poll_requests(context);
         self.assembler.poll_token(context);
         let output_state = self.poll_output(context)?;
         let turn_end = Instant::now();
@@ -317,6 +337,18 @@ impl Connection {
         Poll::Ready(Ok(ControlFlow::Continue(())))
     }
 
+    /// The result of a disk read can start a future, and the reverse. Neither may be left unpolled.
+    fn poll_requests(&mut self, context: &mut Context<'_>) {
+        loop {
+            self.poll_pending(context);
+            let future_count = self.pending.len();
+            self.poll_disk_reads(context);
+            if self.pending.len() == future_count || self.reads.has_deferred_fetch() {
+                return;
+            }
+        }
+    }
+
     fn poll_pending(&mut self, context: &mut Context<'_>) {
         while !self.pending.is_empty()
             && let Poll::Ready(Some(event)) = self.pending.poll_next_unpin(context)
@@ -346,7 +378,7 @@ impl Connection {
     }
 
     fn count_requests_in_flight(&self) -> usize {
-        self.pending.len() + self.reads.count_queued_reads() + self.writes.count_queued_writes()
+        self.pending.len() + self.reads.count_reads() + self.writes.count_queued_writes()
     }
 
     /// Returns the memory that only this connection accounts for.

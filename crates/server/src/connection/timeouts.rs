@@ -3,7 +3,10 @@
 use std::{pin::Pin, task::Context, time::Duration};
 
 use pagestore_types::ApiError;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::{
+    task::coop::has_budget_remaining,
+    time::{Instant, Sleep, sleep},
+};
 
 use super::Connection;
 
@@ -15,6 +18,8 @@ const STALL_TIMEOUT_UNDER_PRESSURE: Duration = Duration::from_secs(2);
 
 pub(super) struct ActivityMonitor {
     timer: Pin<Box<Sleep>>,
+    /// `timer` has the task's waker, and need not be polled, until this time.
+    next_poll_time: Instant,
     check_interval: Duration,
     /// When a frame last arrived, a request completed or the socket accepted output.
     last_progress: Instant,
@@ -24,12 +29,18 @@ impl ActivityMonitor {
     pub fn new(idle_timeout: Duration) -> Self {
         let check_interval = CHECK_INTERVAL.min(idle_timeout);
         let timer = Box::pin(sleep(check_interval));
-        Self { timer, check_interval, last_progress: Instant::now() }
+        Self {
+            timer,
+            next_poll_time: Instant::now(),
+            check_interval,
+            last_progress: Instant::now(),
+        }
     }
 
     /// Replaces the timer with one of the current runtime.
     pub fn restart_timer(&mut self) {
         self.timer.set(sleep(self.check_interval));
+        self.next_poll_time = Instant::now();
     }
 
     #[inline]
@@ -41,10 +52,17 @@ impl ActivityMonitor {
 impl Connection {
     /// Fails if the connection has timed out. Otherwise the task is woken for the next check.
     pub(super) fn poll_timeouts(&mut self, context: &mut Context<'_>) -> Result<(), ApiError> {
+        if self.turn.start_time < self.activity.next_poll_time {
+            return Ok(());
+        }
         while self.activity.timer.as_mut().poll(context).is_ready() {
             self.attachments.remove_inactive();
             self.check_progress()?;
             self.activity.timer.as_mut().reset(Instant::now() + self.activity.check_interval);
+        }
+        // A task without budget has not registered its waker, and is polled again.
+        if has_budget_remaining() {
+            self.activity.next_poll_time = self.activity.timer.deadline();
         }
         Ok(())
     }

@@ -1,7 +1,9 @@
 use std::time::Duration;
 
-use pagestore_protocol::{ReadRequest, Request};
-use pagestore_types::{DatabaseId, ErrorCode, Lsn};
+use pagestore_platform::DiskOperationKind;
+use pagestore_protocol::{ReadRequest, Request, Response, control::ServerRequest};
+use pagestore_types::{DatabaseId, ErrorCode, Lsn, Operation, RecordBatchBuilder};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::support::*;
 
@@ -27,6 +29,89 @@ async fn pipelined_reads_are_exact_from_memory_and_from_object_storage() {
     node.connect().await.call(create_commit(id, 2, 256)).await.unwrap();
     assert_eq!(verify_pipelined_reads(&node, id).await, 40);
     assert!(verify_pipelined_reads(&node.restart().await, id).await < 40);
+}
+
+/// Returns a server whose cache holds few of the 2,048 pages of a database, which are on its disk.
+async fn start_server_with_small_cache() -> (TestServer, DatabaseId) {
+    let node = TestServer::start_simulated(|settings| {
+        (settings.storage.shared_memory_bytes, settings.storage.is_compression_enabled) =
+            (8 << 20, false);
+    })
+    .await;
+    let (id, mut client) = (node.create_database(1).await, node.connect().await);
+    for (lsn, start_page) in (2..).zip((0..2048).step_by(128)) {
+        let mut request = create_commit_request(id, lsn, 1);
+        let mut records = RecordBatchBuilder::default();
+        for page in start_page..start_page + 128 {
+            records.push(page, Operation::Image { data: &create_unique_page(page) });
+        }
+        (request.commit.page_count, request.commit.batches) = (2048, records.finish());
+        client.call(Request::Commit(request)).await.unwrap();
+    }
+    client.call(create_control(id, ServerRequest::Flush)).await.unwrap();
+    // The cache regains the memory that the flush has borrowed.
+    sleep(Duration::from_secs(120)).await;
+    verify_short_reads(&mut client, id, 1).await;
+    (node, id)
+}
+
+fn create_unique_page(page: u64) -> Vec<u8> {
+    (page + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes().repeat(PAGE_BYTES / 8)
+}
+
+/// Reads all pages of that database, `page_count` per request, with 16 requests in flight.
+async fn verify_short_reads(client: &mut TestClient, id: DatabaseId, page_count: usize) {
+    for pages in Vec::from_iter(0..2048).chunks(16 * page_count) {
+        let reads = pages.chunks(page_count).map(|pages| create_read(id, 17, pages.to_vec()));
+        let request_ids = client.send_batch(reads).await;
+        for (request_id, pages) in request_ids.into_iter().zip(pages.chunks(page_count)) {
+            let response = client.receive(request_id).await.unwrap();
+            let expected = Vec::from_iter(pages.iter().copied().flat_map(create_unique_page));
+            assert!(matches!(response, Response::Pages(it) if it.content == expected), "{pages:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_reads_from_the_disk_need_no_second_search_unless_the_disk_fails() {
+    for (page_count, is_corrupt) in [(1, true), (3, true), (1, false), (8, false)] {
+        let (node, id) = start_server_with_small_cache().await;
+        let mut client = node.connect().await;
+        // Only the search of a future reaches it. A page whose index has been evicted needs one.
+        let failpoint = node.pause_at("read.after_map_load", id);
+        client.send_batch((0..2048).step_by(4).map(|page| create_read(id, 17, [page]))).await;
+        node.disk.start_operation_log();
+        client.receive_until(Instant::now() + Duration::from_millis(400)).await;
+        let (read_count, search_count) =
+            (node.disk.take_operations().len() as u64, failpoint.get_hit_count());
+        assert!(read_count > 64.max(search_count), "{read_count} reads, {search_count} futures");
+        failpoint.release();
+        verify_short_reads(&mut client, id, page_count).await;
+
+        node.disk.set_failing(!is_corrupt);
+        for (path, byte_count) in node.disk.list_files().into_iter().filter(|_| is_corrupt) {
+            for offset in (4096..byte_count).step_by(100_000) {
+                node.disk.flip_bit(&path, 8 * offset).unwrap();
+            }
+        }
+        verify_short_reads(&mut client, id, page_count).await;
+        assert!(node.get_metric("local_file_errors_total").await > 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn disk_reads_of_a_client_that_does_not_read_delay_no_shutdown() {
+    let (node, id) = start_server_with_small_cache().await;
+    let mut client = node.connect().await;
+    node.disk.set_latency(Duration::from_millis(100));
+    client.send_batch((0..1000).map(|page| create_read(id, 17, [page]))).await;
+    sleep(Duration::from_millis(50)).await;
+    node.disk.set_latency(Duration::ZERO);
+    // A shutdown waits 3 s for the holders of its gate.
+    timeout(Duration::from_secs(2), node.server.shut_down()).await.unwrap();
+    node.disk.start_operation_log();
+    sleep(Duration::from_secs(10)).await;
+    assert!(node.disk.take_operations().iter().all(|it| it.kind != DiskOperationKind::ReadRange));
 }
 
 #[tokio::test]

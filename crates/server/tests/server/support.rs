@@ -35,6 +35,7 @@ pub struct TestServer {
     pub server: Server,
     pub environment: Environment,
     pub store: MemoryStore,
+    pub disk: MemoryDisk,
 }
 
 impl TestServer {
@@ -72,8 +73,9 @@ impl TestServer {
         create_cluster(&store.connect(), &environment).await.unwrap();
         let mut node = SimulatedNode::new(environment.clone(), &store, settings.id.as_str());
         (node.reactor_count, node.has_separate_connections) = (2, true);
-        let server = node.start_server(settings, address, MemoryDisk::new()).await.unwrap();
-        Self { server, environment, store }
+        let disk = MemoryDisk::new();
+        let server = node.start_server(settings, address, disk.clone()).await.unwrap();
+        Self { server, environment, store, disk }
     }
 
     /// Shuts a server of [`Self::start`] down, and starts one with empty caches in its place.

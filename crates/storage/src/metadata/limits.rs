@@ -91,6 +91,12 @@ impl LimitEnforcer {
         Ok(())
     }
 
+    /// Adds the memory that [`Self::charge_reads`] touches if there is no limit.
+    #[inline]
+    pub(crate) fn list_read_lines(&self, list: &mut pagestore_platform::PrefetchList) {
+        list.add_line(&self.has_read_limit);
+    }
+
     /// Refuses a commit that grows the database from `last_page_count` to `page_count` pages, if those exceed `max_size_bytes`.
     pub(crate) fn check_size_limit(&self, last_page_count: u64, page_count: u64) -> Result<()> {
         let page_size = u64::from(self.store.page_size);

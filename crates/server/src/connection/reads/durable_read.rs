@@ -8,7 +8,10 @@ use pagestore_storage::{Attachment, Replica};
 use pagestore_types::{ApiError, DatabaseId};
 use tokio::time::Instant;
 
-use crate::{admission::QueuedRead, settings::get_wait_timeout};
+use crate::{
+    admission::{PAGES_PER_CLOCK_READ, QueuedRead},
+    settings::get_wait_timeout,
+};
 
 /// The fetch of a page holds a future, an index block and a disk buffer, however small the page is.
 const MIN_PAGE_FETCH_BYTES: usize = 8 << 10;
@@ -24,6 +27,11 @@ pub(in crate::connection) struct DurableRead {
 }
 
 impl DurableRead {
+    /// Returns whether its pages are looked up without interruption.
+    pub fn is_short(&self) -> bool {
+        self.request.pages.len() <= PAGES_PER_CLOCK_READ
+    }
+
     pub fn get_response_bytes(&self) -> usize {
         self.request.pages.len() * self.replica.get_page_size().as_usize()
     }

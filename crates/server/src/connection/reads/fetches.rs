@@ -8,10 +8,10 @@ use pagestore_types::{ApiError, DatabaseId};
 use tokio::time::Instant;
 
 use super::{
-    Connection, DurableRead, Event, ReadEvent,
+    Connection, DurableRead, Event, ReadEvent, ReadLookup, look_up_pages,
     page_fetch::{PageList, fetch_pages},
 };
-use crate::admission::{PollQuota, ReadStage::Fetch};
+use crate::admission::{PAGE_POLL_COST_BYTES, PollQuota, ReadStage::Fetch};
 
 /// A connection starts no further fetch while its fetches are charged this much.
 const MAX_FETCH_BYTES: usize = 4 << 20;
@@ -23,9 +23,6 @@ const PAGE_FETCH_COST_BYTES: usize = 20 << 10;
 /// long. The periodic timer of the connection causes the turn that notices it.
 const FETCH_STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The cost of advancing the fetch of one page: starting its I/O, or decoding what has arrived.
-const PAGE_POLL_COST_BYTES: usize = 8 << 10;
-
 #[derive(Default)]
 pub(super) struct FetchWindow {
     /// The next queued read cannot start until a fetch ends.
@@ -34,8 +31,8 @@ pub(super) struct FetchWindow {
     pub fetch_bytes: usize,
     /// When a fetch last succeeded or none was queued, by the clock of the read queue.
     progress_time: Option<Instant>,
-    /// Shared with the reads of several pages.
-    pub poll_quota: Arc<PollQuota>,
+    /// Shared with the futures of fetches. `None` if the turn began without any, and has started none.
+    poll_quota: Option<Arc<PollQuota>>,
     /// The previous turn used up that quota. Further reads stay queued, where they can be refused.
     has_unpolled_fetches: bool,
 }
@@ -43,8 +40,25 @@ pub(super) struct FetchWindow {
 impl FetchWindow {
     #[inline]
     pub fn start_turn(&mut self, quantum_bytes: usize) {
-        self.has_unpolled_fetches = self.poll_quota.has_deferred_poll();
-        self.poll_quota.reset(quantum_bytes / PAGE_POLL_COST_BYTES);
+        self.has_unpolled_fetches = self.has_deferred_poll();
+        self.poll_quota.take_if(|quota| Arc::strong_count(quota) == 1);
+        if let Some(quota) = &self.poll_quota {
+            quota.reset(quantum_bytes / PAGE_POLL_COST_BYTES);
+        }
+    }
+
+    #[inline]
+    pub fn has_deferred_poll(&self) -> bool {
+        self.poll_quota.as_ref().is_some_and(|quota| quota.has_deferred_poll())
+    }
+
+    fn share_poll_quota(&mut self, quantum_bytes: usize) -> Arc<PollQuota> {
+        let create_quota = || {
+            let quota = Arc::<PollQuota>::default();
+            quota.reset(quantum_bytes / PAGE_POLL_COST_BYTES);
+            quota
+        };
+        self.poll_quota.get_or_insert_with(create_quota).clone()
     }
 }
 
@@ -59,12 +73,13 @@ impl Connection {
         self.reads.window.progress_time.is_some_and(|time| now - time >= FETCH_STALL_TIMEOUT)
     }
 
-    pub(super) fn queue_fetch(&mut self, read: DurableRead) {
+    /// `lookup` is that of this turn, if any. A queued read does not keep it, since it pins cached blocks.
+    pub(super) fn queue_fetch(&mut self, read: DurableRead, lookup: Option<ReadLookup>) {
         if self.reads.queue.count_reads(Fetch) == 0
             && self.has_time_for_fetch()
             && self.reserve_fetch_window(read.request.database_id, read.get_fetch_bytes())
         {
-            self.start_fetch(read);
+            self.start_fetch(read, lookup);
         } else if self.reads.queue.refuses_new_read(
             read.request.database_id,
             &[Fetch],
@@ -102,7 +117,7 @@ impl Connection {
             if is_refused {
                 self.refuse_excess_read(read.request_id)
             } else {
-                self.start_fetch(read)
+                self.start_fetch(read, None)
             }
         }
     }
@@ -131,15 +146,38 @@ impl Connection {
         })
     }
 
-    fn start_fetch(&mut self, read: DurableRead) {
+    fn start_fetch(&mut self, read: DurableRead, lookup: Option<ReadLookup>) {
         if let Err(error) = self.admit_queued_read(&read, read.get_fetch_bytes()) {
             return self.send_error(read.request_id, &error);
         }
         self.reads.queue.record_service(&read, self.turn.start_time);
-        self.reads.window.fetch_bytes += read.get_fetch_bytes();
+        let lookup = match lookup {
+            Some(lookup) => Ok(lookup),
+            None if read.is_short() => {
+                let lookup = look_up_pages(&read.replica, &read.request);
+                self.turn.record_miss();
+                lookup
+            }
+            None => Ok(ReadLookup::Slow),
+        };
+        let fetch_bytes = read.get_fetch_bytes();
         self.turn.response_cost_bytes +=
             read.get_response_bytes().max(read.request.pages.len() * PAGE_FETCH_COST_BYTES);
-        let quota = self.reads.window.poll_quota.clone();
+        match lookup {
+            Err(error) => return self.send_error(read.request_id, &error),
+            Ok(ReadLookup::Hit(pages)) => return self.send_fetched_pages(&read, &pages),
+            Ok(ReadLookup::Planned(plan)) => {
+                if let Some(read) = self.reads.disk.start_read(read, plan) {
+                    self.push_fetch_future(read);
+                }
+            }
+            Ok(ReadLookup::Slow) => self.push_fetch_future(read),
+        }
+        self.reads.window.fetch_bytes += fetch_bytes;
+    }
+
+    pub(super) fn push_fetch_future(&mut self, read: DurableRead) {
+        let quota = self.reads.window.share_poll_quota(self.turn.quantum_bytes);
         let is_overloaded = self.reads.queue.is_overloaded(read.request.database_id);
         self.pending.push(Box::pin(async move {
             let result = fetch_pages(&read.replica, &read.request, &quota, is_overloaded).await;
@@ -147,14 +185,16 @@ impl Connection {
         }));
     }
 
+    fn send_fetched_pages(&mut self, read: &DurableRead, pages: &PageList) {
+        self.record_fetch_progress();
+        self.send_pages(read, pages);
+        self.metrics.uncached_read_latency.record(read.arrival_time.elapsed(), 1);
+    }
+
     pub(super) fn finish_fetch(&mut self, read: DurableRead, result: Result<PageList, ApiError>) {
         self.reads.window.fetch_bytes -= read.get_fetch_bytes();
         match result {
-            Ok(pages) => {
-                self.record_fetch_progress();
-                self.send_pages(&read, &pages);
-                self.metrics.uncached_read_latency.record(read.arrival_time.elapsed(), 1);
-            }
+            Ok(pages) => self.send_fetched_pages(&read, &pages),
             Err(error) => self.send_error(read.request_id, &error),
         }
         self.start_queued_fetches();

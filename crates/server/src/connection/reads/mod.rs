@@ -4,6 +4,7 @@
 //! steps: it waits for its attachment and LSN, it waits for its lookup in memory, and it fetches its
 //! missing pages. Only the last two hold page memory, so waiting reads do not limit the others.
 
+mod disk_reads;
 mod durable_read;
 mod fetches;
 mod lookups;
@@ -15,11 +16,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use pagestore_protocol::{ReadRequest, RequestId};
-use pagestore_storage::{AttachMode, Replica};
+use pagestore_storage::AttachMode;
 use pagestore_types::{ApiError, Lsn, ReadTarget};
 use tokio::time::Instant;
 
 use self::{
+    disk_reads::{DiskReads, ReadLookup, look_up_pages},
     durable_read::{DurableRead, ReadSource, wait_until_durable},
     fetches::FetchWindow,
     page_fetch::PageList,
@@ -44,14 +46,21 @@ pub(super) struct ReadState {
     /// The read whose lookup continues in the next turn, with its pages so far.
     partial_lookup: Option<Box<(DurableRead, PageList)>>,
     window: FetchWindow,
+    disk: DiskReads,
     /// The reads of this turn that were answered from memory.
     cached_read_count: u64,
 }
 
 impl ReadState {
     pub fn new(queue_timeout: Duration) -> Self {
-        let (partial_lookup, window, cached_read_count) = Default::default();
-        Self { queue: ReadQueue::new(queue_timeout), partial_lookup, window, cached_read_count }
+        let (partial_lookup, window, disk, cached_read_count) = Default::default();
+        Self {
+            queue: ReadQueue::new(queue_timeout),
+            partial_lookup,
+            window,
+            disk,
+            cached_read_count,
+        }
     }
 
     /// `blocked_time` is the time since the previous turn in which the socket accepted no output.
@@ -66,8 +75,9 @@ impl ReadState {
         self.queue.count_reads(Lookup) + usize::from(self.partial_lookup.is_some())
     }
 
-    pub fn count_queued_reads(&self) -> usize {
-        self.count_lookups() + self.queue.count_reads(Fetch)
+    /// Counts the reads in flight that are no futures.
+    pub fn count_reads(&self) -> usize {
+        self.count_lookups() + self.queue.count_reads(Fetch) + self.disk.count_reads()
     }
 
     pub fn get_retained_bytes(&self) -> usize {
@@ -84,7 +94,7 @@ impl ReadState {
 
     /// Returns whether this turn has left a fetch unpolled.
     pub fn has_deferred_fetch(&self) -> bool {
-        self.window.poll_quota.has_deferred_poll()
+        self.window.has_deferred_poll() || self.disk.has_deferred_results
     }
 }
 
@@ -133,11 +143,12 @@ impl Connection {
                     };
                     return self.queue_lookup(read);
                 }
-                let pages = read_cached_pages(replica, &request);
+                let lookup = look_up_pages(replica, &request);
                 self.turn.record_lookups(request.pages.len());
-                if let Some(pages) = pages? {
+                let lookup = lookup?;
+                if let ReadLookup::Hit(pages) = &lookup {
                     let page_size = replica.get_page_size();
-                    self.output.push_pages(request_id, request.lsn, page_size, &pages);
+                    self.output.push_pages(request_id, request.lsn, page_size, pages);
                     self.turn.response_cost_bytes += pages.len() * page_size.as_usize();
                     replica.get_view().count_served_pages(pages.len());
                     self.reads.cached_read_count += 1;
@@ -150,7 +161,7 @@ impl Connection {
                         replica: replica.clone(),
                     };
                     self.turn.record_miss();
-                    self.queue_fetch(read);
+                    self.queue_fetch(read, Some(lookup));
                 }
                 return Ok(());
             }
@@ -185,7 +196,7 @@ impl Connection {
         match event {
             ReadEvent::Durable(read) => {
                 let queue_entry_time = self.reads.queue.get_queue_time(self.turn.start_time);
-                self.queue_fetch(DurableRead { queue_entry_time, ..read });
+                self.queue_fetch(DurableRead { queue_entry_time, ..read }, None);
             }
             ReadEvent::Fetched(read, result) => self.finish_fetch(read, result),
         }
@@ -247,13 +258,4 @@ fn validate_read(
         }
         _ => Ok(()),
     }
-}
-
-/// Returns `None` if the LSN is not durable or any page needs I/O.
-#[inline]
-fn read_cached_pages(
-    replica: &Replica,
-    request: &ReadRequest,
-) -> Result<Option<PageList>, ApiError> {
-    request.pages.iter().map(|&page| replica.get_view().try_read_page(page, request.lsn)).collect()
 }

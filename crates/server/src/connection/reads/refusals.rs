@@ -16,6 +16,13 @@ impl Connection {
         self.turn.refusal_counts[bottleneck as usize] += 1;
     }
 
+    /// Refuses a read that the disk has refused and counted.
+    pub(super) fn forward_disk_refusal(&mut self, request_id: RequestId) {
+        let refusals = &self.server.reactors[self.reactor_index].read_refusals;
+        self.output.push_encoded_error(request_id, &refusals[Bottleneck::Disk as usize].error);
+        self.metrics.count_errors(ErrorCode::Throttled, 1);
+    }
+
     #[inline]
     pub(in crate::connection) fn record_refusals(&self) {
         for (index, count) in self.turn.refusal_counts.into_iter().enumerate() {
