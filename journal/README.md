@@ -50,6 +50,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 
 ## The controller and failover
 
+- [Followers](followers.md)
 - [Catalog layout](catalog.md)
 - [Failure detection and the order of recovery](failure-detection.md)
 - [Exits and gray failures](gray-failures.md)

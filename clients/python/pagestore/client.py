@@ -225,12 +225,14 @@ class Client:
         max_size_bytes: SettingUpdate = ...,
         max_reads_per_s: SettingUpdate = ...,
         max_ingest_bytes_per_s: SettingUpdate = ...,
+        follower_count: SettingUpdate = ...,
     ) -> Defaults:
         """Change the given defaults, and return all. `None` is unlimited."""
         limits = create_update(
             max_size_bytes=max_size_bytes,
             max_reads_per_s=max_reads_per_s,
             max_ingest_bytes_per_s=max_ingest_bytes_per_s,
+            follower_count=follower_count,
         )
         update = {**create_update(retention_s=retention_s), "limits": limits}
         return parse_defaults(json.loads(self._client.update_defaults(json.dumps(update))))

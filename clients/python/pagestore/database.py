@@ -93,12 +93,14 @@ class Database:
         max_size_bytes: SettingUpdate = ...,
         max_reads_per_s: SettingUpdate = ...,
         max_ingest_bytes_per_s: SettingUpdate = ...,
+        follower_count: SettingUpdate = ...,
     ) -> Limits:
         """Change the given limits, and return all in force. `None` selects the cluster default."""
         update = create_update(
             max_size_bytes=max_size_bytes,
             max_reads_per_s=max_reads_per_s,
             max_ingest_bytes_per_s=max_ingest_bytes_per_s,
+            follower_count=follower_count,
         )
         return parse_model(Limits, json.loads(self._database.update_limits(json.dumps(update))))
 

@@ -94,6 +94,7 @@ class Limits:
     max_size_bytes: int | None
     max_reads_per_s: int | None
     max_ingest_bytes_per_s: int | None
+    follower_count: int = 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -125,7 +126,8 @@ _Model = TypeVar("_Model", Limits, Usage, DatabaseInfo, DatabaseStatus, ChangeSe
 
 def parse_model(model: type[_Model], value: dict[str, Any]) -> _Model:
     """Return an instance of `model` from the keys of `value` that are its fields."""
-    return model(**{field.name: value[field.name] for field in fields(model)})
+    names = value.keys() & {field.name for field in fields(model)}
+    return model(**{name: value[name] for name in names})
 
 
 def parse_database_info(value: dict[str, Any]) -> DatabaseInfo:

@@ -175,6 +175,7 @@ impl Client {
         let mut route = self
             .create_route(saved.database_id, latest_server.unwrap_or_else(|| saved.server.clone()));
         route.latest_server = saved.latest_server.clone();
+        route.followers = saved.followers.clone();
         Database::new(saved.page_size, saved.name_version, route, self.0.config.clone())
     }
 

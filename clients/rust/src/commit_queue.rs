@@ -22,6 +22,8 @@ use pagestore_types::{
 };
 use tokio::{sync::oneshot, time::Instant};
 
+use crate::followers::directory::FollowerDirectory;
+
 use crate::retry::describe_timeout;
 
 /// What an entry costs besides its records, so that empty commits are bounded too.
@@ -48,9 +50,17 @@ pub(crate) fn prepare_commit(
 }
 
 /// Returns the durable LSN in `response`, which must acknowledge the commit at `lsn`.
-pub(crate) fn decode_acknowledgement(response: Response, lsn: Lsn) -> Result<Lsn, ApiError> {
+pub(crate) fn decode_acknowledgement(
+    response: Response,
+    lsn: Lsn,
+    followers: &FollowerDirectory,
+) -> Result<Lsn, ApiError> {
     match response {
         Response::Committed { durable_lsn } if durable_lsn >= lsn => Ok(durable_lsn),
+        Response::Receipt(receipt) if receipt.lsn >= lsn => {
+            followers.record_receipt(receipt);
+            Ok(receipt.lsn)
+        }
         _ => Err(Response::create_kind_error("Committed, at or above the commit's LSN")),
     }
 }

@@ -240,7 +240,9 @@ impl CommitSender {
                 () = self.submission_signal.notified() => continue,
             };
             match result {
-                Ok(response) => drop(decode_acknowledgement(response, oldest.lsn)?),
+                Ok(response) => {
+                    decode_acknowledgement(response, oldest.lsn, &route.followers)?;
+                }
                 // The epoch is current and the log has passed this LSN, so the commit is ours.
                 Err(error) if error.code == ErrorCode::LsnExpired => {}
                 Err(error) => {
@@ -291,7 +293,7 @@ impl CommitSender {
                 is_pipelined,
                 part_count: 0,
                 commit,
-                accepts_receipt: false,
+                accepts_receipt: self.database.get_route().followers.has_followers(),
             });
             let send_time = Instant::now();
             let response = connection.send(&request, send_time + MAX_TIMEOUT);

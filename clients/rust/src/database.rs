@@ -27,6 +27,7 @@ use crate::{
     ClientConfig, Writer,
     commit_queue::{MAX_BATCH_BYTES, decode_acknowledgement, prepare_commit},
     config::MAX_TIMEOUT,
+    followers::directory::FollowerDirectory,
     read::MAX_SERVER_WAIT_COUNT,
     read_window::ReadWindow,
     retry::Retry,
@@ -66,6 +67,7 @@ pub struct SavedRoute {
     pub(crate) server: ServerAddress,
     /// Is shared with the database's handles, so it follows their redirects.
     pub(crate) latest_server: Arc<Mutex<Option<ServerAddress>>>,
+    pub(crate) followers: Arc<FollowerDirectory>,
     pub(crate) cluster_identity: ClusterIdentity,
 }
 
@@ -170,6 +172,7 @@ impl Database {
             name_version: *name_version,
             server: route.get_server(),
             latest_server: route.latest_server.clone(),
+            followers: route.followers.clone(),
             cluster_identity: route.controller.get_cluster_identity(),
         }
     }
@@ -444,7 +447,7 @@ impl Database {
             is_pipelined: false,
             part_count: 0,
             commit,
-            accepts_receipt: false,
+            accepts_receipt: self.shared.route.followers.has_followers(),
         });
         let result = self.send_request(&request).await;
         let Request::Commit(CommitRequest { commit, .. }) = request else { unreachable!() };
@@ -454,7 +457,8 @@ impl Database {
             }
             result => result?,
         };
-        let durable_lsn = decode_acknowledgement(response, commit.lsn)?;
+        let durable_lsn =
+            decode_acknowledgement(response, commit.lsn, &self.shared.route.followers)?;
         self.record_durable_lsn(durable_lsn);
         Ok(durable_lsn)
     }

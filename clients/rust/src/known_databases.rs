@@ -3,18 +3,21 @@
 //! An entry proves nothing: its database may have been moved, deleted or renamed. But an owner that
 //! confirms that the id still exists with the same `name_version` also confirms the name.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector, DatabaseState};
 use pagestore_types::{DatabaseId, DatabaseName, ServerAddress};
 
-/// About 20 MB.
+use crate::followers::directory::FollowerDirectory;
+
+/// About 30 MB.
 const MAX_ENTRY_COUNT: usize = 1 << 16;
 
 #[derive(Default)]
 pub(crate) struct KnownDatabases {
     entries: BTreeMap<DatabaseId, DatabaseInfo>,
     ids: BTreeMap<DatabaseName, DatabaseId>,
+    followers: BTreeMap<DatabaseId, Arc<FollowerDirectory>>,
 }
 
 impl KnownDatabases {
@@ -35,6 +38,16 @@ impl KnownDatabases {
         if let Some(renamed) = self.entries.insert(info.id, info.clone()) {
             self.ids.remove(&renamed.name);
         }
+    }
+
+    pub fn get_followers(&mut self, id: DatabaseId) -> Arc<FollowerDirectory> {
+        if self.followers.len() >= MAX_ENTRY_COUNT
+            && let Some((&other_id, _)) = self.followers.range(id..).chain(&self.followers).next()
+            && other_id != id
+        {
+            self.followers.remove(&other_id);
+        }
+        self.followers.entry(id).or_default().clone()
     }
 
     pub fn set_server(&mut self, id: DatabaseId, server: &ServerAddress) {

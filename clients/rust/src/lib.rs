@@ -17,6 +17,8 @@ mod config;
 mod controller_call;
 mod database;
 mod endpoint_pool;
+mod followers;
+mod hedging;
 mod known_databases;
 mod limits;
 mod overflow;
@@ -48,9 +50,9 @@ pub use pagestore_protocol::{
 pub use pagestore_types::{
     ApiError, BranchPoint, ChangeSet, Commit, CommitHeader, CommitInfo, DatabaseDefaults,
     DatabaseId, DatabaseLimits, DatabaseName, DatabaseStatus, DatabaseUsage, ErrorCode,
-    LimitsUpdate, Lsn, Operation, PageSize, Record, RecordBatch, RecordBatchBuilder,
-    ReservationOutcome, Secret, ServerId, Timestamp, VersionQuery, WriterEpoch, WriterToken,
-    WrittenPages,
+    FollowerInfo, FollowerState, LimitsUpdate, Lsn, Operation, PageSize, Record, RecordBatch,
+    RecordBatchBuilder, ReservationOutcome, Secret, ServerId, Timestamp, VersionQuery, WriterEpoch,
+    WriterToken, WrittenPages,
 };
 pub use read::ReadOptions;
 pub use version::{MAX_LISTED_COMMIT_COUNT, parse_time};

@@ -4,12 +4,12 @@
 //! which takes another kind of credit, so reads that wait never delay reads that need not.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_protocol::{MAX_PAGES_PER_READ, PageNumbers, Pages, ReadRequest, Request, Response};
-use pagestore_types::{ApiError, ErrorCode, Lsn};
+use pagestore_types::{ApiError, ErrorCode, Lsn, ReadTarget};
 use tokio::time::{sleep, timeout};
 
 use crate::{Database, retry::Retry};
@@ -120,7 +120,7 @@ impl Database {
             timeout_ms: 0,
             pages: PageNumbers::from_slice(pages),
             deadline_ms: None,
-            target: pagestore_types::ReadTarget::Owner,
+            target: ReadTarget::Owner,
         };
         let mut retry = Retry::new(timeout, request_timeout);
         (retry.uses_budget, retry.is_read) = (self.uses_retry_budget, true);
@@ -197,7 +197,13 @@ impl Database {
         let expected_bytes = read.pages.len() * self.get_page_size().as_usize();
         let backlog_entry = self.get_route().read_backlog.add_read(expected_bytes);
         retry.is_overflow = backlog_entry.is_overflow;
-        match self.get_route().call(retry, Duration::ZERO, create_request).await? {
+        let (route, times) = (self.get_route(), (retry.start_time, retry.deadline));
+        let call = pin!(route.call(retry, Duration::ZERO, create_request));
+        let response = match lsn_timeout.is_zero() {
+            true => route.hedge_read(read, times, call).await,
+            false => call.await,
+        };
+        match response? {
             Response::Pages(pages) if pages.content.len() == expected_bytes => Ok(pages),
             _ => Err(Response::create_kind_error("Pages, with the requested page count")),
         }

@@ -23,7 +23,7 @@ use pagestore_protocol::{
     control::{ControllerRequest, DatabaseInfo},
     is_silence_error,
 };
-use pagestore_types::{ApiError, DatabaseId, ErrorCode, Secret, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, ProcessId, Secret, ServerAddress};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -32,6 +32,7 @@ use tokio::{
 
 use crate::{
     endpoint_pool::EndpointPool,
+    followers::{directory::FollowerDirectory, replicas::Replicas},
     known_databases::KnownDatabases,
     overflow::{OverflowLink, ReadBacklog},
     retry::{Retry, RetryBudget, RetryPacer, generate_retry_delay, measure_outage},
@@ -71,6 +72,8 @@ struct State {
     overflow: Option<Box<OverflowLink>>,
     /// How often `connection`, or that of `overflow`, has been replaced.
     connection_count: u64,
+    /// The process of the last `connection`. Its followers have the same history.
+    history_source: Option<ProcessId>,
     round: Round,
     /// Valid while `Route::is_failing` is set.
     failure_start: Instant,
@@ -89,7 +92,9 @@ struct State {
 pub(crate) struct Route {
     pub database_id: DatabaseId,
     pub controller: Arc<ControllerLink>,
-    pool: Arc<EndpointPool>,
+    pub followers: Arc<FollowerDirectory>,
+    pub replicas: Replicas,
+    pub pool: Arc<EndpointPool>,
     _pool_membership: Arc<()>,
     pub read_backlog: ReadBacklog,
     known_databases: Arc<Mutex<KnownDatabases>>,
@@ -120,6 +125,7 @@ impl Route {
             connection: None,
             overflow: None,
             connection_count: 0,
+            history_source: None,
             round: Round(0),
             failure_start: Instant::now(),
             last_failure_time: None,
@@ -129,8 +135,11 @@ impl Route {
             lookup_refusal: None,
             token_refusal: None,
         };
+        let followers = known_databases.lock().get_followers(database_id);
         Self {
             database_id,
+            followers,
+            replicas: Replicas::default(),
             controller,
             _pool_membership: pool.membership.clone(),
             pool,
@@ -152,11 +161,27 @@ impl Route {
         let known_databases = self.known_databases.clone();
         let route =
             Self::new(self.database_id, self.get_server(), controller, pool, known_databases);
-        Self { latest_server: self.latest_server.clone(), ..route }
+        Self {
+            latest_server: self.latest_server.clone(),
+            followers: self.followers.clone(),
+            ..route
+        }
     }
 
     pub fn get_connection_count(&self) -> u64 {
         self.state.lock().connection_count
+    }
+
+    /// Records that a follower of the process `owner_id` has answered a read.
+    pub fn record_history_source(&self, owner_id: Option<ProcessId>) {
+        let mut state = self.state.lock();
+        state.connection_count += u64::from(state.history_source != owner_id);
+    }
+
+    /// Returns the connection to the owner, unless it is closed or the last request has failed.
+    pub fn get_working_connection(&self) -> Option<Connection> {
+        let is_working = |it: &&Connection| !it.is_closed() && !self.is_failing.load(Relaxed);
+        self.state.lock().connection.as_ref().filter(is_working).cloned()
     }
 
     pub fn get_server(&self) -> ServerAddress {
@@ -260,7 +285,10 @@ impl Route {
                     state.last_failure_time = Some(Instant::now());
                 }
                 state.connection = result.as_ref().ok().cloned();
-                state.connection_count += 1;
+                if let Ok(connection) = &result {
+                    state.connection_count += 1;
+                    state.history_source = connection.get_peer_id();
+                }
                 return (round, result);
             }
         }
@@ -466,6 +494,7 @@ impl Route {
                 self.pool.get_overflow_pool().release_endpoint(link.endpoint);
             }
             state.connection = None;
+            self.replicas.cancel_probe();
             state.last_failure_time = Some(Instant::now());
             state.round.0 += 1;
             self.change_signal.notify_waiters();

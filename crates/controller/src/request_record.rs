@@ -38,6 +38,7 @@ impl<'a> RequestRecord<'a> {
             RevokeTokens { .. } => ("revoke_tokens", true),
             ExchangeToken { .. } => ("exchange_token", false),
             PrefixToken(_) => ("prefix_token", true),
+            ListFollowerCandidates => ("list_follower_candidates", false),
             ListServers => ("list_servers", false),
             DrainServer { .. } => ("drain_server", true),
             ActivateServer { .. } => ("activate_server", true),

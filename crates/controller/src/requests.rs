@@ -14,9 +14,9 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::{
-    finalization::Finalization, idempotency::find_call_digest, leader::Leader, node::Node,
-    prefix_tokens::PrefixTokens, request_record::RequestRecord, routes::LookupPermits,
-    tokens::TokenAdministration, usage::collect_usage,
+    finalization::Finalization, fleet::FollowerCandidates, idempotency::find_call_digest,
+    leader::Leader, node::Node, prefix_tokens::PrefixTokens, request_record::RequestRecord,
+    routes::LookupPermits, tokens::TokenAdministration, usage::collect_usage,
 };
 
 /// An operation that has been recorded continues after this, and a repeated request joins it.
@@ -210,6 +210,10 @@ impl Node {
                 Err(ApiError::invalid_argument("only a prefix token can be exchanged"))
             }
             ListServers => encode_result(Ok(leader.servers.list_servers())),
+            ListFollowerCandidates => {
+                let (state, view) = (leader.catalog.get_state(), leader.fleet.get_view());
+                encode_result(Ok(FollowerCandidates::new(&state, &view).0))
+            }
             DrainServer { server } => {
                 encode_result(leader.servers.drain_server(&server, fence).await)
             }

@@ -71,6 +71,7 @@ pub struct DatabaseDetails {
     pub max_size_bytes: Option<u64>,
     pub max_reads_per_s: Option<u64>,
     pub max_ingest_bytes_per_s: Option<u64>,
+    /// The other servers that can answer reads while there is traffic.
     #[serde(default)]
     pub follower_count: u64,
     pub writer_epoch: u64,
@@ -210,6 +211,7 @@ pub struct Defaults {
     pub max_size_bytes: Option<u64>,
     pub max_reads_per_s: Option<u64>,
     pub max_ingest_bytes_per_s: Option<u64>,
+    /// The other servers that can answer reads while there is traffic.
     #[serde(default)]
     pub follower_count: u64,
 }

@@ -76,6 +76,7 @@ define_statistics! {
         background_errors: "Failed flushes and maintenance jobs.",
         attaches: "Completed attaches.",
         promotions: "Attaches that took over the caches of a follower.",
+        follower_page_reads: "Pages that followers have served, counted once per second.",
         feed_sent_bytes: "Bytes of commits sent to followers.",
         feed_dropped_commits: "Commits not sent to a follower, because of their size or its backlog.",
         evicted_attachments: "Databases released to free the memory of their attachments.",

@@ -182,7 +182,8 @@ pub async fn replace_manifest(
 /// Marks a database as purged, even one whose creation has not reached its manifest.
 ///
 /// While the database is owned, `ensure_owner_stopped` must return `Ok` only if that owner can
-/// acknowledge no further commit of it: the log is sealed, or the attachment has shut down.
+/// acknowledge no further commit of it: the log is sealed, or the attachment has shut down. The followers
+/// of that owner and of earlier ones must have ended too.
 pub async fn write_tombstone<E, F>(
     bucket: &Bucket,
     database_id: DatabaseId,
@@ -207,6 +208,10 @@ where
             Some(stored) => {
                 match &stored.manifest.ownership {
                     Ownership::Deleted if stored.manifest.is_purged() => return Ok(()),
+                    // No lease is renewed while this version of the manifest is current.
+                    Ownership::Released { .. } if stored.manifest.may_have_followers => {
+                        tokio::time::sleep(crate::FOLLOWER_LEASE_DURATION).await;
+                    }
                     Ownership::Deleted | Ownership::Released { .. } => {}
                     Ownership::Owned { server, log_id } => {
                         ensure_owner_stopped(server.clone(), *log_id).await?;

@@ -52,6 +52,7 @@ pub struct AuthenticatedConnection {
     pub stream: Box<dyn Stream>,
     pub principal: Principal,
     pub has_process_id: bool,
+    pub is_follower_link: bool,
     /// The index in [`Acceptor::runtimes`] of the runtime that polls this connection.
     pub runtime_index: usize,
 }
@@ -269,10 +270,16 @@ impl AcceptorState {
             outcome.filter(|_| registration.mark_as_authenticated())
         });
         let Some((stream, authentication, _permit)) = admission.await else { return };
-        let Authentication { principal, key_removal, has_process_id } = authentication;
+        let Authentication { principal, key_removal, has_process_id, is_follower_link } =
+            authentication;
         let runtime_index = slot.map_or(0, |slot| slot.runtime_index);
-        let connection =
-            AuthenticatedConnection { stream, principal, has_process_id, runtime_index };
+        let connection = AuthenticatedConnection {
+            stream,
+            principal,
+            has_process_id,
+            is_follower_link,
+            runtime_index,
+        };
         // The set polls its future only after a wake-up. A direct poll would take a lock that all
         // connections share, once per request.
         let mut key_removal = FuturesUnordered::from_iter([key_removal.cancelled_owned()]);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
-    Authentication, Authenticator, FrameWriter, RequestClass,
+    Authentication, Authenticator, FrameWriter, Principal, RequestClass,
     frame::{
         Frame, FrameHeader, HEADER_BYTES, RequestId, create_transport_error, decode_json,
         encode_json, kind,
@@ -61,6 +61,9 @@ struct Hello {
     /// The id of the connecting node, or of the controller from which a client has its routes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     process_id: Option<ProcessId>,
+    /// The connection carries the feed of a page server to its followers, instead of requests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_follower_link: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,7 +96,13 @@ pub async fn accept_handshake(
         let authentication =
             authenticator.authenticate_connection(hello.token.expose(), environment)?;
         authenticator.verify_peer(hello.process_id).await?;
-        Ok(Authentication { has_process_id: hello.process_id.is_some(), ..authentication })
+        let (has_process_id, is_follower_link) =
+            (hello.process_id.is_some(), hello.is_follower_link);
+        if is_follower_link && !(has_process_id && authentication.principal == Principal::Admin) {
+            let message = "is_follower_link needs the admin token and a process_id";
+            return Err(ApiError::permission_denied(message));
+        }
+        Ok(Authentication { has_process_id, is_follower_link, ..authentication })
     };
     let result = apply_handshake_timeout(verify_hello).await;
     let mut output = FrameWriter::new();
@@ -145,7 +154,36 @@ pub(crate) async fn exchange_hello(
     token: &Secret,
     process_id: Option<ProcessId>,
 ) -> Result<Welcome, ApiError> {
-    let hello = encode_json(&Hello { version: PROTOCOL_VERSION, token: token.clone(), process_id });
+    let (version, token) = (PROTOCOL_VERSION, token.clone());
+    send_hello(stream, &Hello { version, token, process_id, is_follower_link: false }).await
+}
+
+/// Connects a page server to the process `peer_id` at `address`, in order to feed followers there.
+pub async fn open_follower_link(
+    environment: &Environment,
+    authenticator: &Authenticator,
+    address: &str,
+    peer_id: ProcessId,
+) -> Result<Box<dyn Stream>, ApiError> {
+    let hello = Hello {
+        version: PROTOCOL_VERSION,
+        token: authenticator.get_admin_token().get_secret(),
+        process_id: authenticator.get_process_id(),
+        is_follower_link: true,
+    };
+    let handshake = async {
+        let mut stream =
+            environment.network.connect(address).await.map_err(create_transport_error)?;
+        match send_hello(&mut *stream, &hello).await?.process_id == Some(peer_id) {
+            true => Ok(stream),
+            false => Err(ApiError::unavailable(format!("{address} is not process {peer_id}"))),
+        }
+    };
+    apply_handshake_timeout(handshake).await
+}
+
+async fn send_hello(stream: &mut dyn Stream, hello: &Hello) -> Result<Welcome, ApiError> {
+    let hello = encode_json(hello);
     let mut output = FrameWriter::new();
     output.push_inline(&MAGIC);
     output.push_frame(kind::HELLO, RequestId::CONNECTION, &[], &[hello]);

@@ -36,6 +36,7 @@ pub use frame_reader::FrameReader;
 pub use frame_writer::FrameWriter;
 pub use handshake::{
     ConnectionLimits, HANDSHAKE_TIMEOUT, PROTOCOL_VERSION, accept_handshake, initiate_handshake,
+    open_follower_link,
 };
 pub use node_url::parse_node_url;
 pub use request::{

@@ -100,6 +100,8 @@ pub struct Authentication {
     pub key_removal: CancellationToken,
     /// Whether the peer has presented the id of a process that uses this node's store.
     pub has_process_id: bool,
+    /// Whether the peer is a page server that has opened the connection to feed followers.
+    pub is_follower_link: bool,
 }
 
 /// Verifies and issues tokens, and verifies that a peer uses the same store. Clones share their keys.
@@ -233,7 +235,12 @@ impl Authenticator {
                 ApiError::unauthenticated(format!("the token is {problem}"))
             })?;
         principal.authorize(Permission::Authenticated, environment)?;
-        Ok(Authentication { principal, key_removal: key.removal.clone(), has_process_id: false })
+        Ok(Authentication {
+            principal,
+            key_removal: key.removal.clone(),
+            has_process_id: false,
+            is_follower_link: false,
+        })
     }
 }
 

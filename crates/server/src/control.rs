@@ -88,13 +88,17 @@ pub(crate) fn create_query(
     header: Option<CallHeader>,
 ) -> (impl Future<Output = Result<Response, ApiError>> + use<>, usize) {
     let (operation, executor) = (request.get_name(), server.foreground.clone());
-    let starts_transaction =
-        matches!(request, ServerRequest::ReadChanges { .. } | ServerRequest::ReserveCommit(_));
+    let runs_on_reactor = matches!(
+        request,
+        ServerRequest::ReadChanges { .. }
+            | ServerRequest::ReserveCommit(_)
+            | ServerRequest::ListFollowers
+    );
     let response =
         Box::pin(execute_request(server.clone(), principal, database_id, request, header));
     let task_bytes = size_of_val(&*response);
     let query = async move {
-        if starts_transaction {
+        if runs_on_reactor {
             return response.await;
         }
         let cancellation = CancellationToken::new();
@@ -376,6 +380,7 @@ async fn execute_request(
             };
             Ok(describe_database(&server, &attachment))
         }
+        ServerRequest::ListFollowers => encode_result(Ok(engine.list_followers(database_id))),
         ServerRequest::GetSigningKeyId => {
             encode_result(Ok(server.authenticator.get_signing_key_id()))
         }

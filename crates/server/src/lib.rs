@@ -11,6 +11,7 @@ mod control;
 mod descriptors;
 mod error;
 mod failpoint_control;
+mod followers;
 mod membership;
 mod metrics;
 mod process;

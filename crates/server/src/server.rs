@@ -30,6 +30,7 @@ use crate::{
     connection::serve_connection,
     descriptors::lend_unused_descriptors,
     failpoint_control::FailpointControl,
+    followers::{follow_candidates, run_links, serve_link},
     membership::{DefaultLimits, LoadReport, LoadSampler, Membership, OwnershipLease},
     metrics::{MetricSources, RequestMetrics, encode_metrics},
     reactor::start_reactors,
@@ -194,6 +195,8 @@ impl Server {
         tasks.spawn_on(lend_unused_descriptors(state.clone()), state.foreground.get_runtime());
         tasks.spawn(lease.watch_clock());
         if membership.has_controllers() {
+            tasks.spawn(follow_candidates(state.clone(), membership.clone()));
+            tasks.spawn(run_links(state.clone()));
             let (limits_known, limits_loaded) = (limits_known.clone(), limits_known.clone());
             let limits = DefaultLimits::new(state.engine.clone(), foreground_bucket, &address.id);
             let task_limits = limits.clone();
@@ -256,6 +259,10 @@ impl Server {
                 Ok(())
             };
             match Box::pin(admit).await {
+                Ok(()) if connection.is_follower_link => {
+                    let session = server.engine.open_follower_session();
+                    Box::pin(serve_link(session, connection.stream)).await
+                }
                 Ok(()) => serve_connection(server, connection).await,
                 Err(error) => {
                     Box::pin(close_with_error(connection.stream, FrameWriter::new(), &error)).await

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DatabaseId, DatabaseLimits, Generation, Lsn, PageSize, RecordBatch, Timestamp, WriterEpoch,
+    DatabaseId, DatabaseLimits, FollowerInfo, Generation, Lsn, PageSize, RecordBatch, Timestamp,
+    WriterEpoch,
 };
 
 /// The state of a database, confirmed to be current after the request arrived.
@@ -85,6 +86,8 @@ pub struct DatabaseDiagnostics {
     pub layers: Vec<LayerDiagnostics>,
     /// What the database's server was short of during the last second.
     pub server_shortages: Vec<ResourceShortage>,
+    #[serde(default)]
+    pub followers: Vec<FollowerInfo>,
 }
 
 /// A resource for which work was refused, or was waiting nearly all the time.

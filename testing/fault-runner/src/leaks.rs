@@ -109,7 +109,13 @@ async fn list_server_leaks(server: &Node) -> Result<Vec<String>> {
     let open_files =
         list_descriptors(server)?.into_iter().filter(|path| path.starts_with(&directory));
     leaks.extend(open_files.map(|path| format!("{} is still open", path.display())));
-    for name in ["attachment_count", "unflushed_bytes", "local_disk_bytes"] {
+    for name in [
+        "attachment_count",
+        "follower_count",
+        "follower_bytes",
+        "unflushed_bytes",
+        "local_disk_bytes",
+    ] {
         let value = fetch_metric(server, &format!("pagestore_server_{name}")).await?;
         if value > 0 {
             leaks.push(format!("{name} of {} is {value}", server.get_id()));

@@ -5,6 +5,7 @@
 //! pause needs no action, because the checker also explores every schedule in which a process stops
 //! acting. A [`Mutation`] removes one rule, and the checker must then find a violation.
 
+pub mod followers;
 mod log_owner;
 mod manifest_owner;
 mod mutation;

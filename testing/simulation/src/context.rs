@@ -1,6 +1,10 @@
 //! What all tasks of one simulation share.
 
-use std::{cell::Cell, collections::BTreeSet, rc::Rc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+};
 
 use pagestore_bucket::MemoryStore;
 use pagestore_platform::SimulatedNetwork;
@@ -21,6 +25,8 @@ pub(crate) struct Context {
     pub store: MemoryStore,
     /// Every node has the disk with which it last ran, so a start must need no operator.
     pub has_intact_witnesses: Cell<bool>,
+    /// The highest token generation whose revocation has returned. A deletion ends all of them.
+    pub ended_token_generations: RefCell<BTreeMap<DatabaseId, u64>>,
     /// The databases to which damage has been reported, and `None` if it has stopped a process.
     pub damage_reports: watch::Sender<BTreeSet<Option<DatabaseId>>>,
 }
@@ -42,6 +48,7 @@ impl Context {
             network,
             store,
             has_intact_witnesses: Cell::new(false),
+            ended_token_generations: RefCell::default(),
             damage_reports: watch::Sender::default(),
         })
     }

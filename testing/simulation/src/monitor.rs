@@ -12,7 +12,7 @@ use pagestore_bucket::{LoggedRequest, RequestKind};
 use pagestore_manifest::{ObjectName, get_layer_prefix};
 use pagestore_platform::{DiskOperation, DiskOperationKind};
 use pagestore_storage::Attachment;
-use pagestore_types::{DatabaseId, Generation};
+use pagestore_types::{DatabaseId, Generation, ReadTarget, Receipt};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -55,8 +55,22 @@ pub(crate) async fn monitor_cluster(context: Rc<Context>, cluster: Rc<Cluster>) 
             let result =
                 observations.entry(process.name.clone()).or_default().check_process(&process);
             context.recorder.check_result(&process.name, result);
+            context.recorder.check_result(&process.name, check_followers(&context, &process));
         }
     }
+}
+
+fn check_followers(context: &Context, process: &Process) -> Result<(), Violation> {
+    let Some(engine) = &*process.engine.borrow() else { return Ok(()) };
+    for (&id, &generation) in &*context.ended_token_generations.borrow() {
+        let replica = engine.get_replica(id, ReadTarget::AnyReplica(Receipt::default()));
+        let follower = replica.filter(|replica| replica.get_attachment().is_none());
+        ensure!(
+            follower.is_none_or(|follower| follower.get_token_generation() > generation),
+            "a follower of {id} serves reads after a deletion or a revocation has returned"
+        );
+    }
+    Ok(())
 }
 
 impl Observations {

@@ -15,8 +15,14 @@ thread_local! {
     static PANIC_MESSAGES: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
 }
 
-/// Runs the simulation of `seed` on the calling thread, which must not be inside a runtime.
+/// Runs the simulation of `seed` on a new thread, so that no thread-local cache links it to an earlier one.
 pub fn run_seed(profile: Profile, seed: u64) -> Report {
+    let builder = std::thread::Builder::new().stack_size(16 << 20);
+    let thread = builder.spawn(move || run_seed_on_this_thread(profile, seed));
+    thread.expect("a thread can be started").join().expect("panics are caught")
+}
+
+fn run_seed_on_this_thread(profile: Profile, seed: u64) -> Report {
     install_panic_hook();
     PANIC_MESSAGES.set(Some(Vec::new()));
     let mut report =

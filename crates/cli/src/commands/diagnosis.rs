@@ -124,6 +124,7 @@ fn list_status(status: &DatabaseStatus) -> Vec<(&'static str, String)> {
         ("page count", status.page_count.to_string()),
         ("retention", format_retention(status.retention_s)),
         ("limits", format_limits(status.limits)),
+        ("follower count", status.limits.get_follower_count().to_string()),
         ("generation", status.generation.to_string()),
         ("writer epoch", status.writer_epoch.to_string()),
         ("oldest LSN", status.oldest_lsn.to_string()),
@@ -141,10 +142,13 @@ fn format_latency(latency: Option<pagestore_types::LatencySummary>) -> String {
 fn list_diagnostics(diagnostics: &DatabaseDiagnostics) -> Vec<(&'static str, String)> {
     let gate_holders = diagnostics.gate_holders.iter();
     let gate_holders = gate_holders.map(|(holder, count)| format!("{holder} ({count})"));
+    let followers = diagnostics.followers.iter();
+    let followers = followers.map(|it| format!("{} ({})", it.server.id, it.state.get_name()));
     vec![
         ("attachment", explain_state(&diagnostics.state)),
         ("read latency", format_latency(diagnostics.read_latency)),
         ("commit latency", format_latency(diagnostics.commit_latency)),
+        ("followers", join_items(followers)),
         ("commit lag", explain_commit_lag(diagnostics)),
         ("flushed LSN", diagnostics.flushed_lsn.to_string()),
         (

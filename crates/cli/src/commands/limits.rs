@@ -87,6 +87,7 @@ pub async fn update_defaults(options: DefaultsOptions) -> Result<()> {
         format_table([
             ["retention of new databases".to_owned(), format_retention(defaults.retention_s)],
             ["limits".to_owned(), format_limits(defaults.limits)],
+            ["follower count".to_owned(), defaults.limits.get_follower_count().to_string()],
         ])
     })
 }

@@ -12,6 +12,7 @@
 
 mod client_reports;
 mod detector;
+mod follower_candidates;
 mod health;
 mod links;
 mod observation;
@@ -33,6 +34,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
+pub(crate) use self::follower_candidates::FollowerCandidates;
 pub(crate) use self::prefetches::MAX_PREFETCH_TIMEOUT;
 pub(crate) use self::view::FleetView;
 use self::{

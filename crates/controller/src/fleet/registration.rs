@@ -7,7 +7,7 @@ use pagestore_commit_log::LogState;
 use pagestore_protocol::control::{Heartbeat, HeartbeatReply};
 use pagestore_types::{ApiError, ErrorCode, ServerAddress, ServerId, Zone};
 
-use super::Fleet;
+use super::{Fleet, follower_candidates::FollowerCandidates};
 use crate::catalog::{
     CatalogState, Change, EndedLogState, ProcessState, ServerRecord, Transaction,
 };
@@ -46,6 +46,9 @@ impl Fleet {
         // The refusal makes the server try the other controllers, one of which may be active.
         self.term.check_lease().await?;
         let write_sizes = self.health.lock().get_cluster_write_sizes(&id);
+        let is_finalized = self.term.bucket.get_format_level().is_finalized();
+        let follower_candidate_checksum = is_finalized
+            .then(|| FollowerCandidates::compute_checksum(&catalog.get_state(), &self.get_view()));
         Ok(HeartbeatReply {
             interval_ms: HEARTBEAT_INTERVAL.as_millis() as u64,
             is_fenced,
@@ -55,6 +58,7 @@ impl Fleet {
             time: Some(self.term.environment.get_wall_time()),
             needs_write_probe: self.health.lock().needs_write_probes(),
             write_sizes,
+            follower_candidate_checksum,
             format_level: self.term.bucket.get_format_level(),
         })
     }

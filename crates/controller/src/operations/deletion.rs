@@ -1,13 +1,17 @@
 //! Deletes a database: first the tombstone, then the name. Its objects are purged in the background.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagestore_manifest::{
-    CasOutcome, Manifest, Ownership, RecoverableDeletion, read_existing_manifest, read_manifest,
-    replace_manifest, write_tombstone,
+    CasOutcome, FOLLOWER_LEASE_DURATION, Manifest, Ownership, RecoverableDeletion,
+    read_existing_manifest, read_manifest, replace_manifest, write_tombstone,
 };
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, LogId, ServerAddress, Timestamp};
+use tokio::time::sleep;
 
 use super::Attempt;
 use crate::{
@@ -29,8 +33,11 @@ impl Attempt {
                     self.release_database(Some((server, *log_id))).await?;
                     is_verified = true;
                 }
-                // Only an attach notices that the store has gone back to an earlier manifest.
-                Ownership::Released { .. } if !is_verified => {
+                // Only an attach notices that the store has gone back to an earlier manifest. Its
+                // release also waits for the followers of earlier owners.
+                Ownership::Released { .. }
+                    if !is_verified || stored.manifest.may_have_followers =>
+                {
                     self.release_database(None).await?;
                     is_verified = true;
                 }
@@ -145,7 +152,7 @@ impl Attempt {
         Ok(())
     }
 
-    /// Returns once `owner` can acknowledge no further commit of the database.
+    /// Returns once `owner` can acknowledge no further commit of the database, and has no follower of it.
     async fn stop_owner(&self, owner: ServerAddress, log_id: LogId) -> Result<(), ApiError> {
         match self.term.catalog.get_state().get_live_process(&owner.id, log_id).cloned() {
             Some(server) => {
@@ -155,7 +162,13 @@ impl Attempt {
                 }
                 result
             }
-            None => self.term.ensure_log_sealed(log_id).await,
+            None => {
+                self.term.ensure_log_sealed(log_id).await?;
+                self.awaits_leases.store(true, Relaxed);
+                sleep(FOLLOWER_LEASE_DURATION).await;
+                self.awaits_leases.store(false, Relaxed);
+                Ok(())
+            }
         }
     }
 }

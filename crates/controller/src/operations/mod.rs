@@ -32,6 +32,8 @@ pub(crate) struct Attempt {
     pub is_released: Arc<AtomicBool>,
     /// Set if a move cannot seal the log of its source.
     pub has_seal_failed: Arc<AtomicBool>,
+    /// A deletion has sealed the log and waits for its followers, so earlier damage no longer blocks it.
+    pub awaits_leases: Arc<AtomicBool>,
     /// Paces the attach. All attempts that have waited for a seal would otherwise attach at once.
     pub attach_budget: Option<Arc<StoreBudget>>,
 }

@@ -268,6 +268,7 @@ impl Reconciler {
             failure_count: entry.failure_count,
             is_released: entry.is_released.clone(),
             has_seal_failed: entry.has_seal_failed.clone(),
+            awaits_leases: entry.awaits_leases.clone(),
             attach_budget: is_attach_paced.then(|| self.budget.clone()),
         };
         async move {

@@ -39,6 +39,7 @@ pub(super) struct Entry {
     queue_id: QueueId,
     status: Status,
     retry_delay: Duration,
+    pub awaits_leases: Arc<AtomicBool>,
     last_error: Option<ApiError>,
 }
 
@@ -141,6 +142,7 @@ impl OperationTable {
             is_released: Arc::default(),
             status: Status::Queued(now),
             retry_delay: previous.as_ref().map_or(MIN_RETRY_DELAY, |previous| previous.retry_delay),
+            awaits_leases: Arc::default(),
             last_error: previous.and_then(|previous| previous.last_error),
         });
     }
@@ -243,7 +245,8 @@ impl OperationTable {
 
     /// Returns the failure count and the error of an operation that keeps failing because of a damaged object.
     pub fn find_damage(&self, id: DatabaseId) -> Option<(u32, ApiError)> {
-        let entry = self.entries.get(&id).filter(|entry| entry.failure_count > 1)?;
+        let entry = (self.entries.get(&id))
+            .filter(|entry| entry.failure_count > 1 && !entry.awaits_leases.load(Relaxed))?;
         let error =
             entry.last_error.clone().filter(|error| error.code == ErrorCode::DataCorrupt)?;
         Some((entry.failure_count, error))

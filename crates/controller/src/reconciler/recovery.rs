@@ -15,6 +15,7 @@ use super::{
 };
 use crate::{
     catalog::{DatabaseRecord, MoveReason, ServerRecord},
+    fleet::FollowerCandidates,
     placement::Placement,
 };
 
@@ -85,6 +86,12 @@ impl RecoveryPlanner {
         self.update_assignments(placement, &failed, destinations);
         let may_move_idle = self.may_move_idle_databases(placement, &failed, destinations.len());
 
+        if failed.is_empty() {
+            return;
+        }
+        let is_hosted = |source: &ServerId, id: &DatabaseId| {
+            state.databases.get(id).is_some_and(|it| it.server == *source)
+        };
         let destination_ids: BTreeSet<_> =
             self.assignments.iter().map(|it| &it.destination).collect();
         let mut push_moves =
@@ -99,12 +106,32 @@ impl RecoveryPlanner {
                     batch.push_move(&queue_id, id, planned);
                 }
             };
+        // A database with traffic has a follower, whose caches its next attachment takes over.
+        let (followers, mut promoted_ids) = (FollowerCandidates::new(state, view), BTreeSet::new());
+        for (source, ids) in failed.iter().filter_map(|it| self.urgent_ids.get_key_value(&it.id)) {
+            let mut ids_by_follower = BTreeMap::<_, Vec<_>>::new();
+            for &id in ids.iter().filter(|id| is_hosted(source, id)) {
+                ids_by_follower
+                    .entry(followers.find_follower(state, id, source))
+                    .or_default()
+                    .push(id);
+            }
+            for (follower, ids) in ids_by_follower {
+                let Some(follower) = follower.filter(|it| destinations.contains(it)) else {
+                    continue;
+                };
+                let (source, destination) = (source.clone(), follower.clone());
+                let assignment =
+                    Assignment { source, ids: ids[0]..=ids[ids.len() - 1], destination };
+                push_moves(Class::UrgentRecovery, &assignment, &mut ids.iter().copied());
+                promoted_ids.extend(ids);
+            }
+        }
         let no_ids = BTreeSet::new();
         for assignment @ Assignment { source, ids, .. } in &self.assignments {
             let urgent_ids = self.urgent_ids.get(source).unwrap_or(&no_ids);
-            let is_hosted =
-                |id: &DatabaseId| state.databases.get(id).is_some_and(|it| it.server == *source);
-            let mut candidates = urgent_ids.range(ids.clone()).copied().filter(is_hosted);
+            let mut candidates = (urgent_ids.range(ids.clone()).copied())
+                .filter(|id| is_hosted(source, id) && !promoted_ids.contains(id));
             push_moves(Class::UrgentRecovery, assignment, &mut candidates);
             if may_move_idle || state.servers[source].is_drained {
                 let hosted_ids = state.hosted.iter_range(source, ids.clone());

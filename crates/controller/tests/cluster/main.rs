@@ -16,6 +16,7 @@ mod failover;
 mod fill;
 mod finalization;
 mod fleet;
+mod followers;
 mod gray_failures;
 mod harness;
 mod http_input;

@@ -122,6 +122,8 @@ pub enum ControllerRequest {
     },
     /// -> [`HeartbeatReply`]. The first one registers the server.
     Heartbeat(Heartbeat),
+    /// -> `Vec<`[`FollowerCandidate`](pagestore_types::FollowerCandidate)`>`.
+    ListFollowerCandidates,
     /// -> `()`, once the databases have moved away, or at once if no other server can take them.
     /// The server is active again when it registers with another log.
     PrepareShutdown { server: ServerId, log_id: LogId },
@@ -580,6 +582,9 @@ pub struct HeartbeatReply {
     pub takeover_memory_bytes: u64,
     #[serde(default)]
     pub default_limits: DatabaseLimits,
+    /// Changes with the result of `ListFollowerCandidates`. `None` until the cluster is finalized.
+    #[serde(default)]
+    pub follower_candidate_checksum: Option<u64>,
     /// The catalog's head has at least this version.
     #[serde(default)]
     pub catalog_version: u64,

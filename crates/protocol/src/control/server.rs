@@ -78,6 +78,8 @@ pub enum ServerRequest {
     FindVersion {
         query: VersionQuery,
     },
+    /// Attaches nothing. Result: `FollowerList`, or null if the database is not attached here.
+    ListFollowers,
     /// Result: `DatabaseDiagnostics`.
     Describe {
         /// Skips the confirmation that the server still owns the database, so that it works during
@@ -297,6 +299,7 @@ impl ServerRequest {
             Self::ListUsage { .. } => "list_usage",
             Self::RevokeTokens { .. } => "revoke_tokens",
             Self::FindVersion { .. } => "find_version",
+            Self::ListFollowers => "list_followers",
             Self::Describe { .. } => "describe",
             Self::OpenWriter { .. } => "open_writer",
             Self::ReadChanges { .. } => "read_changes",
@@ -316,6 +319,7 @@ impl ServerRequest {
     pub fn get_required_permission(&self, database_id: DatabaseId) -> Permission {
         match self {
             Self::FindVersion { .. }
+            | Self::ListFollowers
             | Self::ReadChanges { .. }
             | Self::HoldVersion { .. }
             | Self::ListWrittenPages { .. } => Permission::Database(database_id, Access::Read),

@@ -72,6 +72,7 @@ pub(crate) struct Membership {
     registration: watch::Sender<Registration>,
     refusal_signal: Notify,
     pub takeover_memory_bytes: watch::Sender<u64>,
+    pub follower_candidate_checksum: watch::Sender<Option<u64>>,
     is_stopping: AtomicBool,
     /// Cancelled when a controller's answer or a veto of the store requires a new process.
     fenced: CancellationToken,
@@ -104,9 +105,14 @@ impl Membership {
             registration: watch::Sender::new(registration),
             refusal_signal: Notify::new(),
             takeover_memory_bytes: watch::Sender::default(),
+            follower_candidate_checksum: watch::Sender::default(),
             is_stopping: AtomicBool::new(false),
             fenced: CancellationToken::new(),
         }
+    }
+
+    pub fn get_controller_link(&self) -> &ControllerLink {
+        &self.link
     }
 
     pub fn has_controllers(&self) -> bool {
@@ -204,6 +210,10 @@ impl Membership {
                     interval = Duration::from_millis(reply.interval_ms);
                     self.takeover_memory_bytes.send_replace(reply.takeover_memory_bytes);
                     self.bucket.raise_format_level(reply.format_level);
+                    if let checksum @ Some(_) = reply.follower_candidate_checksum {
+                        let replace = |it: &mut _| std::mem::replace(it, checksum) != checksum;
+                        self.follower_candidate_checksum.send_if_modified(replace);
+                    }
                     self.identity.record_accepted_heartbeat(reply.catalog_version);
                     set_default_limits(reply.default_limits);
                     if let Some(time) = reply.time {

@@ -77,6 +77,7 @@ impl Attachment {
             read_depth: map.as_ref().map_or(0, |map| map.get_read_depth()),
             last_error: self.tasks.get_last_error(),
             server_shortages: Vec::new(),
+            followers: self.feed.list_followers(),
             gate_holders: gate_holders
                 .into_iter()
                 .map(|(name, count)| (name.to_owned(), count))

@@ -7,11 +7,12 @@ use futures::future::join_all;
 use pagestore_commit_log::Coverage;
 use pagestore_layer_store::Priority;
 use pagestore_manifest::{
-    CasOutcome, Ownership, purge_objects, read_manifest, replace_manifest, write_tombstone,
+    CasOutcome, FOLLOWER_LEASE_DURATION, Ownership, purge_objects, read_manifest, replace_manifest,
+    write_tombstone,
 };
 use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, DatabaseId, Generation, ServerAddress};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{AttachMode, StorageEngine, takeover::create_not_owner_error};
 use crate::{Attachment, Result, attachment::ShutdownMode};
@@ -108,8 +109,11 @@ impl StorageEngine {
 
     async fn delete_unattached(&self, database_id: DatabaseId) -> Result<()> {
         let takeover = &self.takeover;
-        let ensure_owner_stopped =
-            |owner, log_id| takeover.ensure_owner_stopped(database_id, owner, log_id);
+        let ensure_owner_stopped = |owner, log_id| async move {
+            takeover.ensure_owner_stopped(database_id, owner, log_id).await?;
+            sleep(FOLLOWER_LEASE_DURATION).await;
+            Result::<_>::Ok(())
+        };
         let bucket = self.files.get_bucket(Priority::Foreground);
         write_tombstone(bucket, database_id, ensure_owner_stopped).await?;
         self.attachments.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);

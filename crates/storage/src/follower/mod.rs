@@ -68,6 +68,8 @@ struct State {
     /// Commits are indexed as they are confirmed until this time.
     eager_indexing_deadline: Option<Instant>,
     warming: WarmingState,
+    /// The served pages that the server's statistics include.
+    counted_page_count: u64,
     limits: DatabaseLimits,
     max_reads_per_s: Option<u64>,
     read_bucket: TokenBucket,
@@ -114,6 +116,7 @@ impl Follower {
             has_indexing_task: false,
             eager_indexing_deadline: None,
             warming: WarmingState::default(),
+            counted_page_count: 0,
             limits: DatabaseLimits::default(),
             max_reads_per_s: None,
             read_bucket: TokenBucket::default(),
@@ -242,6 +245,12 @@ impl Follower {
         self.store.dispose_of_directory(keeps_local_files).await;
     }
 
+    fn count_served_pages(&self, state: &mut State) {
+        let total_count = self.view.get_traffic().served_page_count.get();
+        let earlier_count = std::mem::replace(&mut state.counted_page_count, total_count);
+        self.store.counters.follower_page_reads.add(total_count - earlier_count);
+    }
+
     /// Connections may keep the follower itself for some seconds.
     fn release_memory(&self) {
         // A stuck task may hold the lock.
@@ -250,6 +259,7 @@ impl Follower {
         }
         let mut state = self.state.lock();
         state.source = Err(Instant::now());
+        self.count_served_pages(&mut state);
         state.pending_changes.clear();
         state.tail.trim_through(Lsn::MAX);
         state.memory.set_cost(0);

@@ -201,6 +201,7 @@ impl Follower {
         self.view.sample_rates(interval);
         let mut state = self.state.lock();
         self.raise_read_rate(&state.warming);
+        self.count_served_pages(&mut state);
         state.memory.set_cost(BASE_BYTES + map.iter_files().len() as u64 * BYTES_PER_LAYER);
         state.max_reads_per_s = state.limits.with_defaults(default_limits).max_reads_per_s;
         self.has_read_limit.store(state.max_reads_per_s.is_some(), SeqCst);

@@ -9,6 +9,7 @@ use pagestore_client::{
     Writer,
 };
 use pagestore_protocol::{self as protocol, ReadRequest, Response};
+use pagestore_types::ReadTarget;
 use rand::{random_bool, random_range};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -199,7 +200,10 @@ impl<'a> Session<'a> {
                 timeout_ms: LSN_TIMEOUT.as_millis() as u32,
                 deadline_ms: None,
                 pages: vec![page].into(),
-                target: pagestore_types::ReadTarget::Owner,
+                target: *choose_item(&[
+                    ReadTarget::Owner,
+                    ReadTarget::AnyReplica(Default::default()),
+                ]),
             };
             (Request::Read { page, lsn }, protocol::Request::ReadPages(read))
         };

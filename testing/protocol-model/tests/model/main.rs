@@ -1,4 +1,5 @@
 //! Exhaustive checks of the protocol models.
 
 mod check;
+mod followers;
 mod replication;

@@ -2,6 +2,7 @@
 
 mod backups;
 mod branching;
+mod followers;
 mod lease;
 mod limits;
 mod operator;
@@ -136,6 +137,7 @@ impl Workload {
                 spawn_client(&mut tasks, &database, writer::run_writer);
             }
             spawn_client(&mut tasks, &database, reader::run_reader);
+            spawn_client(&mut tasks, &database, followers::run_replica_reader);
             spawn_client(&mut tasks, &database, operator::run_background_operator);
             operator::run_operator(&database, &client).await?;
         }

@@ -137,6 +137,7 @@ pub(crate) async fn delete_database(
         }
     }
     database.get_model().knowledge.existence = Existence::Deleted;
+    database.context.ended_token_generations.borrow_mut().insert(database.info.id, u64::MAX);
     database.record_event("database deleted", format_args!(""));
     if database.context.scenario.faults.contains(&Fault::LongPartition) {
         spawn_lease_check(database);

@@ -53,10 +53,14 @@ async fn use_and_revoke_token(
 ) -> Result<RevokedHandle, ApiError> {
     let (id, ttl) = (database.info.id, Duration::from_secs(3650 * 86_400));
     let tenant = create_client(&database.context);
-    tenant.set_token(client.issue_token(id, Access::Write, ttl).await?.token);
+    let issued = client.issue_token(id, Access::Write, ttl).await?;
+    tenant.set_token(issued.token);
     let handle = tenant.open_database(id).await?;
     handle.get_status().await?;
     client.revoke_tokens(id).await?;
+    let mut generations = database.context.ended_token_generations.borrow_mut();
+    let generation = generations.entry(id).or_default();
+    *generation = issued.grant.token_generation.max(*generation);
     Ok(RevokedHandle { database: database.clone(), handle, revocation_time: Instant::now() })
 }
 

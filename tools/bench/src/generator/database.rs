@@ -11,8 +11,8 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_client::{
-    ApiError, Client, CreateOptions, Database, DatabaseId, DatabaseName, Lsn, ServerId,
-    VersionQuery, Writer,
+    ApiError, Client, CreateOptions, Database, DatabaseId, DatabaseName, LimitsUpdate, Lsn,
+    ServerId, VersionQuery, Writer,
 };
 use rand::Rng;
 use tokio::sync::Semaphore;
@@ -106,6 +106,11 @@ impl LiveDatabase {
             }
         };
         let handle = client.open_database_from_info(info);
+        if let follower_count @ Some(_) = context.plan.workload.cluster.follower_count {
+            let update =
+                LimitsUpdate { follower_count: Some(follower_count), ..Default::default() };
+            handle.update_limits(update).await?;
+        }
         let history = DatabaseHistory::new(context, handle.get_id(), slot_index, creation_count);
         let database = Self {
             writer: handle.open_writer().await?,

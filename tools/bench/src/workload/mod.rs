@@ -102,6 +102,9 @@ pub struct ClusterSettings {
     pub rebalance: bool,
     #[serde(default)]
     pub log_server_count: usize,
+    /// Of every database. `None` leaves the cluster's default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub follower_count: Option<u64>,
 }
 
 /// The `[resources]` table, which enables the sampling of all nodes and the listing of all objects.

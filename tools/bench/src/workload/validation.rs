@@ -59,6 +59,7 @@ fn check_cluster(cluster: &ClusterSettings) -> Check {
     check_value("server_count", Some(cluster.server_count), 1..=1000)?;
     let log_server_count = Some(cluster.log_server_count).filter(|&count| count > 0);
     check_value("log_server_count", log_server_count, 3..=100)?;
+    check_value("follower_count", cluster.follower_count, 0..=4)?;
     check_value("cpu_count", Some(cluster.cpu_count), 1..=1024)?;
     check_value("memory_mib", Some(cluster.memory_mib), 1..=1 << 40)?;
     check_value("local_disk_mib", Some(cluster.local_disk_mib), 1..=1 << 40)?;

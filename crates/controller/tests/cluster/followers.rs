@@ -1,0 +1,212 @@
+//! Followers: their placement, reads during a failure, and the calls that must end them.
+
+use std::time::Duration;
+
+use pagestore_client::{Access, FollowerState, LimitsUpdate};
+use pagestore_platform::Environment;
+use pagestore_protocol::{Connection, ReadRequest, Request, Response};
+use pagestore_types::{ErrorCode, Lsn, ReadTarget, Receipt};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+/// The longest read while the owner fails, in simulated time.
+const MAX_HEDGED_LATENCY: Duration = Duration::from_millis(100);
+const ONE_TENTH_SECOND: Duration = Duration::from_millis(100);
+
+async fn list_ready_followers(counter: &Counter) -> Vec<usize> {
+    let followers = counter.database.describe().await.unwrap().followers.into_iter();
+    let ready = followers.filter(|follower| follower.state == FollowerState::Ready);
+    ready.map(|follower| parse_server_index(&follower.server.id)).collect()
+}
+
+/// Uses the database until it has `count` followers, and its client knows them.
+async fn wait_for_followers(counter: &mut Counter, count: usize) -> Vec<usize> {
+    wait_until(async || {
+        counter.verify().await;
+        list_ready_followers(counter).await.len() == count
+    })
+    .await;
+    measure_pause(std::slice::from_mut(counter), sleep(Duration::from_secs(6))).await;
+    list_ready_followers(counter).await
+}
+
+async fn start_followed_counter(server_count: usize) -> (Cluster, Counter, usize) {
+    let cluster = Cluster::start(server_count).await;
+    let mut counter = cluster.create_counter("followed", 0).await;
+    let follower_index = wait_for_followers(&mut counter, 1).await[0];
+    (cluster, counter, follower_index)
+}
+
+async fn read_replica(
+    connection: &Connection,
+    counter: &Counter,
+    lsn: Lsn,
+) -> Result<u64, ErrorCode> {
+    let request = Request::ReadPages(ReadRequest {
+        database_id: counter.id,
+        lsn,
+        not_modified_since: None,
+        timeout_ms: 20,
+        pages: [0].into_iter().collect(),
+        deadline_ms: None,
+        target: ReadTarget::AnyReplica(Receipt { lsn, tag: 0 }),
+    });
+    match connection.send(&request, Instant::now() + Duration::from_secs(5)).await {
+        Ok(Response::Pages(pages)) => Ok(u64::from_le_bytes(*pages.content.first_chunk().unwrap())),
+        result => Err(result.unwrap_err().code),
+    }
+}
+
+/// Reads for `duration`, and returns the longest latency.
+async fn measure_read_pause(counter: &Counter, duration: Duration) -> Duration {
+    let (deadline, mut max_latency) = (Instant::now() + duration, Duration::ZERO);
+    while Instant::now() < deadline {
+        let start_time = Instant::now();
+        counter.check_value().await.unwrap();
+        max_latency = max_latency.max(start_time.elapsed());
+        sleep(Duration::from_millis(5)).await;
+    }
+    max_latency
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_the_last_commit_continue_while_the_follower_replaces_a_lost_owner() {
+    for is_silent in [false, true] {
+        let (mut cluster, mut counter, follower_index) = start_followed_counter(4).await;
+        // The owner has no time to send the notice of this commit.
+        counter.increment().await.unwrap();
+        if is_silent {
+            cluster.network.isolate_host("server-0");
+            cluster.set_store_disconnected(0, true);
+        } else {
+            cluster.kill_server(0).await;
+        }
+        let pause = measure_read_pause(&counter, Duration::from_secs(6)).await;
+        assert!(pause <= MAX_HEDGED_LATENCY, "is_silent {is_silent}: {pause:?}");
+        cluster.assert_served_by(&counter, follower_index).await;
+        let replacement_index = wait_for_followers(&mut counter, 1).await[0];
+        assert!(![0, follower_index].contains(&replacement_index));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_does_not_serve_a_commit_that_is_not_durable() {
+    let (cluster, mut counter, _) = start_followed_counter(2).await;
+    let (follower, lsn) =
+        (cluster.connect("server-1").await.unwrap(), counter.database.get_known_durable_lsn());
+    cluster.set_store_disconnected(0, true);
+    assert!(tokio::time::timeout(ONE_TENTH_SECOND, counter.increment()).await.is_err());
+    assert_eq!(read_replica(&follower, &counter, lsn.next()).await, Err(ErrorCode::LsnNotDurable));
+    assert_eq!(read_replica(&follower, &counter, lsn).await, Ok(lsn.0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_serves_every_version_across_flushes_and_compactions() {
+    let (cluster, mut counter, _) = start_followed_counter(2).await;
+    let (follower, database) =
+        (cluster.connect("server-1").await.unwrap(), counter.database.clone());
+    for round in 0..12 {
+        // These commits follow the freeze, so the flush ends within a memory layer of the follower.
+        let commit_and_read = async {
+            for _ in 0..4 {
+                counter.increment().await.unwrap();
+                let lsn = database.get_known_durable_lsn();
+                assert_eq!(read_replica(&follower, &counter, lsn).await, Ok(lsn.0));
+            }
+        };
+        tokio::join!(database.flush(), commit_and_read).0.unwrap();
+        if round % 4 == 3 {
+            database.compact().await.unwrap();
+        }
+    }
+    for lsn in 1..=database.get_known_durable_lsn().0 {
+        assert_eq!(read_replica(&follower, &counter, Lsn(lsn)).await, Ok(lsn));
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Situation {
+    Healthy,
+    FollowerIsCutOff,
+    OwnerHasCrashed,
+    DatabaseHasMoved,
+    DatabaseIsDetached,
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_follower_serves_after_a_deletion_a_purge_or_a_revocation_has_returned() {
+    use Situation::*;
+    for situation in
+        [Healthy, FollowerIsCutOff, OwnerHasCrashed, DatabaseHasMoved, DatabaseIsDetached]
+    {
+        for call in ["delete", "purge", "revoke"] {
+            let (mut cluster, counter, follower_index) = start_followed_counter(3).await;
+            let (client, id) = (cluster.client.clone(), counter.id);
+            let (host, other_host) =
+                (get_server_id(follower_index), get_server_id(3 - follower_index));
+            let issued =
+                client.issue_token(id, Access::Read, Duration::from_secs(3600)).await.unwrap();
+            let environment = Environment::simulated(&cluster.network, "client");
+            let follower = Connection::connect(&environment, &format!("{host}:1"), &issued.token)
+                .await
+                .unwrap();
+            if situation != Healthy {
+                cluster.network.partition_hosts(host.as_str(), "server-0");
+                cluster.network.partition_hosts(host.as_str(), other_host.as_str());
+            }
+            match situation {
+                OwnerHasCrashed => cluster.kill_server(0).await,
+                DatabaseHasMoved => drop(client.move_database(id, other_host).await.unwrap()),
+                DatabaseIsDetached => counter.database.detach().await.unwrap(),
+                Healthy | FollowerIsCutOff => {}
+            }
+            assert_eq!(read_replica(&follower, &counter, Lsn(1)).await, Ok(1), "{situation:?}");
+            let start_time = Instant::now();
+            match call {
+                "delete" => client.delete_database(id).await.map(drop),
+                "purge" => client.purge_database(id).await.map(drop),
+                _ => client.revoke_tokens(id).await,
+            }
+            .unwrap();
+            assert!(situation != Healthy || start_time.elapsed() < 5 * ONE_TENTH_SECOND, "{call}");
+            let result = read_replica(&follower, &counter, Lsn(1)).await;
+            assert_eq!(result, Err(ErrorCode::Unavailable), "{call}, {situation:?}");
+            cluster.network.heal_all();
+            sleep(ONE_TENTH_SECOND).await;
+            assert!(
+                read_replica(&follower, &counter, Lsn(1)).await.is_err(),
+                "{call}, {situation:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partitioned_or_dead_follower_delays_no_commit_and_is_replaced() {
+    let (mut cluster, counter, follower_index) = start_followed_counter(3).await;
+    let mut counters = [counter];
+    let usual_latency = measure_pause(&mut counters, sleep(Duration::from_secs(5))).await;
+    let faults = async {
+        cluster.network.partition_hosts("server-0", get_server_id(follower_index).as_str());
+        sleep(Duration::from_secs(10)).await;
+        cluster.kill_server(follower_index).await;
+        sleep(Duration::from_secs(10)).await;
+    };
+    assert!(measure_pause(&mut counters, faults).await <= usual_latency + STORE_LATENCY);
+    assert_eq!(list_ready_followers(&counters[0]).await, [3 - follower_index]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_count_applies_while_the_database_has_traffic() {
+    let (_cluster, mut counter, _) = start_followed_counter(4).await;
+    let create_update = |count| LimitsUpdate { follower_count: Some(count), ..Default::default() };
+    for (setting, expected_count) in [(Some(4), 3), (Some(0), 0), (None, 1)] {
+        counter.database.update_limits(create_update(setting)).await.unwrap();
+        assert_eq!(wait_for_followers(&mut counter, expected_count).await.len(), expected_count);
+    }
+    let refusal = counter.database.update_limits(create_update(Some(5))).await.unwrap_err();
+    assert_eq!(refusal.message, "follower_count 5 must be from 0 to 4");
+    sleep(Duration::from_secs(300)).await;
+    assert_eq!(counter.database.describe().await.unwrap().followers, []);
+}

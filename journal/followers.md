@@ -1,0 +1,30 @@
+# Followers
+
+## The problem
+
+When a server with 2,000 busy databases was lost, they paused for 10 to 15 s. About 2.5 s of that was detection and round trips. The rest was cold attaches and cold reads on the survivor.
+No faster takeover can remove the pause of reads, because it starts only after the detection. A second server that can already answer them does.
+[Followers](../docs/internals/followers.md) describes the result.
+
+## Decisions
+
+The options in this section were compared by reasoning, not built. Their numbers are estimates from the reference load: 15,000 commits/s, of which 9,600 carry 200 MB/s.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When is a commit sent? | At its admission, with a later notice, and a receipt for the client | Only once durable: at 400 commits/s and a delay of 1 ms, the busiest databases would lack their last acknowledged commit in about 40% of the crashes, and all their reads would wait for the takeover. |
+| What proves a receipt? | A keyed hash, with a random key per attachment | The client's word: one reader could then make a lost commit visible to all others. Asking the log servers: packs bypass them. |
+| When does the follower index commits? | Only while it is being read | Always: the same index work as the owner's, for commits that are nearly all flushed unread. |
+| How do its memory layers match the owner's flushes? | It indexes the rest of a partly flushed layer again | Sending the owner's freezes: a receipt can confirm a commit before the freeze behind it arrives, so the split is needed anyway. |
+| How does a new follower get the unflushed commits? | From the owner's memory layers | A flush: 2,000 uploads and manifest writes just after a failover, and none during an outage of the store. |
+| What is leased? | A link, with all its databases | Each database: 10,000 grants per second for one server. |
+| Who places followers? | The controller lists the servers, and both sides apply rendezvous hashing | A table in the controller: a message per follower, and a new leader must rebuild it. The price is that placement ignores load. |
+| How does a client find them? | It asks the owner | The route: a client looks that up once, before the database has traffic or followers. |
+| How does a deletion know of earlier leases? | One flag in the CAS of the release or the attach | A list of followers in the manifest: a CAS for each start. Always waiting: 3 s for every deletion of an idle database. |
+| When does a client hedge? | When a ping is unanswered too | After a latency quantile: an overload or a cold cache would double the reads. |
+
+## Failures
+
+- The first model had commits and leases together, and did not finish in 100 s. They share only the feed, so it now explores them separately.
+- The wait for leases made a purge report the damage of a log header that had been repaired, because the controller took an attempt of 3 s for one that was still failing.
+- The first heartbeat deadlocked: a lock guard in one field of a struct literal lived until a later field took the same lock.
