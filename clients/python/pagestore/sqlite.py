@@ -20,6 +20,9 @@ class _PathString(str):
     def __fspath__(self) -> str:
         return str(self)
 
+    def __bytes__(self) -> bytes:
+        return bytes(Path(self))
+
     def __getattr__(self, name: str) -> Any:
         return getattr(Path(self), name)
 
