@@ -7,6 +7,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 
 - [What the read cache holds](read-cache.md)
 - [Page versions, and databases that overwrite themselves](page-versions.md)
+- [The page table, and misses that search once](page-table.md)
 - [Network runtime: thread per core, turns and quanta](network-runtime.md)
 - [Thread placement and the read tail](thread-placement.md)
 - [An executor for the tasks of databases](executor.md)

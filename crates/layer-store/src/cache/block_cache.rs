@@ -90,6 +90,15 @@ pub(super) enum CachedForm<'a> {
     CompressedPage(&'a [u8]),
 }
 
+impl CachedForm<'_> {
+    pub fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Decoded(block) => block.get_byte_count(),
+            Self::CompressedPage(stored) => stored.len(),
+        }
+    }
+}
+
 pub struct BlockCache {
     pub(super) entries: Arc<EntryStore>,
     /// The part of the arena that the capacity was last derived from.
@@ -155,7 +164,7 @@ impl BlockCache {
         self.entries.get_entry(&key, false)?.into_block()?.into_image()
     }
 
-    /// Adds a block that a read has fetched. `stored` is what it was decoded from, if known.
+    /// Adds a block that a read has fetched. `stored` is what it was decoded from, if that was on the local disk.
     pub fn insert(
         &self,
         layer_id: LayerId,
@@ -167,7 +176,13 @@ impl BlockCache {
         let reads_per_s =
             (page_reads_per_s * count_dependent_pages(address)).max(MIN_FETCHED_READS_PER_S);
         let form = self.select_form(address, &block, stored);
-        self.insert_block(BaseKey::for_block(layer_id, address), &form, reads_per_s);
+        let key = BaseKey::for_block(layer_id, address);
+        match (address.kind, stored) {
+            (BlockKind::Chunk { .. }, Some(_)) => {
+                self.offer_chunk(FetchedChunk { key, form }, page_reads_per_s)
+            }
+            _ => self.insert_block(key, &form, reads_per_s),
+        }
     }
 
     pub fn describe_chunk<'a>(
@@ -181,8 +196,13 @@ impl BlockCache {
         FetchedChunk { key: BaseKey::for_block(layer_id, address), form }
     }
 
-    pub fn insert_chunk(&self, chunk: FetchedChunk, page_reads_per_s: f32) {
-        self.insert_block(chunk.key, &chunk.form, page_reads_per_s.max(MIN_FETCHED_READS_PER_S));
+    /// Adds a chunk from the local disk, if it is read often enough.
+    pub fn offer_chunk(&self, FetchedChunk { key, form }: FetchedChunk, page_reads_per_s: f32) {
+        let reads_per_s = page_reads_per_s.max(MIN_FETCHED_READS_PER_S);
+        let estimate = self.entries.create_estimate(form.get_byte_count(), reads_per_s);
+        if self.entries.table.record_miss(&key, estimate) {
+            self.insert_block(key, &form, reads_per_s);
+        }
     }
 
     /// Adds a reconstructed page that saves each of its reads `work`, unless the entries that it
@@ -322,7 +342,7 @@ impl BlockCache {
         }
     }
 
-    fn insert_block(&self, key: BaseKey, form: &CachedForm, reads_per_s: f32) {
+    pub(super) fn insert_block(&self, key: BaseKey, form: &CachedForm, reads_per_s: f32) {
         let (kind, parts) = match form {
             CachedForm::CompressedPage(stored) => (ContentKind::CompressedPage, [*stored, &[]]),
             CachedForm::Decoded(Block::Index(entries)) => {

@@ -235,11 +235,23 @@ impl VersionEntry<'_> {
         fetched: &mut Option<FetchedChunk>,
     ) {
         let entries = &self.cache.entries;
+        let mut compresses = page.is_replayed;
         let unchanged_image = match page.base {
             _ if !self.cache.is_page_cache_enabled => return,
             // Branches share the entries of an inherited file.
             BaseOrigin::File { key, is_inherited: false } => {
-                self.supersede_base(key, page, fetched.take_if(|chunk| chunk.key == key))
+                let chunk = fetched.take_if(|chunk| chunk.key == key);
+                // A version that replaces a cached block needs no further memory.
+                let is_cached =
+                    chunk.is_none() && entries.table.read_entry(&key, false, |_, _| ()).is_some();
+                let byte_count =
+                    chunk.as_ref().map_or(page.content.len(), |it| it.form.get_byte_count());
+                let estimate = entries.create_estimate(byte_count, reads_per_s);
+                if !is_cached && !entries.table.record_miss(&self.key, estimate) {
+                    return;
+                }
+                compresses |= !is_cached && chunk.is_none();
+                self.supersede_base(key, page, chunk)
             }
             _ => {
                 reads_per_s *= convert_work_to_disk_reads(page.work);
@@ -253,7 +265,7 @@ impl VersionEntry<'_> {
                 None
             }
         };
-        let compresses = self.cache.keeps_pages_compressed && page.is_replayed;
+        compresses &= self.cache.keeps_pages_compressed;
         if let Some(image) = unchanged_image.or_else(|| self.store_page(&page.content, compresses))
         {
             let estimate = entries.create_estimate(image.0.len(), reads_per_s);
@@ -271,7 +283,9 @@ impl VersionEntry<'_> {
     ) -> Option<(SharedBuffer, bool)> {
         let entries = &self.cache.entries;
         match fetched {
-            Some(chunk) if entries.table.has_room_for(0) => self.cache.insert_chunk(chunk, 0.0),
+            Some(chunk) if entries.table.has_room_for(0) => {
+                self.cache.insert_block(key, &chunk.form, MIN_FETCHED_READS_PER_S)
+            }
             Some(FetchedChunk { form: CachedForm::CompressedPage(stored), .. })
                 if !page.is_replayed =>
             {

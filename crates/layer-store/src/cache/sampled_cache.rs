@@ -2,7 +2,8 @@
 //!
 //! Every miss costs one disk read whatever the entry's size, so that order minimizes disk reads. An
 //! entry's read rate starts at an estimate from its caller and then follows its hits. The victim is
-//! the worst of a few entries. See `journal/read-cache.md`.
+//! the worst of a few entries. A full cache remembers the reads of evicted and rejected keys, and admits
+//! one only if it is clearly worth more than a victim. See `journal/read-cache.md`.
 //!
 //! Invariants:
 //! - `used_bytes` is the sum of the sizes of all entries whenever no shard is locked for writing.
@@ -11,7 +12,10 @@
 
 use std::{
     hash::{BuildHasher, Hash},
-    sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -19,6 +23,10 @@ use hashbrown::HashTable;
 use parking_lot::RwLock;
 use rustc_hash::FxBuildHasher;
 
+use super::read_history::{ReadCount, ReadHistory};
+
+/// The bits of a hash that select the shard. A table uses the lowest bits and the highest seven.
+pub(super) const SHARD_MASK: u64 = 1023 << 40;
 const SAMPLE_LENGTH: usize = 16;
 /// About 5 µs, which is less than the CPU time of the disk read that a miss costs.
 const LOCK_ATTEMPT_COUNT: usize = 32;
@@ -32,6 +40,10 @@ const MAX_SKIPPED_READ_COUNT: f32 = 3.0;
 const IRREPLACEABLE_WEIGHT: f32 = 3.0;
 /// Even a rarely read entry can have this many hits soon after its insertion.
 const ACCIDENTAL_HIT_COUNT: u32 = 2;
+/// A key must be worth this many victims. Exchanging entries of about equal worth only costs CPU time.
+const ADMISSION_FACTOR: f32 = 1.5;
+/// The read history has one part in this many of the initial capacity.
+const HISTORY_DIVISOR: u64 = 256;
 const TICK_S: f32 = 0.1;
 /// The expected read rate of a redundant entry, which is below that of any other.
 const REDUNDANT_READS_PER_S: f32 = 1e-7;
@@ -73,6 +85,13 @@ pub(super) struct Estimate {
     pub is_irreplaceable: bool,
 }
 
+impl Estimate {
+    fn compute_mean_rate(self, count: ReadCount, tick: u32) -> f32 {
+        let age_s = tick.saturating_sub(count.start_tick) as f32 * TICK_S;
+        (count.hit_count as f32 + PRIOR_HIT_COUNT) / (age_s + PRIOR_HIT_COUNT / self.reads_per_s)
+    }
+}
+
 /// All that eviction examines is in the first CPU cache line.
 #[repr(C, align(64))]
 struct Slot<K, V> {
@@ -87,15 +106,17 @@ struct Slot<K, V> {
 }
 
 impl<K, V> Slot<K, V> {
+    fn get_read_count(&self) -> ReadCount {
+        ReadCount { start_tick: self.insertion_tick, hit_count: self.hit_count.load(Relaxed) }
+    }
+
     fn estimate_reads_per_s(&self, tick: u32) -> f32 {
         let get_elapsed_s = |start_tick| tick.saturating_sub(start_tick) as f32 * TICK_S;
         let (hit_count, idle_s) = (
             self.hit_count.load(Relaxed),
             get_elapsed_s(self.last_read_tick.load(Relaxed)) + TICK_S,
         );
-        let observed_s =
-            get_elapsed_s(self.insertion_tick) + PRIOR_HIT_COUNT / self.estimate.reads_per_s;
-        let mean_rate = (hit_count as f32 + PRIOR_HIT_COUNT) / observed_s;
+        let mean_rate = self.estimate.compute_mean_rate(self.get_read_count(), tick);
         // An entry that was idle for long and is now read again gets time to show its new rate.
         let min_rate = hit_count.min(2) as f32 * PRIOR_HIT_COUNT / idle_s;
         mean_rate.clamp(min_rate, MAX_SKIPPED_READ_COUNT / idle_s)
@@ -114,6 +135,9 @@ struct Table<K, V> {
 
 pub(super) struct SampledCache<K, V> {
     shards: Box<[Shard<K, V>]>,
+    /// One for each shard. It is allocated once the cache is half full.
+    histories: Box<[OnceLock<ReadHistory>]>,
+    history_bytes_per_shard: usize,
     tick: AtomicU32,
     /// The hashes of recently retired groups. A collision only forgets a retirement.
     retired_groups: Box<[AtomicU64]>,
@@ -139,6 +163,8 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
             |_| Shard(RwLock::new(Table { slots: HashTable::new(), next_bucket_index: 0 }));
         Self {
             shards: (0..shard_count).map(create_shard).collect(),
+            histories: (0..shard_count).map(|_| OnceLock::new()).collect(),
+            history_bytes_per_shard: (capacity_bytes / HISTORY_DIVISOR / shard_count) as usize,
             tick: AtomicU32::new(0),
             retired_groups: (0..RETIRED_GROUP_SLOT_COUNT).map(|_| AtomicU64::new(0)).collect(),
             usage: Box::new(Usage { capacity_bytes: capacity_bytes.into(), ..Usage::default() }),
@@ -153,8 +179,33 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     #[inline]
     fn get_shard(&self, hash: u64) -> &RwLock<Table<K, V>> {
-        // A table uses the lowest bits and the highest seven.
-        &self.shards[(hash >> 40) as usize & (self.shards.len() - 1)].0
+        &self.shards[self.get_shard_index(hash)].0
+    }
+
+    #[inline]
+    fn get_shard_index(&self, hash: u64) -> usize {
+        (hash >> SHARD_MASK.trailing_zeros()) as usize & (self.shards.len() - 1)
+    }
+
+    fn get_history(&self, hash: u64) -> Option<&ReadHistory> {
+        self.histories[self.get_shard_index(hash)].get()
+    }
+
+    /// Counts a read of `key`, which is not cached. Returns whether it should be inserted.
+    pub fn record_miss(&self, key: &K, estimate: Estimate) -> bool {
+        let (hash, tick) = (key.compute_hash(), self.tick.load(Relaxed));
+        let Some(history) = self.get_history(hash) else { return true };
+        let count = match history.find_count(hash, tick) {
+            Some(count) => ReadCount { hit_count: count.hit_count + 1, ..count },
+            None => ReadCount { start_tick: tick, hit_count: 0 },
+        };
+        history.store_count(hash, count, tick);
+        // The caller's estimate is the higher one if the database has just become busy.
+        let reads_per_s = estimate.compute_mean_rate(count, tick).max(estimate.reads_per_s / 2.0);
+        self.is_worth_inserting(Estimate {
+            reads_per_s: reads_per_s / ADMISSION_FACTOR,
+            ..estimate
+        })
     }
 
     #[inline]
@@ -268,16 +319,20 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
             *victim = self.evict_entry(&mut table);
         }
         let tick = self.tick.load(Relaxed);
+        let count = self
+            .get_history(hash)
+            .filter(|_| !estimate.is_irreplaceable)
+            .and_then(|it| it.find_count(hash, tick));
         let slot = Slot {
             key,
             value,
             estimate,
-            insertion_tick: tick,
+            insertion_tick: count.map_or(tick, |count| count.start_tick),
             last_read_tick: tick.into(),
-            hit_count: 0.into(),
+            hit_count: count.map_or(0, |count| count.hit_count).into(),
             is_redundant: false,
         };
-        table.slots.insert_unique(hash, slot, |slot| FxBuildHasher.hash_one(slot.key));
+        table.slots.insert_unique(hash, slot, |slot| slot.key.compute_hash());
         self.charge_bytes(estimate.byte_count);
     }
 
@@ -311,7 +366,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         // After the capacity has fallen, a sample would scan a table of empty buckets.
         if table.slots.num_buckets() > MAX_BUCKETS_PER_ENTRY * table.slots.len().max(SAMPLE_LENGTH)
         {
-            table.slots.shrink_to(2 * table.slots.len(), |slot| FxBuildHasher.hash_one(slot.key));
+            table.slots.shrink_to(2 * table.slots.len(), |slot| slot.key.compute_hash());
         }
         let (tick, bucket_count) = (self.tick.load(Relaxed), table.slots.num_buckets());
         let start = table.next_bucket_index;
@@ -326,6 +381,10 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         let (victim, _) = table.slots.get_bucket_entry(victim_index).ok()?.remove();
         self.release_bytes(&victim);
         self.record_victim_score(score);
+        let (hash, count) = (victim.key.compute_hash(), victim.get_read_count());
+        if let Some(history) = self.get_history(hash).filter(|_| count.hit_count > 0) {
+            history.store_count(hash, count, tick);
+        }
         Some(victim.value)
     }
 
@@ -369,6 +428,12 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
     /// Evicts entries until they fit `capacity_bytes`, and yields in between.
     pub async fn set_capacity(&self, capacity_bytes: u64) {
         self.usage.capacity_bytes.store(capacity_bytes, Relaxed);
+        if self.get_used_bytes() > capacity_bytes / 2 {
+            for history in self.histories.iter().filter(|history| history.get().is_none()) {
+                history.get_or_init(|| ReadHistory::new(self.history_bytes_per_shard));
+                pagestore_platform::yield_after_time_slice().await;
+            }
+        }
         let first_index = self.tick.load(Relaxed) as usize % self.shards.len();
         let shards = self.shards.iter().cycle().skip(first_index);
         for Shard(shard) in
@@ -456,6 +521,19 @@ mod tests {
         cache.set_clock(Duration::from_secs(60));
         insert_entries(&cache, 100..300, 1000);
         assert_eq!(count_entries(&cache, 0..100, false), 0);
+    }
+
+    #[tokio::test]
+    async fn a_full_cache_admits_a_key_only_after_repeated_reads() {
+        let cache = SampledCache::new(1_000_000);
+        let estimate = Estimate { byte_count: 1000, reads_per_s: 0.1, is_irreplaceable: false };
+        insert_entries(&cache, 0..600, 1000);
+        cache.set_capacity(1_000_000).await;
+        assert!(cache.record_miss(&5000, estimate), "the cache has room");
+
+        insert_entries(&cache, 600..2000, 1000);
+        assert!(!(10_000..10_100).any(|key| cache.record_miss(&key, estimate)));
+        assert_eq!([(); 2].map(|()| cache.record_miss(&6000, estimate)), [false, true]);
     }
 
     #[tokio::test]

@@ -339,7 +339,7 @@ impl<'a> CacheProvider<'a> {
         let Block::Chunk(chunk) = block else { return None };
         let result = resume(&mut attempt, chunk);
         if let Some(chunk) = attempt.fetched {
-            cache.insert_chunk(chunk, self.store.get_page_reads_per_s());
+            cache.offer_chunk(chunk, self.store.get_page_reads_per_s());
         }
         result
     }

@@ -26,7 +26,7 @@ use crate::Server;
 const INTERVAL: Duration = Duration::from_millis(10);
 const CHECKS_PER_SAMPLE: u32 = (SAMPLE_INTERVAL.as_millis() / INTERVAL.as_millis()) as u32;
 /// Free pages of the heap are returned only if they have not been needed for this many checks.
-const CHECKS_PER_PURGE: u32 = 100 * CHECKS_PER_SAMPLE;
+const CHECKS_PER_PURGE: u32 = 40 * CHECKS_PER_SAMPLE;
 const MIB: u64 = 1 << 20;
 /// What the arena keeps beside its buffers, so that the cache is never empty.
 const MIN_CACHE_BYTES: u64 = 4 * MIB;

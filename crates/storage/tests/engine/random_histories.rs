@@ -199,7 +199,13 @@ fn look_up_pages(
             Err(error) => database.check_read(page, lsn, Err(error)),
         }
     }
-    for pending in pending_reads.extract_if(.., |_| random.random_bool(0.4)) {
+    for pending in Vec::from_iter(pending_reads.extract_if(.., |_| random.random_bool(0.4))) {
+        if random.random_bool(0.05) {
+            let mut stored = pending.stored.to_vec();
+            stored[0] ^= 1;
+            assert_eq!(pending.view.complete_read(pending.read, &stored), None);
+            continue;
+        }
         match pending.view.complete_read(pending.read, &pending.stored) {
             Some(content) => assert_eq!(content, pending.expected),
             None => assert!(!pending.view.is_readable()),
@@ -272,6 +278,11 @@ async fn run_history(config: StorageConfig, steps: Vec<Step>, streams_commits: b
                 }
             }
             Step::Verify => database.verify(&list_pages()).await,
+        }
+        if steps.len().is_multiple_of(4) {
+            // The cache moves or loses the entries of the slabs above the limit.
+            owner.engine.limit_arena(random.random_range(0..8 << 20));
+            sleep(Duration::from_millis(random.random_range(0..20))).await;
         }
         // The other histories keep their caches cold.
         if !steps.len().is_multiple_of(3) {
