@@ -41,7 +41,9 @@ impl SlabState {
     /// No extent is allocated in a slab that has this flag.
     pub const EVACUATION_FLAG: u64 = 1 << 16;
     /// The slab has been evacuated above the limit, so its remaining extents belong to readers.
-    const PINNED_FLAG: u64 = 1 << 17;
+    pub const PINNED_FLAG: u64 = 1 << 17;
+    /// Its free extents have been returned to the kernel. It still counts as resident.
+    pub const TRIMMED_FLAG: u64 = 1 << 18;
 
     pub fn is_pinned(self) -> bool {
         self.0 & Self::PINNED_FLAG != 0
@@ -215,7 +217,8 @@ impl Allocator {
         flags: u64,
         is_suitable: impl Fn(SlabState) -> bool,
     ) -> Option<SlabState> {
-        let cleared_flags = if flags == 0 { SlabState::PINNED_FLAG } else { 0 };
+        let cleared_flags =
+            if flags == 0 { SlabState::PINNED_FLAG | SlabState::TRIMMED_FLAG } else { 0 };
         let update = |bits| {
             let is_available =
                 SlabState(bits).get_reference_count() > 0 && bits & SlabState::EVACUATION_FLAG == 0;
@@ -225,8 +228,9 @@ impl Allocator {
         self.states[slab_index].fetch_update(SeqCst, SeqCst, update).ok().map(SlabState)
     }
 
-    pub fn mark_as_pinned(&self, slab_index: usize) {
-        self.states[slab_index].fetch_or(SlabState::PINNED_FLAG, SeqCst);
+    /// Returns whether `flag` was clear. The caller must own a reference.
+    pub fn set_flag(&self, slab_index: usize, flag: u64) -> bool {
+        self.states[slab_index].fetch_or(flag, SeqCst) & flag == 0
     }
 
     /// Reverts [`Self::add_reference`].

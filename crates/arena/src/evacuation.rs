@@ -29,12 +29,35 @@ impl Evacuation<'_> {
             address: allocator.locate_extent(class, slab_index, index).addr().get(),
         })
     }
+
+    /// Returns the free extents of a slab that readers still hold to the kernel, once. Otherwise one
+    /// page in the buffer of a slow connection would keep a whole slab resident.
+    fn release_free_extents(&self) {
+        let &Self { allocator, class, slab_index } = self;
+        if allocator.get_state(slab_index).get_reference_count() == 1
+            || !allocator.set_flag(slab_index, SlabState::TRIMMED_FLAG)
+        {
+            return;
+        }
+        let free_extents = allocator.get_free_extents(slab_index);
+        let get_offset = |index| slab_index * SLAB_BYTES + index * class.extent_bytes;
+        let mut start_index = 0;
+        for end_index in 0..=class.extent_count {
+            if end_index == class.extent_count || !free_extents.remove(end_index) {
+                let range = get_offset(start_index)..get_offset(end_index);
+                // SAFETY: this call has removed these extents from `free_extents`.
+                unsafe { allocator.pool.mapping.release_range(range) };
+                (start_index..end_index).for_each(|index| free_extents.insert(index));
+                start_index = end_index + 1;
+            }
+        }
+    }
 }
 
 impl Drop for Evacuation<'_> {
     fn drop(&mut self) {
         if self.slab_index >= self.allocator.pool.get_limit_index() {
-            self.allocator.mark_as_pinned(self.slab_index);
+            self.allocator.set_flag(self.slab_index, SlabState::PINNED_FLAG);
         }
         // SAFETY: `Arena::start_evacuation` has added this reference.
         unsafe { self.allocator.drop_reference(self.slab_index, SlabState::EVACUATION_FLAG) };
@@ -150,6 +173,7 @@ impl Arena {
         let slab_indexes = self.0.pool.get_limit_index()..self.0.pool.get_end_index();
         for evacuation in slab_indexes.filter_map(|index| self.start_evacuation(index)) {
             evacuation.iter_extents().for_each(|extent| evictor.evict_extent(extent));
+            evacuation.release_free_extents();
             drop(evacuation);
             self.release_excess_slabs();
         }

@@ -84,6 +84,10 @@ impl Mapping {
     ///
     /// Nothing else may access `range`.
     pub unsafe fn release_range(&self, range: Range<usize>) {
+        let range = range.start.next_multiple_of(page_size())..range.end - range.end % page_size();
+        if range.is_empty() {
+            return;
+        }
         let (length, start) = (range.len(), self.get_pointer(range).as_ptr().cast());
         // SAFETY: the range is within the mapping, and the caller has exclusive access.
         unsafe {

@@ -117,12 +117,20 @@ fn slabs_that_readers_hold_above_the_limit_are_taken_from_the_cache() {
     let arena = Arena::new(8 * MIB);
     let cache = TestCache::new(&arena);
     cache.fill_arena(&arena, 0, 8192);
-    let _held_entries = [1023, 990, 950, 900].map(|key| cache.0.lock().unwrap().remove(&key));
+    let held_entries = [1023, 990, 950, 900].map(|key| cache.0.lock().unwrap().remove(&key));
     for expected_bytes in [5 * MIB, 4 * MIB] {
         arena.set_limit_bytes(4 * MIB);
         arena.evict_excess_slabs();
         assert_eq!(arena.get_resident_bytes(), expected_bytes);
     }
+    let [entry, ..] = held_entries.each_ref().map(|entry| entry.as_ref().unwrap());
+    assert!(entry.iter().all(|&byte| byte == 255));
+
+    // Only the held extents have stayed resident, so the others are zeros again.
+    arena.set_limit_bytes(8 * MIB);
+    let neighbors = [(); 4 * 31].map(|()| arena.allocate_cached(8192, 0).unwrap());
+    assert_eq!(arena.get_resident_bytes(), 4 * MIB);
+    assert!(neighbors.iter().all(|extent| extent.iter().all(|&byte| byte == 0)));
 }
 
 #[test]
