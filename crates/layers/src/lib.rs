@@ -17,6 +17,7 @@ mod file_writer;
 mod layer_file;
 mod layer_map;
 mod memory_layer;
+mod memory_scan;
 mod page_filter;
 mod page_replay;
 mod page_version;
@@ -48,6 +49,7 @@ pub use layer_file::{
 };
 pub use layer_map::{LayerHandle, LayerMap};
 pub use memory_layer::{AppendOutcome, MemoryContent, MemoryLayer};
+pub use memory_scan::MemoryScan;
 pub use page_replay::PageReplay;
 pub use page_version::{BaseOrigin, PageImage, PageVersion, Reconstruction, has_only_zeros};
 pub use partial_erasure::PageUse;

@@ -12,16 +12,16 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
+use pagestore_arena::prefetch_value;
 use pagestore_manifest::LayerId;
 use pagestore_types::{
     Commit, CommitInfo, Lsn, Operation, PageSize, Record, RecordBatch, Timestamp,
 };
 use parking_lot::{RwLock, RwLockReadGuard};
-use smallvec::SmallVec;
 
 use crate::{
     CommitTable, RecordLocation, Shrink,
-    record_index::{RecordIndex, RecordReference},
+    record_index::{CACHE_LINE_BYTES, MAX_BATCH_COUNT, RecordIndex, RecordReference},
     shrink_list::ShrinkList,
 };
 
@@ -91,14 +91,8 @@ impl MemoryContent {
         groups.flatten().map(|record| (record.lsn, self.get_operation(record)))
     }
 
-    /// Brings the first records of each of `pages` into the CPU cache. Most lists are too short for
-    /// [`Self::iter_records`] to overlap their misses.
-    pub fn load_pages(&self, pages: &[u64]) {
-        let lists: SmallVec<[_; GROUP_LENGTH]> =
-            pages.iter().map(|&page| self.get_records(page)).collect();
-        let mut records = SmallVec::<[_; 8 * GROUP_LENGTH]>::new();
-        lists.iter().for_each(|list| records.extend_from_slice(&list[..list.len().min(8)]));
-        self.load_records(&records);
+    pub(crate) fn iter_lists(&self) -> impl Iterator<Item = (u64, &[RecordReference])> {
+        self.index.iter_lists()
     }
 
     /// Returns each batch of records above `lsn`, with the LSN of its commit.
@@ -145,25 +139,29 @@ impl MemoryContent {
         Record::decode(&mut input).expect("ingest validated the record").operation
     }
 
-    /// Touches the first cache lines of `records`, which lie far apart. Their misses overlap here,
+    /// Prefetches `records`, which lie far apart. Their misses overlap here,
     /// whereas replay would wait for each in turn, since it branches on what it decodes.
     #[inline]
     pub(crate) fn load_records(&self, records: &[RecordReference]) {
-        let touch_record = |record| {
-            let input = self.get_encoded_record(record);
-            [0, 64, 128].map(|offset| input.get(offset).copied().unwrap_or(0))
-        };
-        std::hint::black_box(records.iter().flat_map(touch_record).fold(0, |sum, byte| sum ^ byte));
+        records.iter().for_each(|record| self.prefetch_record(record));
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_record(&self, record: &RecordReference) {
+        let start = self.get_encoded_record(record).as_ptr();
+        for line_index in 0..record.count_cache_lines() {
+            prefetch_value(start.wrapping_add(line_index * CACHE_LINE_BYTES));
+        }
     }
 
     #[inline]
     fn get_encoded_record(&self, record: &RecordReference) -> &[u8] {
-        &self.batches[record.batch_index as usize].1[record.get_offset()..]
+        &self.batches[record.get_batch_index()].1[record.get_offset()..]
     }
 
     pub(crate) fn get_image(&self, record: &RecordReference, page_size: PageSize) -> Option<Bytes> {
         let image = self.get_operation(record).as_image(page_size)?;
-        Some(self.batches[record.batch_index as usize].1.slice_ref(image))
+        Some(self.batches[record.get_batch_index()].1.slice_ref(image))
     }
 
     fn index_batch(
@@ -174,14 +172,20 @@ impl MemoryContent {
         page_size: PageSize,
         long_pages: &mut Vec<u64>,
     ) -> u64 {
-        let batch_index = self.batches.len().try_into().expect("a layer has under 2^32 batches");
+        assert!(
+            self.batches.len() < MAX_BATCH_COUNT,
+            "a layer has under {MAX_BATCH_COUNT} batches"
+        );
+        let batch_index = self.batches.len() as u32;
         assert!(batch.len() < 1 << 31, "a batch is smaller than 2 GiB");
         self.batches.push((lsn, batch.clone()));
         let (mut group, mut record_count) = ([(0, RecordReference::default()); GROUP_LENGTH], 0);
         loop {
             let mut length = 0;
-            for RecordLocation { page, offset, is_image } in locations.by_ref().take(GROUP_LENGTH) {
-                group[length] = (page, RecordReference::new(lsn, batch_index, offset, is_image));
+            for location in locations.by_ref().take(GROUP_LENGTH) {
+                let record =
+                    RecordReference::new(lsn, batch_index, location.offset, location.is_image);
+                group[length] = (location.page, record.with_length(location.length));
                 length += 1;
             }
             self.index.push_records(&group[..length], get_image_interval(page_size), long_pages);

@@ -18,14 +18,21 @@ pub struct RecordLocation {
     pub page: u64,
     /// In the record's batch. It is zero exactly for the first record of a batch.
     pub(crate) offset: u32,
+    /// The size of the encoded record, or `u16::MAX` if that is less.
+    pub(crate) length: u16,
     pub(crate) is_image: bool,
 }
 
 impl RecordLocation {
     #[inline]
-    fn new(record: Record<'_>, offset: usize, page_size: PageSize) -> Self {
+    fn new(record: Record<'_>, offset: usize, length: usize, page_size: PageSize) -> Self {
         let is_image = record.operation.as_image(page_size).is_some();
-        Self { page: record.page, offset: offset as u32, is_image }
+        Self {
+            page: record.page,
+            offset: offset as u32,
+            length: length.try_into().unwrap_or(u16::MAX),
+            is_image,
+        }
     }
 
     /// Decodes a validated batch.
@@ -34,7 +41,8 @@ impl RecordLocation {
         std::iter::from_fn(move || {
             let offset = batch.len() - input.len();
             let record = (!input.is_empty()).then(|| Record::decode(&mut input))?;
-            Some(Self::new(record.expect("ingest validated the record"), offset, page_size))
+            let length = batch.len() - input.len() - offset;
+            Some(Self::new(record.expect("ingest validated the record"), offset, length, page_size))
         })
     }
 }
@@ -74,7 +82,8 @@ impl PreparedCommit {
                     (remainder, offset) = (&remainder[offset..], 0);
                 }
                 if record_count < MAX_LOCATION_COUNT {
-                    locations.push(RecordLocation::new(record, offset, page_size));
+                    let length = remainder.len() - input.len() - offset;
+                    locations.push(RecordLocation::new(record, offset, length, page_size));
                 }
                 record_count += 1;
             }

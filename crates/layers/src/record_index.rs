@@ -3,6 +3,7 @@
 //! A busy layer has thousands of short lists that grow on one thread and are freed on another. As
 //! allocations of their own they took a sixth of the ingest thread's time, so they share blocks.
 
+use pagestore_arena::prefetch_value;
 use pagestore_types::Lsn;
 use rustc_hash::FxHashMap;
 
@@ -12,19 +13,44 @@ const MAX_SHARED_LENGTH: u32 = SHARED_CAPACITIES[SHARED_CAPACITIES.len() - 1];
 /// Shared blocks double in length within these bounds, so a layer with few records stays small.
 const MIN_BLOCK_LENGTH: usize = 4;
 const MAX_BLOCK_LENGTH: usize = 2048;
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
+const LINE_COUNT_BITS: u32 = 5;
+const MAX_LINE_COUNT: u32 = (1 << LINE_COUNT_BITS) - 1;
+pub(crate) const MAX_BATCH_COUNT: usize = 1 << (u32::BITS - LINE_COUNT_BITS);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(crate) struct RecordReference {
     pub lsn: Lsn,
-    pub batch_index: u32,
+    /// The index of the batch, shifted left, plus the number of cache lines to prefetch after the first.
+    batch_and_line_count: u32,
     /// The offset of the record in its batch, shifted left, with 1 added for an image.
     offset_and_flag: u32,
 }
 
 impl RecordReference {
-    /// `offset` must be below 2^31.
+    /// `offset` must be below 2^31, and `batch_index` below [`MAX_BATCH_COUNT`].
     pub fn new(lsn: Lsn, batch_index: u32, offset: u32, is_image: bool) -> Self {
-        Self { lsn, batch_index, offset_and_flag: offset << 1 | u32::from(is_image) }
+        let batch_and_line_count = batch_index << LINE_COUNT_BITS;
+        Self { lsn, batch_and_line_count, offset_and_flag: offset << 1 | u32::from(is_image) }
+    }
+
+    /// Sets the size of the encoded record, which is only a hint for prefetches.
+    #[inline]
+    pub fn with_length(mut self, length: u16) -> Self {
+        let line_count =
+            (self.get_offset() % CACHE_LINE_BYTES + usize::from(length)) / CACHE_LINE_BYTES;
+        self.batch_and_line_count |= (line_count as u32).min(MAX_LINE_COUNT);
+        self
+    }
+
+    #[inline]
+    pub fn get_batch_index(&self) -> usize {
+        (self.batch_and_line_count >> LINE_COUNT_BITS) as usize
+    }
+
+    #[inline]
+    pub fn count_cache_lines(&self) -> usize {
+        (self.batch_and_line_count & MAX_LINE_COUNT) as usize + 1
     }
 
     #[inline]
@@ -143,6 +169,11 @@ impl RecordIndex {
         self.lists.keys().copied()
     }
 
+    /// Returns each page that has records, and those, in no particular order.
+    pub fn iter_lists(&self) -> impl Iterator<Item = (u64, &[RecordReference])> {
+        self.lists.iter().map(|(&page, &list)| (page, self.storage.get_records(list)))
+    }
+
     #[inline]
     pub fn get_records(&self, page: u64) -> &[RecordReference] {
         self.lists.get(&page).map_or(&[], |&list| self.storage.get_records(list))
@@ -158,7 +189,7 @@ impl RecordIndex {
     ) {
         // These lookups are independent, so their CPU cache misses overlap.
         let lists = records.iter().filter_map(|(page, _)| self.lists.get(page));
-        std::hint::black_box(lists.fold(0, |sum, list| sum ^ list.length));
+        lists.for_each(|&list| prefetch_value(self.storage.get_records(list).as_ptr_range().end));
         for &(page, record) in records {
             let list = self.lists.entry(page).or_default();
             self.storage.push_record(list, record);

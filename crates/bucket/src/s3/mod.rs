@@ -19,7 +19,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use httpdate::HttpDate;
 use object_store::{
-    GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig, UpdateVersion,
+    ClientOptions, GetOptions, ObjectStore, PutMode, PutOptions, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, Checksum},
     list::{PaginatedListOptions, PaginatedListStore},
     path::Path,
@@ -34,8 +34,11 @@ use self::{
         classify_error, classify_list_error, find_error_response, is_altered_upload_stored,
         is_digest_mismatch,
     },
-    integrity::ContentDigest,
-    transport::{AlteredBody, ChecksumConfirmed, ListingRequest, ListingStatus, SharedTransport},
+    integrity::{ContentDigest, compute_crc_header},
+    transport::{
+        AlteredBody, CHECKSUM_HEADER, ChecksumConfirmed, ListingRequest, ListingStatus,
+        SharedTransport,
+    },
 };
 use crate::{
     Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
@@ -50,6 +53,8 @@ use crate::{
 
 /// The progress of an upload is measured in frames of at most this size.
 const MAX_FRAME_BYTES: usize = 256 << 10;
+/// The library computes the CRC-64 of an upload in one poll. Above this size, that delays other tasks.
+const MAX_UNSLICED_CRC_BYTES: u64 = 2 << 20;
 /// How often one request is sent to a store that accepts altered content.
 const MAX_UPLOAD_COUNT: usize = 4;
 /// A page server has three pools, and an eighth of its descriptors for them.
@@ -83,7 +88,6 @@ impl Bucket {
         let builder = AmazonS3Builder::new()
             .with_credentials(credentials.clone())
             .with_region(&config.s3_region)
-            .with_checksum_algorithm(Checksum::CRC64NVME)
             // A hidden retry makes a successful conditional write look like a lost race.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
         let log_endpoints = match (&config.s3_log_bucket, &config.s3_log_endpoints[..]) {
@@ -142,9 +146,11 @@ fn create_backend(
             credentials,
             max_connection_count,
         )?);
+    let checksumming_builder = builder.clone().with_checksum_algorithm(Checksum::CRC64NVME);
     Ok(Arc::new(S3Backend {
-        client: builder.clone().with_unsigned_payload(true).build()?,
-        payload_signing_client: builder.build()?,
+        client: checksumming_builder.clone().with_unsigned_payload(true).build()?,
+        payload_signing_client: checksumming_builder.build()?,
+        upload_client_builder: builder.with_unsigned_payload(true),
         bucket_name: bucket_name.to_owned(),
         is_directory_bucket,
         request_permits: Semaphore::new(max_connection_count),
@@ -156,6 +162,8 @@ struct S3Backend {
     client: AmazonS3,
     /// Also sends the SHA-256 of an upload.
     payload_signing_client: AmazonS3,
+    /// Builds a client that computes no digest.
+    upload_client_builder: AmazonS3Builder,
     bucket_name: String,
     is_directory_bucket: bool,
     request_permits: Semaphore,
@@ -187,6 +195,27 @@ impl S3Backend {
         &self.payload_signing_client
     }
 
+    /// Returns a client for one large upload, whose requests have the CRC-64 of `content`. That header
+    /// must be signed, so the transport cannot add it.
+    async fn create_upload_client(
+        &self,
+        content: &Payload,
+        digests: Digests,
+    ) -> Result<Option<AmazonS3>, RequestError> {
+        // Each client of a directory bucket would request a session of its own.
+        if digests != Digests::Crc
+            || content.get_byte_count() <= MAX_UNSLICED_CRC_BYTES
+            || self.is_directory_bucket
+        {
+            return Ok(None);
+        }
+        let mut headers = http::HeaderMap::new();
+        headers.insert(CHECKSUM_HEADER, compute_crc_header(content).await);
+        let options = ClientOptions::new().with_default_headers(headers);
+        let client = self.upload_client_builder.clone().with_client_options(options).build();
+        client.map(Some).map_err(classify_error)
+    }
+
     async fn send_upload(
         &self,
         key: &str,
@@ -200,18 +229,21 @@ impl S3Backend {
                 PutMode::Update(UpdateVersion { e_tag: Some(etag.to_string()), version: None })
             }
         });
-        if content.get_byte_count() > MAX_FRAME_BYTES as u64 {
-            // The library computes its digests in one call.
-            move_to_service_worker().await;
-        }
         let frames = content
             .get_chunks()
             .iter()
-            .flat_map(|chunk| chunk.chunks(MAX_FRAME_BYTES).map(|frame| chunk.slice_ref(frame)));
+            .flat_map(|chunk| chunk.chunks(MAX_FRAME_BYTES).map(|frame| chunk.slice_ref(frame)))
+            .collect();
         let digests = if self.is_crc_confirmed.load(Relaxed) { Digests::Crc } else { Digests::All };
-        let client = self.prepare_upload(content, digests, &mut options);
+        let upload_client = self.create_upload_client(content, digests).await?;
+        if upload_client.is_none() && content.get_byte_count() > MAX_FRAME_BYTES as u64 {
+            move_to_service_worker().await;
+        }
+        let client = upload_client
+            .as_ref()
+            .unwrap_or_else(|| self.prepare_upload(content, digests, &mut options));
         let digest = options.extensions.get::<ContentDigest>().copied();
-        let response = client.put_opts(&parse_key(key)?, frames.collect(), options).await;
+        let response = client.put_opts(&parse_key(key)?, frames, options).await;
         let response = response.map_err(classify_error)?;
         let is_crc_confirmed = response.extensions.get::<ChecksumConfirmed>().is_some();
         self.is_crc_confirmed.store(is_crc_confirmed, Relaxed);

@@ -4,11 +4,12 @@
 use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
+use futures::StreamExt;
 use http::{
     HeaderMap, HeaderValue, Method, StatusCode,
     header::{AGE, CACHE_CONTROL, DATE, LOCATION, RANGE},
 };
-use http_body_util::BodyExt;
+use http_body_util::{BodyExt, BodyStream, StreamBody};
 use httpdate::HttpDate;
 use object_store::{
     ClientOptions,
@@ -38,7 +39,9 @@ use crate::{
 /// sent on a connection that the store is closing.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_IDLE_CONNECTIONS: usize = 256;
-const CHECKSUM_HEADER: &str = "x-amz-checksum-crc64nvme";
+/// A connection yields after sending this much. A fast peer would otherwise take a whole layer in one poll.
+const UPLOAD_SLICE_BYTES: usize = 512 << 10;
+pub(super) const CHECKSUM_HEADER: &str = "x-amz-checksum-crc64nvme";
 const CONTENT_MD5_HEADER: &str = "content-md5";
 const DELETE_MARKER_HEADER: &str = "x-amz-delete-marker";
 const VERSION_ID_HEADER: &str = "x-amz-version-id";
@@ -165,12 +168,20 @@ impl Transport {
             if let Some(document) = body.as_bytes() {
                 return document.clone().into();
             }
-            reqwest::Body::wrap(body.map_frame(move |frame| {
-                if let Some((progress, chunk)) = progress.as_ref().zip(frame.data_ref()) {
-                    progress.record_bytes(chunk.len() as u64);
+            let mut slice_bytes = 0;
+            reqwest::Body::wrap(StreamBody::new(BodyStream::new(body).then(move |frame| {
+                let chunk = frame.as_ref().ok().and_then(|frame| frame.data_ref());
+                let byte_count = chunk.map_or(0, |chunk| chunk.len());
+                progress.iter().for_each(|progress| progress.record_bytes(byte_count as u64));
+                let must_yield = slice_bytes >= UPLOAD_SLICE_BYTES;
+                slice_bytes = if must_yield { byte_count } else { slice_bytes + byte_count };
+                async move {
+                    if must_yield {
+                        tokio::task::yield_now().await;
+                    }
+                    frame
                 }
-                frame
-            }))
+            })))
         });
         let response = self.client.execute(request.try_into()?).await?;
         // Stores report expired credentials with any of these, and with several error codes.

@@ -20,6 +20,7 @@ use pagestore_layers::{
     visit_blocks,
 };
 use pagestore_manifest::LayerId;
+use pagestore_platform::yield_after_time_slice;
 use pagestore_types::envelope::FormatError;
 
 use super::{
@@ -221,7 +222,7 @@ impl BlockCache {
 
     /// Adds the indexes of a file in memory, and those chunks that are worth more than what they
     /// would displace. `has_version` tells whether a page has a cached version above the file.
-    pub fn insert_file(
+    pub async fn insert_file(
         &self,
         layer: &impl CachedLayer,
         content: &FileContent,
@@ -249,7 +250,9 @@ impl BlockCache {
 
         index.sort_by_key(|entry| entry.get_address().extent.offset);
         let mut members = Vec::new();
-        for entries in index.chunk_by(|a, b| a.get_page() == b.get_page()) {
+        let pages = Vec::from_iter(index.chunk_by(|a, b| a.get_page() == b.get_page()));
+        for entries in pages {
+            yield_after_time_slice().await;
             let last_image_index = entries.iter().rposition(IndexEntry::has_image).unwrap_or(0);
             let has_version = has_version(entries[0].get_page());
             for (entry_index, entry) in entries.iter().enumerate() {
@@ -275,18 +278,21 @@ impl BlockCache {
                 }
             }
         }
-        self.insert_groups(layer_id, &members, page_reads_per_s);
+        self.insert_groups(layer_id, &members, page_reads_per_s).await;
         Ok(())
     }
 
-    fn insert_groups(
+    async fn insert_groups(
         &self,
         layer_id: LayerId,
         members: &[(BlockAddress, &[u8])],
         page_reads_per_s: f32,
     ) {
-        for members in members.chunk_by(|(a, _), (b, _)| get_group_index(*a) == get_group_index(*b))
-        {
+        let groups = Vec::from_iter(
+            members.chunk_by(|(a, _), (b, _)| get_group_index(*a) == get_group_index(*b)),
+        );
+        for members in groups {
+            yield_after_time_slice().await;
             let byte_count = members.iter().map(|(_, stored)| stored.len()).sum();
             let reads_per_s = page_reads_per_s * GROUP_RATE_FACTOR * members.len() as f32;
             let estimate = Estimate {

@@ -195,11 +195,14 @@ impl Layer {
 
     /// Offers the blocks of the whole file to the cache. A corrupt block is reported to the read
     /// that needs it.
-    fn fill_block_cache(&self, content: &FileContent) {
+    async fn fill_block_cache(&self, content: &FileContent) {
         let store = &self.store;
         let has_version =
             |page| store.find_version_entry(page).reaches_lsn(self.descriptor.end_lsn);
-        _ = store.block_cache.insert_file(self, content, store.get_page_reads_per_s(), has_version);
+        _ = store
+            .block_cache
+            .insert_file(self, content, store.get_page_reads_per_s(), has_version)
+            .await;
     }
 
     pub(crate) fn cache_block(&self, address: BlockAddress, block: Block, stored: Option<&[u8]>) {

@@ -49,8 +49,7 @@ impl Layer {
     /// The files of a commit that does not fit in memory would only displace other blocks.
     async fn cache_new_blocks(&self, content: &FileContent) {
         if !self.descriptor.name.is_provisional() {
-            pagestore_platform::move_to_service_worker().await;
-            self.fill_block_cache(content);
+            self.fill_block_cache(content).await;
         }
     }
 

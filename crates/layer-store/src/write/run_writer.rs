@@ -4,11 +4,12 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use pagestore_layers::{
-    CommitTable, FileContent, LayerFileWriter, MemoryContent, PartitionPlanner, RunPosition,
+    CommitTable, FileContent, LayerFileWriter, MemoryContent, MemoryScan, PartitionPlanner,
+    RunPosition,
 };
 use pagestore_lifecycle::{TaskHandle, TaskScope};
 use pagestore_manifest::{LayerDescriptor, LayerKind, ObjectName};
-use pagestore_platform::yield_after_time_slice;
+use pagestore_platform::{move_to_service_worker, yield_after_time_slice};
 use pagestore_scheduler::Permit;
 use pagestore_types::{Lsn, Operation};
 use tokio::time::{Instant, timeout};
@@ -27,8 +28,8 @@ use crate::{
 /// A job checks its time slice after writing this much.
 const YIELD_INTERVAL_BYTES: usize = 4096;
 const MAX_CONCURRENT_UPLOADS: usize = 64;
-/// The records of this many pages are loaded together, so that their CPU cache misses overlap.
-const PAGE_GROUP_LENGTH: usize = 32;
+/// Sorting more pages than this in one poll would delay the reads of a reactor.
+const MAX_UNSLICED_PAGE_COUNT: usize = 8192;
 /// How long one run may wait in total for the reads of its redundant images. Commits, branches and
 /// moves can wait for a flush.
 const FLUSH_IMAGE_READ_TIME: Duration = Duration::from_secs(2);
@@ -217,27 +218,25 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         let [first_commit, .., last_commit] = commit_table.commits[..] else {
             return Ok(uploader);
         };
-        let mut pages: Vec<_> = contents.iter().flat_map(|content| content.iter_pages()).collect();
-        pages.sort_unstable();
-        pages.dedup();
+        if contents.iter().map(|it| it.iter_pages().len()).sum::<usize>() > MAX_UNSLICED_PAGE_COUNT
+        {
+            move_to_service_worker().await;
+        }
+        let scan = MemoryScan::new(contents);
+        let pages = scan.list_pages();
         let byte_count = contents.iter().map(|content| content.get_byte_count()).sum();
         let policy = &store.config.compaction;
         let planner = PartitionPlanner::for_flush(map, policy, &pages, byte_count);
         let lsn_range = (first_commit.lsn, last_commit.lsn);
         let mut writer = RunWriter::new(map, planner, uploader, lsn_range, commit_table);
-        for (index, &page) in pages.iter().enumerate() {
-            let mut has_image = false;
-            for content in contents {
-                if index % PAGE_GROUP_LENGTH == 0 {
-                    content.load_pages(&pages[index..pages.len().min(index + PAGE_GROUP_LENGTH)]);
-                }
-                for (lsn, operation) in content.iter_records(page) {
-                    has_image |= operation.as_image(map.page_size).is_some();
-                    writer.push(page, lsn, operation).await?;
-                }
-            }
-            if let Some(reads_per_s) = maintained_reads_per_s {
-                writer.maintain_version(page, has_image, reads_per_s);
+        let (mut records, mut has_image) = (scan.iter_records().peekable(), false);
+        while let Some((page, lsn, operation)) = records.next() {
+            has_image |= operation.as_image(map.page_size).is_some();
+            writer.push(page, lsn, operation).await?;
+            if let Some(reads_per_s) = maintained_reads_per_s
+                && records.peek().is_none_or(|&(next_page, ..)| next_page != page)
+            {
+                writer.maintain_version(page, std::mem::take(&mut has_image), reads_per_s);
                 yield_after_time_slice().await;
             }
         }
