@@ -9,10 +9,12 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Page versions, and databases that overwrite themselves](page-versions.md)
 - [The page table, and misses that search once](page-table.md)
 - [Network runtime: thread per core, turns and quanta](network-runtime.md)
+- [Batched reads, hot connections and the backlog](batched-reads.md)
 - [Thread placement and the read tail](thread-placement.md)
 - [An executor for the tasks of databases](executor.md)
 - [Local disk reads and writes](disk-io.md)
 - [Data three times the memory, on one disk](disk-overload.md)
+- [Submitting disk reads](disk-submission.md)
 - [Disk time and disk threads](disk-time.md)
 - [Whole files or blocks on the local disk](disk-block-cache.md)
 - [Downloads into a full local disk](disk-eviction.md)

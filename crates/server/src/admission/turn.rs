@@ -89,6 +89,10 @@ impl Turn {
         (MIN_TURN_COST + Duration::from_nanos(work_ns as u64)).max(duration / 2)
     }
 
+    pub fn continues_backlog(&self) -> bool {
+        self.quantum_bytes < BURST_QUANTUM_BYTES
+    }
+
     fn get_time_limit(&self) -> Duration {
         Duration::from_nanos((self.quantum_bytes / BYTES_PER_NS) as u64)
     }

@@ -59,7 +59,7 @@ use crate::{
     admission::{BufferAccount, INPUT_QUANTUM_BYTES, MAX_FIRST_TURN_DURATION, MIN_TURN_COST, Turn},
     membership::OutputGate,
     metrics::ReactorMetrics,
-    reactor::ConnectionLoad,
+    reactor::{ConnectionLoad, wait_until_woken},
     state::ServerState,
 };
 
@@ -136,15 +136,6 @@ pub(crate) async fn serve_connection(
         let task = AbortOnDropHandle::new(runtime.spawn(connection.serve_on_reactor()));
         migration = task.await.ok().flatten();
     }
-}
-
-/// Waits for any of the wakers that the task has already registered.
-async fn wait_until_woken() {
-    let mut is_woken = false;
-    poll_fn(
-        |_| if std::mem::replace(&mut is_woken, true) { Poll::Ready(()) } else { Poll::Pending },
-    )
-    .await;
 }
 
 impl Connection {

@@ -21,6 +21,7 @@ pub(crate) struct ReactorMetrics {
     /// The connections that this reactor accepted, wherever they run now.
     pub connection_count: AtomicU64,
     pub migration_count: AtomicU64,
+    pub delegated_read_count: AtomicU64,
     /// Indexed by `ErrorCode as usize`.
     pub error_counts: [AtomicU64; ErrorCode::ALL.len()],
 }
@@ -28,6 +29,10 @@ pub(crate) struct ReactorMetrics {
 impl ReactorMetrics {
     pub fn count_errors(&self, code: ErrorCode, error_count: u64) {
         self.error_counts[code as usize].fetch_add(error_count, Relaxed);
+    }
+
+    pub fn count_delegated_read(&self) {
+        self.delegated_read_count.fetch_add(1, Relaxed);
     }
 
     pub fn count_migration(&self) {

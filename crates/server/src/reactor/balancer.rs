@@ -14,7 +14,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -30,6 +30,8 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 const SATURATION_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The loads of such a short period vary more, so they must differ by this multiple of the threshold.
 const SATURATION_THRESHOLD_FACTOR: f64 = 1.5;
+/// A fetch costs more on another reactor, so their loads must differ by this multiple of the threshold.
+const DELEGATION_THRESHOLD_FACTOR: f64 = 2.5;
 const MIGRATION_COOLDOWN: Duration = Duration::from_millis(500);
 /// A migration costs about as much as a read, so an order is not divided into more parts than this.
 const MAX_MIGRATIONS_PER_ORDER: usize = 128;
@@ -57,9 +59,27 @@ pub(crate) struct ReactorLoad {
     /// A hint that `order` is set, so that a turn normally takes no lock.
     has_order: AtomicBool,
     order: Mutex<Option<MigrationOrder>>,
+    /// A bit for each of the first 64 reactors that has time for the fetches of this one.
+    delegate_mask: AtomicU64,
+    latest_delegate_index: AtomicU32,
 }
 
 impl ReactorLoad {
+    #[inline]
+    pub fn record_busy_time(&self, duration: Duration) {
+        self.busy_ns.fetch_add(duration.as_nanos() as u64, Relaxed);
+    }
+
+    /// Returns the index of a reactor that is much less busy than this one, round robin.
+    #[inline]
+    pub fn select_delegate(&self) -> Option<usize> {
+        let mask = Some(self.delegate_mask.load(Relaxed)).filter(|&mask| mask != 0)?;
+        let first_index = self.latest_delegate_index.load(Relaxed) + 1;
+        let index = (first_index + mask.rotate_right(first_index).trailing_zeros()) % u64::BITS;
+        self.latest_delegate_index.store(index, Relaxed);
+        Some(index as usize)
+    }
+
     fn replace_order(&self, order: Option<MigrationOrder>) -> Option<MigrationOrder> {
         self.has_order.store(order.is_some(), Relaxed);
         std::mem::replace(&mut self.order.lock(), order)
@@ -106,7 +126,7 @@ impl ConnectionLoad {
     #[inline]
     pub fn record_turn(&mut self, start: Instant, end: Instant) -> Option<usize> {
         let duration = end - start;
-        self.reactor.busy_ns.fetch_add(duration.as_nanos() as u64, Relaxed);
+        self.reactor.record_busy_time(duration);
         let mut window = end - self.window_start;
         if window > 2 * BALANCE_INTERVAL {
             // Shrinking the window and its content alike makes older turns count less.
@@ -174,6 +194,7 @@ pub(crate) async fn balance_reactors(
         sleep(SATURATION_CHECK_INTERVAL).await;
         let current = sample_times();
         let recent_loads = current.compute_loads(&previous, primary_count);
+        assign_delegates(&reactors, &recent_loads, DELEGATION_THRESHOLD_FACTOR * threshold);
         let saturation_threshold = SATURATION_THRESHOLD_FACTOR * threshold;
         if has_avoidable_saturation(&recent_loads, saturation_threshold) {
             issue_orders(&reactors, &recent_loads, saturation_threshold);
@@ -184,6 +205,15 @@ pub(crate) async fn balance_reactors(
             interval_start = current.clone();
         }
         previous = current;
+    }
+}
+
+fn assign_delegates(reactors: &[Arc<ReactorLoad>], loads: &[f64], threshold: f64) {
+    for (index, reactor) in reactors.iter().enumerate() {
+        let max_load = loads.get(index).map_or(0.0, |load| load.min(1.0)) - threshold;
+        let candidates = (0..u64::BITS).zip(loads).filter(|&(_, &load)| load <= max_load);
+        let mask = candidates.map(|(index, _)| 1 << index).sum();
+        reactor.delegate_mask.store(mask, Relaxed);
     }
 }
 
@@ -272,6 +302,14 @@ mod tests {
     fn saturation_is_avoidable_only_if_another_reactor_has_room() {
         let cases = [[0.95, 0.6], [0.95, 0.9], [0.7, 0.2]];
         assert_eq!(cases.map(|loads| has_avoidable_saturation(&loads, 0.15)), [true, false, false]);
+    }
+
+    #[test]
+    fn fetches_go_round_robin_to_the_reactors_that_are_much_less_busy() {
+        let reactors: Vec<Arc<ReactorLoad>> = (0..4).map(|_| Arc::default()).collect();
+        assign_delegates(&reactors, &[0.1, 0.9, 0.8, 0.3], 0.25);
+        assert_eq!([(); 3].map(|()| reactors[1].select_delegate()), [Some(3), Some(0), Some(3)]);
+        assert_eq!(reactors[3].select_delegate(), None);
     }
 
     #[test]

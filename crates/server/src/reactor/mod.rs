@@ -2,6 +2,7 @@
 
 mod balancer;
 mod busy_poll;
+mod delegation;
 
 use std::sync::Arc;
 
@@ -11,7 +12,10 @@ use pagestore_protocol::Response;
 use pagestore_scheduler::{Overloaded, Resource, Scheduler, TurnQueue};
 use tokio::{runtime::Handle, sync::Notify, task::JoinSet};
 
-pub(crate) use self::balancer::{ConnectionLoad, DEFAULT_BALANCE_THRESHOLD};
+pub(crate) use self::{
+    balancer::{ConnectionLoad, DEFAULT_BALANCE_THRESHOLD},
+    delegation::wait_until_woken,
+};
 use self::{
     balancer::{ReactorLoad, balance_reactors},
     busy_poll::poll_after_activity,

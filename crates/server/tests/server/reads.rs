@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use pagestore_platform::DiskOperationKind;
 use pagestore_protocol::{ReadRequest, Request, Response, control::ServerRequest};
+use pagestore_server::ServerSettings;
 use pagestore_types::{DatabaseId, ErrorCode, Lsn, Operation, RecordBatchBuilder};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,6 +20,8 @@ async fn verify_pipelined_reads(node: &TestServer, id: DatabaseId) -> u64 {
     let uncached_count = node.get_metric("request_duration_seconds_count{kind=\"uncached_read\"}");
     let (cached_count, uncached_count) = tokio::join!(cached_count, uncached_count);
     assert_eq!(cached_count + uncached_count, 40);
+    let attachment = node.server.get_engine().get_attachment(id).unwrap();
+    assert!(attachment.view.read_latency.compute_summary().is_some());
     cached_count
 }
 
@@ -33,11 +36,20 @@ async fn pipelined_reads_are_exact_from_memory_and_from_object_storage() {
 
 /// Returns a server whose cache holds few of the 2,048 pages of a database, which are on its disk.
 async fn start_server_with_small_cache() -> (TestServer, DatabaseId) {
-    let node = TestServer::start_simulated(|settings| {
-        (settings.storage.shared_memory_bytes, settings.storage.is_compression_enabled) =
-            (8 << 20, false);
-    })
-    .await;
+    let node = TestServer::start_simulated(shrink_cache).await;
+    let id = create_flushed_database(&node).await;
+    // The cache regains the memory that the flush has borrowed.
+    sleep(Duration::from_secs(120)).await;
+    verify_short_reads(&mut node.connect().await, id, 1).await;
+    (node, id)
+}
+
+fn shrink_cache(settings: &mut ServerSettings) {
+    (settings.storage.shared_memory_bytes, settings.storage.is_compression_enabled) =
+        (8 << 20, false);
+}
+
+async fn create_flushed_database(node: &TestServer) -> DatabaseId {
     let (id, mut client) = (node.create_database(1).await, node.connect().await);
     for (lsn, start_page) in (2..).zip((0..2048).step_by(128)) {
         let mut request = create_commit_request(id, lsn, 1);
@@ -49,10 +61,8 @@ async fn start_server_with_small_cache() -> (TestServer, DatabaseId) {
         client.call(Request::Commit(request)).await.unwrap();
     }
     client.call(create_control(id, ServerRequest::Flush)).await.unwrap();
-    // The cache regains the memory that the flush has borrowed.
-    sleep(Duration::from_secs(120)).await;
-    verify_short_reads(&mut client, id, 1).await;
-    (node, id)
+
+    id
 }
 
 fn create_unique_page(page: u64) -> Vec<u8> {
@@ -112,6 +122,22 @@ async fn disk_reads_of_a_client_that_does_not_read_delay_no_shutdown() {
     node.disk.start_operation_log();
     sleep(Duration::from_secs(10)).await;
     assert!(node.disk.take_operations().iter().all(|it| it.kind != DiskOperationKind::ReadRange));
+}
+
+#[tokio::test]
+async fn backlog_of_one_connection_is_fetched_on_another_reactor() {
+    let node = TestServer::start(|settings| {
+        shrink_cache(settings);
+        settings.balance_threshold = Some(1e-9);
+    })
+    .await;
+    let (id, mut client) = (create_flushed_database(&node).await, node.connect().await);
+    for page_count in [8, 128] {
+        let earlier_count = node.get_metric("delegated_reads_total").await;
+        while node.get_metric("delegated_reads_total").await == earlier_count {
+            verify_short_reads(&mut client, id, page_count).await;
+        }
+    }
 }
 
 #[tokio::test]

@@ -2,10 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use pagestore_platform::get_disk_queue_age;
 use pagestore_scheduler::{Consumer, READ_QUEUE_TIMEOUT, WorkClass};
 use pagestore_types::{ApiError, DatabaseId};
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     Connection, DurableRead, Event, ReadEvent, ReadLookup, look_up_pages,
@@ -16,8 +18,11 @@ use crate::admission::{PAGE_POLL_COST_BYTES, PollQuota, ReadStage::Fetch};
 /// A connection starts no further fetch while its fetches are charged this much.
 const MAX_FETCH_BYTES: usize = 4 << 20;
 
+/// A smaller backlog of fetches ends sooner than another reactor could help.
+const MIN_DELEGATION_BACKLOG_BYTES: usize = 256 << 10;
+
 /// Starting the fetch of a page costs a reactor about as much as sending this many bytes.
-const PAGE_FETCH_COST_BYTES: usize = 20 << 10;
+const PAGE_FETCH_COST_BYTES: usize = 16 << 10;
 
 /// Queued reads that cannot start are refused once no fetch of their connection has succeeded for this
 /// long. The periodic timer of the connection causes the turn that notices it.
@@ -151,7 +156,9 @@ impl Connection {
             return self.send_error(read.request_id, &error);
         }
         self.reads.queue.record_service(&read, self.turn.start_time);
+        let delegate_index = self.select_delegate(&read);
         let lookup = match lookup {
+            _ if delegate_index.is_some() => Ok(ReadLookup::Slow),
             Some(lookup) => Ok(lookup),
             None if read.is_short() => {
                 let lookup = look_up_pages(&read.replica, &read.request);
@@ -171,9 +178,42 @@ impl Connection {
                     self.push_fetch_future(read);
                 }
             }
-            Ok(ReadLookup::Slow) => self.push_fetch_future(read),
+            Ok(ReadLookup::Slow) => match delegate_index {
+                Some(reactor_index) => self.delegate_fetch(read, reactor_index),
+                None => self.push_fetch_future(read),
+            },
         }
         self.reads.window.fetch_bytes += fetch_bytes;
+    }
+
+    /// Returns another reactor if this one is the bottleneck of the connection.
+    fn select_delegate(&self, read: &DurableRead) -> Option<usize> {
+        // The queued reads are assumed to be as large as this one.
+        let read_count = 1 + self.reads.queue.count_reads(Fetch) + self.reads.count_lookups();
+        let queued_bytes = read_count * read.get_fetch_bytes();
+        let has_backlog = self.turn.continues_backlog()
+            && self.reads.window.fetch_bytes + queued_bytes >= MIN_DELEGATION_BACKLOG_BYTES;
+        has_backlog.then(|| self.server.reactors[self.reactor_index].load.select_delegate())?
+    }
+
+    fn delegate_fetch(&mut self, read: DurableRead, reactor_index: usize) {
+        self.metrics.count_delegated_read();
+        let is_overloaded = self.reads.queue.is_overloaded(read.request.database_id);
+        let (server, replica, request) =
+            (self.server.clone(), read.replica.clone(), read.request.clone());
+        let task = self.server.reactors[reactor_index].runtime.spawn(async move {
+            let (consumer, quota) =
+                (Consumer::new(WorkClass::Read, request.database_id), PollQuota::default());
+            // The box moves the allocation of the large future to the other reactor too.
+            let fetch = Box::pin(fetch_pages(&replica, &request, &quota, is_overloaded));
+            server.reactors[reactor_index].run_delegated_fetch(consumer, &quota, fetch).await
+        });
+        self.pending.push(Box::pin(AbortOnDropHandle::new(task).map(|result| {
+            let result = result.unwrap_or_else(|error| {
+                Err(ApiError::unavailable(format!("the fetch has failed: {error}")))
+            });
+            Event::Read(ReadEvent::Fetched(read, result))
+        })));
     }
 
     pub(super) fn push_fetch_future(&mut self, read: DurableRead) {

@@ -7,6 +7,7 @@
 mod disk_reads;
 mod durable_read;
 mod fetches;
+mod latency_sampler;
 mod lookups;
 mod page_fetch;
 mod refusals;
@@ -24,6 +25,7 @@ use self::{
     disk_reads::{DiskReads, ReadLookup, look_up_pages},
     durable_read::{DurableRead, ReadSource, wait_until_durable},
     fetches::FetchWindow,
+    latency_sampler::LatencySampler,
     page_fetch::PageList,
 };
 use super::{Connection, Event};
@@ -47,18 +49,20 @@ pub(super) struct ReadState {
     partial_lookup: Option<Box<(DurableRead, PageList)>>,
     window: FetchWindow,
     disk: DiskReads,
+    sampler: LatencySampler,
     /// The reads of this turn that were answered from memory.
     cached_read_count: u64,
 }
 
 impl ReadState {
     pub fn new(queue_timeout: Duration) -> Self {
-        let (partial_lookup, window, disk, cached_read_count) = Default::default();
+        let (partial_lookup, window, disk, sampler, cached_read_count) = Default::default();
         Self {
             queue: ReadQueue::new(queue_timeout),
             partial_lookup,
             window,
             disk,
+            sampler,
             cached_read_count,
         }
     }
@@ -152,6 +156,7 @@ impl Connection {
                     self.turn.response_cost_bytes += pages.len() * page_size.as_usize();
                     replica.get_view().count_served_pages(pages.len());
                     self.reads.cached_read_count += 1;
+                    self.reads.sampler.record_read(replica, arrival_time);
                 } else {
                     let read = DurableRead {
                         request_id,
@@ -213,6 +218,7 @@ impl Connection {
             return self.send_error(read.request_id, &error);
         }
         read.replica.get_view().count_served_pages(pages.len());
+        self.reads.sampler.record_read(&read.replica, read.arrival_time);
         let page_size = read.replica.get_page_size();
         self.output.push_pages(read.request_id, read.request.lsn, page_size, pages);
     }
