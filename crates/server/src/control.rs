@@ -163,6 +163,10 @@ async fn execute_request(
         }
         ServerRequest::Delete => encode_result(engine.delete(database_id).await),
         ServerRequest::Purge => encode_result(engine.purge(database_id).await),
+        ServerRequest::WarmFollower { destination, timeout_ms } => {
+            let timeout = Duration::from_millis(timeout_ms.into());
+            encode_result(engine.warm_follower(database_id, destination, timeout).await)
+        }
         ServerRequest::PrepareMove => encode_result(engine.prepare_move(database_id).await),
         ServerRequest::CreateBranch { branch_id, version, server } => encode_result(
             get_attachment().await?.branches.create_branch(branch_id, version, server).await,

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use pagestore_protocol::control::ServerRequest;
-use pagestore_types::{ApiError, ServerId};
-use serde::de::IgnoredAny;
+use pagestore_types::{ApiError, FollowerCandidate, ServerAddress, ServerId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Attempt;
@@ -46,6 +45,11 @@ impl Attempt {
         };
         let deadline = Instant::now() + Duration::from_secs(timeout_s);
         let (mut latest_hot_set, mut is_round_short) = (None, false);
+        if self.warm_follower(source, destination, deadline - Instant::now()).await {
+            _ = timeout(BACKLOG_FLUSH_TIMEOUT, self.flush_backlog(source, &mut latest_hot_set))
+                .await;
+            return latest_hot_set;
+        }
         let run_rounds = async {
             for _ in 0..round_count {
                 let start_time = Instant::now();
@@ -63,9 +67,27 @@ impl Attempt {
         if let Ok(Err(error)) = timeout_at(deadline, run_rounds).await {
             tracing::debug!(%id, %error, "the destination could not be warmed up");
         } else if !is_round_short {
-            _ = timeout(BACKLOG_FLUSH_TIMEOUT, self.flush_backlog(source)).await;
+            _ = timeout(BACKLOG_FLUSH_TIMEOUT, self.flush_backlog(source, &mut latest_hot_set))
+                .await;
         }
         latest_hot_set
+    }
+
+    /// Returns whether `destination` has a follower of the database, which then needs no prefetch.
+    async fn warm_follower(
+        &self,
+        source: &ServerRecord,
+        destination: &ServerRecord,
+        max_wait: Duration,
+    ) -> bool {
+        let ServerRecord { id, address, log_id, .. } = destination.clone();
+        let destination =
+            FollowerCandidate { server: ServerAddress { id, address }, log_id, zone: None };
+        let request =
+            ServerRequest::WarmFollower { destination, timeout_ms: max_wait.as_millis() as u32 };
+        let call = self.fleet.call_server(source, self.record.id, request);
+        self.term.bucket.get_format_level().is_finalized()
+            && timeout(max_wait + SHORT_PREFETCH_ROUND, call).await == Ok(Ok(true))
     }
 
     /// Has the attached `destination` load the layers that were written since `hot_set` was made.
@@ -121,13 +143,17 @@ impl Attempt {
 
     /// Flushes until the flushes are short. The release pauses the database for as long as it takes
     /// to flush the rest, and rounds with a prefetch can be too slow to catch up with a sender.
-    async fn flush_backlog(&self, source: &ServerRecord) -> Result<(), ApiError> {
+    /// It stores the first hot set in `hot_set`, unless that has one.
+    async fn flush_backlog(
+        &self,
+        source: &ServerRecord,
+        hot_set: &mut Option<HotSet>,
+    ) -> Result<(), ApiError> {
         let mut previous_duration = None;
         loop {
             let start_time = Instant::now();
-            self.fleet
-                .call_server::<IgnoredAny>(source, self.record.id, ServerRequest::PrepareMove)
-                .await?;
+            let flush = self.fleet.call_server(source, self.record.id, ServerRequest::PrepareMove);
+            hot_set.get_or_insert(flush.await?);
             let duration = start_time.elapsed();
             let is_shrinking =
                 previous_duration.replace(duration).is_none_or(|previous| duration < previous);

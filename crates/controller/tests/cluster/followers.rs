@@ -210,3 +210,20 @@ async fn follower_count_applies_while_the_database_has_traffic() {
     sleep(Duration::from_secs(300)).await;
     assert_eq!(counter.database.describe().await.unwrap().followers, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_move_starts_a_follower_on_its_destination() {
+    let (cluster, mut counter, follower_index) = start_followed_counter(3).await;
+    let (id, lsn) = (counter.id, counter.database.get_known_durable_lsn());
+    let destination_id = get_server_id(3 - follower_index);
+    let destination = cluster.connect(destination_id.as_str()).await.unwrap();
+    assert_eq!(read_replica(&destination, &counter, lsn).await, Err(ErrorCode::Unavailable));
+    let pause = cluster.pause_at("move.before_release", Some(id));
+    let read_destination = async {
+        wait_until(async || read_replica(&destination, &counter, lsn).await == Ok(lsn.0)).await;
+        drop(pause);
+    };
+    tokio::join!(cluster.client.move_database(id, destination_id), read_destination).0.unwrap();
+    counter.verify().await;
+    cluster.assert_served_by(&counter, 3 - follower_index).await;
+}

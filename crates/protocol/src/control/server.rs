@@ -2,8 +2,9 @@
 
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
-    ChangeSet, CommitHeader, DatabaseId, LimitsUpdate, Lsn, ReservationOutcome, RetentionCondition,
-    ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch, WriterToken,
+    ChangeSet, CommitHeader, DatabaseId, FollowerCandidate, LimitsUpdate, Lsn, ReservationOutcome,
+    RetentionCondition, ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch,
+    WriterToken,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -21,6 +22,12 @@ pub enum ServerRequest {
         /// Downloads stop after this long, so that they do not compete with the move itself.
         #[serde(default)]
         timeout_ms: Option<u32>,
+    },
+    /// Starts a follower on the destination of a move, and waits up to `timeout_ms` for its caches.
+    /// Result: whether the destination has a follower.
+    WarmFollower {
+        destination: FollowerCandidate,
+        timeout_ms: u32,
     },
     /// Flushes early for a move. Result: the hot set, an opaque JSON value.
     PrepareMove,
@@ -284,6 +291,7 @@ impl ServerRequest {
         match self {
             Self::Attach => "attach",
             Self::Prefetch { .. } => "prefetch",
+            Self::WarmFollower { .. } => "warm_follower",
             Self::PrepareMove => "prepare_move",
             Self::Release { .. } => "release",
             Self::FinishRelease => "finish_release",

@@ -12,6 +12,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use pagestore_layer_store::{Priority, StorageConfig};
+use pagestore_lifecycle::TaskHandle;
 use pagestore_types::{
     DatabaseId, DatabaseLoad, FollowerCandidate, FollowerList, FollowerState, LogId, ReadTarget,
     Zone, envelope::FormatLevel, select_followers,
@@ -26,7 +27,7 @@ use tokio::{
 
 use super::{StorageEngine, checks::SCAN_INTERVAL};
 use crate::{
-    Attachment, FollowerLink, FollowerSession, Replica,
+    Attachment, FollowerLink, FollowerSession, Replica, Result,
     feed::{
         link::LinkServices,
         message::{CacheHint, DatabaseEvent},
@@ -42,6 +43,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(200);
 /// A follower that lacks a commit for this long gets it from a flush.
 const MAX_LAG_DURATION: Duration = Duration::from_secs(10);
+/// The destination of a move loses its follower this long after the timeout of the warm-up.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(5);
 const HINT_INTERVAL: Duration = Duration::from_secs(4);
 /// A follower downloads the layers of a database that writes more than this only if it also reads
 /// more than it writes. They would otherwise be replaced before any read needs them.
@@ -66,6 +69,8 @@ struct Plan {
     busy_check_count: u32,
     request_time: Instant,
     lag_start_time: Option<Instant>,
+    /// It has a follower until this time, whatever `follower_count` is.
+    move_destination: Option<(FollowerCandidate, Instant)>,
     sampled_load: (Instant, DatabaseLoad),
     is_hot: bool,
     is_write_heavy: bool,
@@ -80,6 +85,7 @@ impl Plan {
             busy_check_count: 0,
             request_time: Instant::now(),
             lag_start_time: None,
+            move_destination: None,
             sampled_load: (Instant::now(), attachment.get_load()),
             is_hot: false,
             is_write_heavy: false,
@@ -159,7 +165,16 @@ impl FollowerPlanner {
         };
         let owner = (&owner.id, candidates.own_zone.as_ref());
         let peers = select_followers(database_id, owner, &candidates.servers, follower_count);
-        let links = Vec::from_iter(peers.into_iter().map(|peer| self.get_or_create_link(peer)));
+        let destination = self.plans.lock().get_mut(&database_id).and_then(|plan| {
+            plan.move_destination.take_if(|(_, expiry_time)| Instant::now() >= *expiry_time);
+            plan.move_destination.clone()
+        });
+        let destination = destination
+            .map(|(peer, _)| peer)
+            .filter(|it| peers.iter().all(|peer| peer.log_id != it.log_id));
+        let links = Vec::from_iter(
+            peers.into_iter().chain(&destination).map(|peer| self.get_or_create_link(peer)),
+        );
 
         let get_state = |link: &FollowerLink| link.get_status(database_id).map(|it| it.state);
         // A follower in the wrong place stays until its replacement is ready.
@@ -174,14 +189,7 @@ impl FollowerPlanner {
             _ => true,
         });
         for link in links.iter().filter(|link| get_state(link).is_none() && link.is_connected()) {
-            let (planner, owner, link) = (self.clone(), attachment.clone(), link.clone());
-            let start = async move {
-                if owner.start_follower(&link).await.is_ok() {
-                    planner.send_hint(&owner, true);
-                }
-            };
-            let scope = attachment.view.get_request_scope();
-            _ = attachment.store.spawn(scope, Priority::Handover, "follower start", start);
+            _ = self.start_follower(attachment, link);
         }
 
         let is_lagging = (links.iter())
@@ -203,6 +211,21 @@ impl FollowerPlanner {
         links
     }
 
+    fn start_follower(
+        self: &Arc<Self>,
+        attachment: &Arc<Attachment>,
+        link: &Arc<FollowerLink>,
+    ) -> Result<TaskHandle<()>> {
+        let (planner, owner, link) = (self.clone(), attachment.clone(), link.clone());
+        let start = async move {
+            if owner.start_follower(&link).await.is_ok() {
+                planner.send_hint(&owner, true);
+            }
+        };
+        let scope = attachment.view.get_request_scope();
+        attachment.store.spawn(scope, Priority::Handover, "follower start", start)
+    }
+
     fn send_hint(&self, attachment: &Attachment, has_new_follower: bool) {
         let Ok(map) = attachment.view.load_map() else { return };
         let page_reads_per_s = attachment.store.get_page_reads_per_s();
@@ -212,6 +235,19 @@ impl FollowerPlanner {
         let Some(plan) = plans.get_mut(&attachment.get_id()) else { return };
         plan.sample_load(attachment);
         let loads_new_layers = page_reads_per_s > 0.0 && !plan.is_write_heavy;
+        let move_hint = plan.move_destination.as_ref().map(|(peer, _)| {
+            let (number, layer_ids) = (plan.hint_number + 1, Some(layer_ids.clone()));
+            (
+                peer.log_id,
+                CacheHint {
+                    number,
+                    layer_ids,
+                    loads_new_layers: true,
+                    is_for_move: true,
+                    page_reads_per_s,
+                },
+            )
+        });
         layer_ids.retain(|_| loads_new_layers);
         let checksum = layer_ids.iter().fold(0, |sum, id| sum ^ FxBuildHasher.hash_one(id));
         let has_changed = plan.hint_checksum.replace(checksum) != Some(checksum);
@@ -224,6 +260,8 @@ impl FollowerPlanner {
             page_reads_per_s,
         };
         for link in attachment.feed.list_links() {
+            let move_hint = move_hint.as_ref().filter(|(log_id, _)| *log_id == link.peer.log_id);
+            let hint = move_hint.map_or(&hint, |(_, hint)| hint);
             attachment.feed.push_event_to(&link, DatabaseEvent::CacheHint(hint.clone()));
         }
     }
@@ -279,6 +317,37 @@ impl StorageEngine {
             spreads_reads: follower_count > 1 && is_hot && limits.max_reads_per_s.is_none(),
             refresh_after_ms: if may_change { SHORT_REFRESH_MS } else { LONG_REFRESH_MS },
         })
+    }
+
+    /// Gives the destination of a move a follower, and waits up to `max_wait` until that has loaded the hot
+    /// layers. Returns `false` if the database has no traffic, or the destination accepts no follower.
+    pub async fn warm_follower(
+        &self,
+        database_id: DatabaseId,
+        destination: FollowerCandidate,
+        max_wait: Duration,
+    ) -> Result<bool> {
+        let Some(attachment) = self.get_attachment(database_id).filter(|it| it.is_active()) else {
+            return Ok(false);
+        };
+        let (planner, deadline) = (&self.follower_planner, Instant::now() + max_wait);
+        let deadline = self.restart_warm_up_deadline.get().map_or(deadline, |it| deadline.min(*it));
+        let hint_number = {
+            let mut plans = planner.plans.lock();
+            let Some(plan) = plans.get_mut(&database_id).filter(|it| it.has_traffic()) else {
+                return Ok(false);
+            };
+            plan.move_destination = Some((destination.clone(), deadline + RELEASE_TIMEOUT));
+            plan.hint_number + 1
+        };
+        let link = planner.get_or_create_link(&destination);
+        let start = planner.start_follower(&attachment, &link)?;
+        let warm_up = async {
+            _ = start.await;
+            link.wait_for_status(database_id, |status| status.hint_number >= hint_number).await;
+        };
+        attachment.view.wait_while_active(warm_up, deadline - Instant::now()).await?;
+        Ok(link.get_status(database_id).is_some())
     }
 
     pub(super) async fn manage_followers(&self) {

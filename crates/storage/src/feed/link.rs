@@ -179,6 +179,18 @@ impl FollowerLink {
         self.state.lock().databases.get(&database_id)?.status
     }
 
+    /// Returns once the status of the database's follower meets `condition`, or there is no follower.
+    pub(crate) async fn wait_for_status(
+        &self,
+        database_id: DatabaseId,
+        condition: impl Fn(FollowerStatus) -> bool,
+    ) {
+        let mut progress = self.progress.subscribe();
+        while self.get_status(database_id).is_some_and(|status| !condition(status)) {
+            _ = progress.changed().await;
+        }
+    }
+
     fn push_message(&self, state: &mut LinkState, message: FeedMessage, is_urgent: bool) {
         if !state.is_closed {
             state.queue.push(message);
