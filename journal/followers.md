@@ -23,8 +23,11 @@ The options in this section were compared by reasoning, not built. Their numbers
 | How does a deletion know of earlier leases? | One flag in the CAS of the release or the attach | A list of followers in the manifest: a CAS for each start. Always waiting: 3 s for every deletion of an idle database. |
 | When does a client hedge? | When a ping is unanswered too | After a latency quantile: an overload or a cold cache would double the reads. |
 
+A move of a database with traffic goes through a follower. The prefetch and the read-only handover were meant to go, but stay: a rolling upgrade from 0.3.0 moves every database
+before followers exist, and clients of 0.3.0 do not hedge.
+
 ## Failures
 
-- The first model had commits and leases together, and did not finish in 100 s. They share only the feed, so it now explores them separately.
+- The first model had commits and leases together, and did not finish in 100 s. They share only the feed, so it now explores them separately, in 580 and 518,534 states.
 - The wait for leases made a purge report the damage of a log header that had been repaired, because the controller took an attempt of 3 s for one that was still failing.
 - The first heartbeat deadlocked: a lock guard in one field of a struct literal lived until a later field took the same lock.

@@ -148,6 +148,9 @@ impl Model {
                 limits: Default::default(),
                 writer_epoch: self.get_epoch(),
             })),
+            Request::Server { request, .. } if request.get_name() == "list_followers" => {
+                Ok(Response::encode_json(&()))
+            }
             request => panic!("unexpected request {request:?}"),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagestore_bucket::MemoryFaults;
 use pagestore_client::{Access, FollowerState, LimitsUpdate};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Connection, ReadRequest, Request, Response};
@@ -226,4 +227,38 @@ async fn a_move_starts_a_follower_on_its_destination() {
     tokio::join!(cluster.client.move_database(id, destination_id), read_destination).0.unwrap();
     counter.verify().await;
     cluster.assert_served_by(&counter, 3 - follower_index).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_owner_that_answers_pings_keeps_its_reads() {
+    let (cluster, mut counter, _) = start_followed_counter(2).await;
+    counter.database.flush().await.unwrap();
+    wait_for_followers(&mut counter, 1).await;
+    counter.database.evict().await.unwrap();
+    cluster.store.set_faults(MemoryFaults::with_latency(2 * ONE_TENTH_SECOND));
+    let (follower, start_time) = (cluster.connect("server-1").await.unwrap(), Instant::now());
+    assert_eq!(read_replica(&follower, &counter, Lsn(1)).await, Ok(1));
+    assert!(start_time.elapsed() < ONE_TENTH_SECOND, "the follower has not cached the layer");
+    counter.database.read_page(0, Lsn(1)).await.unwrap();
+    assert!(start_time.elapsed() >= 2 * ONE_TENTH_SECOND, "the read was hedged");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_reads_of_a_hot_database_are_divided_among_its_replicas() {
+    let (cluster, mut counter, _) = start_followed_counter(3).await;
+    let update = LimitsUpdate { follower_count: Some(Some(2)), ..Default::default() };
+    counter.database.update_limits(update).await.unwrap();
+    wait_for_followers(&mut counter, 2).await;
+    for _ in 0..100 {
+        futures::future::try_join_all((0..200).map(|_| counter.check_value())).await.unwrap();
+        sleep(ONE_TENTH_SECOND).await;
+    }
+    let (owner_delay, mut owner_read_count) = (Duration::from_millis(10), 0);
+    cluster.network.set_response_delay("server-0", owner_delay);
+    for _ in 0..30 {
+        let start_time = Instant::now();
+        counter.check_value().await.unwrap();
+        owner_read_count += u32::from(start_time.elapsed() >= owner_delay);
+    }
+    assert_eq!(owner_read_count, 10);
 }

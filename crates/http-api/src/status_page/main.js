@@ -26,6 +26,7 @@ const SERVER_COLUMNS = [
   ["State", (server) => createState(server.state)],
   ["Address", (server) => server.address],
   ["Databases", (server) => formatNumber(server.database_count), "number"],
+  createLoadColumn("Followers", (load) => formatNumber(load.followed_database_count)),
   createLoadColumn("Reads/s", (load) => formatNumber(load.total.reads_per_s)),
   createLoadColumn("Read p99", (load) => formatMicroseconds(load.read_p99_us)),
   createLoadColumn("Ingest", (load) => `${formatBytes(load.total.ingested_bytes_per_s)}/s`),

@@ -555,6 +555,8 @@ pub struct ServerLoad {
     /// The sum over all attached databases.
     pub total: LoadRates,
     pub attached_database_count: usize,
+    /// The databases of other servers that have a follower on this one.
+    pub followed_database_count: usize,
     pub memory_bytes: u64,
     pub memory_limit_bytes: u64,
     pub local_disk_bytes: u64,

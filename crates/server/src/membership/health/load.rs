@@ -82,6 +82,7 @@ impl LoadSampler {
                 stored_bytes: current.loads.stored_bytes,
             },
             attached_database_count: statistics.attachment_count as usize,
+            followed_database_count: statistics.follower_count as usize,
             memory_bytes: statistics.unflushed_bytes + statistics.cache_bytes,
             memory_limit_bytes: self.config.shared_memory_bytes,
             local_disk_bytes: statistics.local_disk_bytes,
