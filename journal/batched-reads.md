@@ -73,3 +73,14 @@ them then needs more than the equal share of one reactor that each of the 64 rea
 
 A connection delegates only while it has a backlog of 32 pages, and only to reactors whose load is a quarter of a CPU lower. The task takes its turns in their fair queues.
 Cached reads of one connection still use one reactor, from which the balancer removes all other connections.
+
+One connection read a database of 780 MiB uniformly in a closed loop, from a server with 256 MiB. These are three alternating runs of a **debug build on a busy machine**, so only the ratio counts.
+
+| Thousands of pages per second | `--balance-connections false` | With delegation |
+|---|---|---|
+| 256 reads of one page in flight | 18; 42; 19 | 37; 40; 39 |
+| 12 reads of 32 pages in flight | 20; 22; 28 | 42; 48; 50 |
+| Cores | 1.0 | 3.0 to 3.3 |
+
+Those runs exposed a mistake: the sole connection moved 16 to 18 times in 12 s. Its reactor's load included the work outside turns and its own did not, so it seemed to be only a part of
+that load. Orders are now converted to the time in turns.

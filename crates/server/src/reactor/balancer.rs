@@ -152,8 +152,9 @@ struct BusyTimes {
 }
 
 impl BusyTimes {
-    /// Returns the loads since `earlier`, with the penalty of the service workers.
-    fn compute_loads(&self, earlier: &Self, primary_count: usize) -> Vec<f64> {
+    /// Returns the loads since `earlier`, with the penalty of the service workers, and their ratio to the
+    /// time in turns.
+    fn compute_loads(&self, earlier: &Self, primary_count: usize) -> (Vec<f64>, f64) {
         let elapsed = self.sample_time - earlier.sample_time;
         let times = self.turn_times.iter().zip(&earlier.turn_times);
         let mut loads =
@@ -161,13 +162,14 @@ impl BusyTimes {
         let runtime_load = (self.runtime_time - earlier.runtime_time).div_duration_f64(elapsed);
         // The work outside turns is caused by them, and moves with them.
         let turn_load = loads[..primary_count].iter().sum::<f64>().max(f64::EPSILON);
-        loads.iter_mut().for_each(|load| *load *= (runtime_load / turn_load).clamp(1.0, 2.0));
+        let overhead_factor = (runtime_load / turn_load).clamp(1.0, 2.0);
+        loads.iter_mut().for_each(|load| *load *= overhead_factor);
         let demand = runtime_load / primary_count as f64;
         let service_count = (loads.len() - primary_count).max(1);
         let pool_demand =
             (self.task_time - earlier.task_time).div_duration_f64(elapsed) / service_count as f64;
         add_service_penalty(&mut loads, primary_count, demand, pool_demand);
-        loads
+        (loads, overhead_factor)
     }
 }
 
@@ -193,15 +195,15 @@ pub(crate) async fn balance_reactors(
     loop {
         sleep(SATURATION_CHECK_INTERVAL).await;
         let current = sample_times();
-        let recent_loads = current.compute_loads(&previous, primary_count);
+        let (recent_loads, overhead_factor) = current.compute_loads(&previous, primary_count);
         assign_delegates(&reactors, &recent_loads, DELEGATION_THRESHOLD_FACTOR * threshold);
         let saturation_threshold = SATURATION_THRESHOLD_FACTOR * threshold;
         if has_avoidable_saturation(&recent_loads, saturation_threshold) {
-            issue_orders(&reactors, &recent_loads, saturation_threshold);
+            issue_orders(&reactors, &recent_loads, saturation_threshold, overhead_factor);
             interval_start = current.clone();
         } else if current.sample_time - interval_start.sample_time >= BALANCE_INTERVAL {
-            let loads = current.compute_loads(&interval_start, primary_count);
-            issue_orders(&reactors, &loads, threshold);
+            let (loads, overhead_factor) = current.compute_loads(&interval_start, primary_count);
+            issue_orders(&reactors, &loads, threshold, overhead_factor);
             interval_start = current.clone();
         }
         previous = current;
@@ -235,7 +237,13 @@ fn add_service_penalty(loads: &mut Vec<f64>, primary_count: usize, demand: f64, 
     loads[primary_count..].iter_mut().for_each(|load| *load += penalty);
 }
 
-fn issue_orders(reactors: &[Arc<ReactorLoad>], loads: &[f64], threshold: f64) {
+/// A connection knows only the time of its turns, which is `overhead_factor` times less than its load.
+fn issue_orders(
+    reactors: &[Arc<ReactorLoad>],
+    loads: &[f64],
+    threshold: f64,
+    overhead_factor: f64,
+) {
     let expired_orders: Vec<_> = reactors.iter().map(|it| it.replace_order(None)).collect();
     let mut indexes: Vec<_> = (0..loads.len()).collect();
     indexes.sort_by(|&left, &right| loads[left].total_cmp(&loads[right]));
@@ -249,8 +257,8 @@ fn issue_orders(reactors: &[Arc<ReactorLoad>], loads: &[f64], threshold: f64) {
         let is_stuck = expired_orders[source_index].is_some_and(|order| order.migration_count == 0);
         reactors[source_index].replace_order(Some(MigrationOrder {
             target_index,
-            remaining_load: difference / 2.0,
-            forced_load: if is_stuck { loads[source_index] / 2.0 } else { 0.0 },
+            remaining_load: difference / 2.0 / overhead_factor,
+            forced_load: if is_stuck { loads[source_index] / 2.0 / overhead_factor } else { 0.0 },
             migration_count: 0,
         }));
     }
@@ -260,6 +268,8 @@ fn issue_orders(reactors: &[Arc<ReactorLoad>], loads: &[f64], threshold: f64) {
 mod tests {
     use super::*;
 
+    const OVERHEAD_FACTOR: f64 = 1.6;
+
     /// Runs 10 intervals. Returns the highest reactor load and the last interval with a migration.
     fn simulate_balancing(mut connections: Vec<(usize, f64)>) -> (f64, Option<usize>) {
         let reactors: Vec<Arc<ReactorLoad>> = (0..4).map(|_| Arc::default()).collect();
@@ -267,9 +277,11 @@ mod tests {
         for interval in 0..10 {
             loads = [0.0; 4];
             connections.iter().for_each(|&(index, load)| loads[index] += load);
-            issue_orders(&reactors, &loads, DEFAULT_BALANCE_THRESHOLD);
+            issue_orders(&reactors, &loads, DEFAULT_BALANCE_THRESHOLD, OVERHEAD_FACTOR);
             for (index, load) in connections.iter_mut().rev() {
-                if let Some(target_index) = reactors[*index].claim_migration(*load) {
+                if let Some(target_index) =
+                    reactors[*index].claim_migration(*load / OVERHEAD_FACTOR)
+                {
                     (*index, last_migration) = (target_index, Some(interval));
                 }
             }
@@ -320,7 +332,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn connection_does_not_move_during_its_cooldown() {
         let reactors: Vec<Arc<ReactorLoad>> = vec![Arc::default(), Arc::default()];
-        issue_orders(&reactors, &[0.9, 0.1], DEFAULT_BALANCE_THRESHOLD);
+        issue_orders(&reactors, &[0.9, 0.1], DEFAULT_BALANCE_THRESHOLD, 1.0);
         let (mut load, now) = (ConnectionLoad::new(reactors[0].clone(), true), Instant::now());
         let early_time = now + MIGRATION_COOLDOWN / 2;
         assert_eq!(load.record_turn(early_time, early_time), None);
