@@ -84,3 +84,11 @@ One connection read a database of 780 MiB uniformly in a closed loop, from a ser
 
 Those runs exposed a mistake: the sole connection moved 16 to 18 times in 12 s. Its reactor's load included the work outside turns and its own did not, so it seemed to be only a part of
 that load. Orders are now converted to the time in turns.
+
+## What remains
+
+No run has passed `reference-disk` or `reference-double`. The server used 7.8 cores in the runs above, against a budget of 5.1.
+
+With the cache in the arena and with followers, one run of `reference-disk` had a p99 of 26 ms with 5.1 cores in the reactors, and another 19 s. `reference-double` had 116 ms in one
+run before those two changes, and 2.8 and 5.2 s after them. In the last, the backlog of the first second drained in 16 s although the reactors used only 5.4 of their 6 cores. All these runs had the
+mistake in the orders, which also moves large connections to reactors that have no room for them. Whether that, the slower retries or hedged reads caused it has not been measured.
