@@ -26,6 +26,25 @@ The options in this section were compared by reasoning, not built. Their numbers
 A move of a database with traffic goes through a follower. The prefetch and the read-only handover were meant to go, but stay: a rolling upgrade from 0.3.0 moves every database
 before followers exist, and clients of 0.3.0 do not hedge.
 
+## Measurements
+
+Copies of the two workloads that last 36 s, on an otherwise idle 32-core machine, two runs each. The build also had inherited logs and the cache in the arena, so this is not the gain of followers alone.
+
+| Workload | Read p99 | Its worst second | Pause p99 | Longest pause |
+|---|---|---|---|---|
+| `follower-failover` | 9 and 13 ms | 65 and 545 ms | 2.1 to 2.3 s | 4.9 to 6.1 s |
+| `follower-suspend` | 95 and 19 ms | | 3.3 and 2.7 s | 5.7 and 8.3 s |
+| Target | 2 ms | 100 ms | | 1 and 2 s |
+
+A takeover that outlasts the lease of 3 s stops reads again.
+
+## Open
+
+- The CPU cost of followers (`follower-fleet`) and the gain of divided reads (`follower-spread`) have not been measured.
+- One link carries all commits of a pair of servers on one reactor, which the balancer of connections does not count.
+- A saturated owner that has not yet refused anything can leave a connection without an answer for 24 ms. Its reads then move to the follower.
+- A follower gets no layers of a write-heavy database, so those start cold after a failover.
+
 ## Failures
 
 - The first model had commits and leases together, and did not finish in 100 s. They share only the feed, so it now explores them separately, in 580 and 518,534 states.

@@ -358,6 +358,9 @@ impl Route {
             // After a failure, the token is unchanged, so `error` is returned below.
             _ = self.controller.renew_token().await;
         }
+        if error.code == ErrorCode::Throttled {
+            self.replicas.record_throttling();
+        }
         let throttling_deadline = (error.code == ErrorCode::Throttled && retry.uses_budget)
             .then(|| retry.record_throttling() + MAX_THROTTLING_DURATION);
         let is_budget_exhausted = throttling_deadline.is_some_and(|deadline| {

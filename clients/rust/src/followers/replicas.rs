@@ -19,6 +19,10 @@ use crate::endpoint_pool::EndpointPool;
 
 /// It outlasts the time after which a connection closes itself.
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
+/// An overloaded server answers pings late, so it does not count as silent for this long after `throttled`.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
+/// A longer backlog waits, instead of moving to a follower at once.
+const MAX_SUBSTITUTED_READ_COUNT: u32 = 1024;
 
 #[derive(Default)]
 pub(crate) struct ReadCounter(AtomicU32);
@@ -90,6 +94,7 @@ pub(crate) struct Replicas {
     pub owner_reads: ReadCounter,
     owner_answer_count: AtomicU32,
     probe: Mutex<Option<Box<Probe>>>,
+    throttling_time: Mutex<Option<Instant>>,
 }
 
 impl Peers {
@@ -130,7 +135,10 @@ impl Replicas {
     ) -> Option<Arc<FollowerPeer>> {
         let (mut peers, now) = (self.peers.lock(), Some(Instant::now()));
         peers.adopt_listing(listing, pool);
-        let usable = peers.followers.iter().filter(|peer| *peer.retry_time.lock() <= now);
+        let usable = peers.followers.iter().filter(|peer| {
+            *peer.retry_time.lock() <= now
+                && peer.reads.0.load(Relaxed) < MAX_SUBSTITUTED_READ_COUNT
+        });
         usable
             .min_by_key(|it| (it.info.state != FollowerState::Ready, it.reads.0.load(Relaxed)))
             .cloned()
@@ -163,9 +171,16 @@ impl Replicas {
         self.owner_answer_count.fetch_add(1, Relaxed);
     }
 
+    pub fn record_throttling(&self) {
+        *self.throttling_time.lock() = Some(Instant::now());
+    }
+
     /// Returns whether the owner has answered neither a read nor a ping for `timeout`. It starts at most
     /// one ping per `timeout`, however many reads wait.
     pub fn is_owner_silent(&self, connection: &Connection, timeout: Duration) -> bool {
+        if self.throttling_time.lock().is_some_and(|time| time.elapsed() < OVERLOAD_DURATION) {
+            return false;
+        }
         let (mut probe, answer_count) = (self.probe.lock(), self.owner_answer_count.load(Relaxed));
         if let Some(probe) = &mut *probe {
             probe.response.take_if(|response| response.now_or_never().is_some());
