@@ -45,3 +45,11 @@ The reads still missed their threshold: most seconds had a p99 of 2 to 10 ms, wi
 - After the initial load, 245 MiB of free heap stayed out of the cache for 10 s, just when it was cold. Free pages are now returned after 2 to 4 s. Neither fix is in the runs above.
 - A `Bytes` over an extent can never become mutable again, so a flush would have copied each maintained page twice, for an estimated 0.14 CPU. `SharedBuffer` lets it replay in place.
 - A block and the version made from it share one extent, so an extent needs two tags for an evacuation to find both.
+- A page in the buffer of a slow connection kept its whole slab resident. Above the limit, the free extents of such a slab are now returned too.
+- The one purge after the initial load coincides with a read p99 of 76 to 458 ms for a second or two, in each of three runs, and the spike moved when the purge did. Whether splitting huge pages
+  or the faults that follow cause it is not known. The purge gives the cache about 150 MiB.
+
+## Small limits
+
+Servers with a limit of 256 MiB ran 120 databases for 60 s under random faults, with 2% large commits, as release builds on a saturated host. The highest resident sizes of the runs were 215, 219, 212 MiB,
+and no check failed. The [earlier runs](heap-limit.md#small-limits) that reached 257 MiB had debug builds, and have not been repeated.

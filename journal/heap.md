@@ -1,5 +1,7 @@
 # The server's heap
 
+The cache has since moved to [the arena](arena.md), which replaced the margins, sweeps and defragmentation below.
+
 ## Problem
 
 On the first version, `reference-disk` was killed by the kernel during its initial load in three

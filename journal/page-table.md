@@ -50,3 +50,21 @@ Every miss inserted its page, and most were evicted before their next read. This
 | The lowest of six other settings of the prior, the factor and the sample | 28,700 | 8,300 |
 
 The history was expected to save up to 8% of the misses, and saves 2 to 4%. Its gain is the insertions. The cache now has the history and the factor 1.5, with the former estimator.
+
+Two alternating pairs of `reference-disk`, with followers and suspended searches in use, showed no gain in latency, and do not rule out a loss:
+
+| | Without admission | With admission and shared shards |
+|---|---|---|
+| Read p99, ms | 26; 19,506 | 25,104, with timeouts; 13,106 |
+| Steal time, s | 0.5; 0.3 | 2.6; 13.1 |
+| Read by compaction, MB/s | 15; 63 | 90; 76 |
+| Eviction, insertion, allocation and history in the second run, CPUs | 0.17 | 0.12 |
+
+## What still limits it
+
+The load is metastable. The one good run above had a p99 of 1.4 to 3 ms in about half of its seconds, with the reactors at 85%. The others fell behind and did not recover, and their profiles have
+about twice the time in searches. The likely cause, which has not been confirmed, is that a delayed read keeps its LSN. It then needs an older version than the cached one, which in a busy database
+takes a chunk from every delta. With one seed, both builds fell behind in second 8, for an unknown reason.
+
+Compaction's reads show that maintained versions were also lost in those runs. A flush removed each version and then had to win admission for it again, so it now always puts back one that it has
+replayed in place. That has not been measured.

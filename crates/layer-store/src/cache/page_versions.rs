@@ -110,7 +110,7 @@ impl VersionEntry<'_> {
     }
 
     /// Caches a version that flushes will maintain, unless the page has one, or it would displace
-    /// more useful entries.
+    /// more useful entries. One that was replayed in place displaces nothing.
     pub fn insert_maintained_version(&self, page: &Reconstruction, lsn: Lsn, reads_per_s: f32) {
         let entries = &self.cache.entries;
         let estimate = entries.create_estimate(page.content.len(), reads_per_s);
@@ -118,7 +118,7 @@ impl VersionEntry<'_> {
         let is_written = page.base != BaseOrigin::Zeros || page.is_replayed;
         let copy_page = || entries.copy_content(&self.key, &[&page.content]);
         if is_written
-            && entries.table.is_worth_inserting(estimate)
+            && (page.reused_buffer.is_some() || entries.table.is_worth_inserting(estimate))
             && let Some(content) = page.reused_buffer.clone().or_else(copy_page)
         {
             let entry = create_entry((content, false), page.start_lsn, lsn);
