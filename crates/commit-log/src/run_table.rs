@@ -112,11 +112,16 @@ impl RunTable {
     }
 
     /// Replaces runs by their copy, unless all of them have been covered in the meantime.
-    pub fn relocate_runs(&mut self, Relocation { source_numbers, run }: Relocation) {
+    ///
+    /// The copy gets the bounds of the runs that remain. A checkpoint would otherwise list a covered entry
+    /// that its predecessor has dropped, which a sealer takes for the proof of an outdated header.
+    pub fn relocate_runs(&mut self, Relocation { source_numbers, mut run }: Relocation) {
         let Some(runs) = self.streams.get_mut(&run.stream) else { return };
         let start = runs.partition_point(|numbered| numbered.number < *source_numbers.start());
         let end = runs.partition_point(|numbered| numbered.number <= *source_numbers.end());
         if start < end {
+            run.bounds = runs[start].run.bounds;
+            runs[start..end].iter().for_each(|source| run.bounds.extend(source.run.bounds));
             let runs = Arc::make_mut(runs);
             runs.splice(start..end, [NumberedRun { number: *source_numbers.end(), run }]);
             shrink_capacity(runs);

@@ -11,6 +11,7 @@ mod manifest_owner;
 mod mutation;
 mod properties;
 pub mod replication;
+pub mod segment_copies;
 mod state;
 mod store;
 mod takeover;

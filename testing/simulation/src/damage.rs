@@ -18,7 +18,7 @@ const REFERENCED_OBJECTS: &[&str] =
     &[".delta", ".delta", ".image", ".list", ".pack", ".checkpoint", "catalog/chunks/"];
 /// If the last write of one of these is lost and its writer crashes, the store is in a state that
 /// the crash alone could have left. No design can detect that, so only stale content is injected.
-const ROOT_OBJECTS: &[&str] = &["/manifest", "/header", ".segment"];
+const ROOT_OBJECTS: &[&str] = &["/manifest", "/header", ".segment", ".copy"];
 
 pub(crate) async fn corrupt_store_writes(context: &Context, duration: Duration) {
     let random = &context.random;

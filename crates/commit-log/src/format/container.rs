@@ -124,17 +124,24 @@ impl Container {
     pub fn decode(log_id: LogId, name: ObjectName, content: &Bytes) -> Result<Self, LogError> {
         let decode = || {
             let (index, data) = ContainerIndex::split(content)?;
-            if index.log_id != log_id || index.kind.get_name() != name {
+            let is_expected = match (index.kind, name) {
+                (ContainerKind::Segment { position, .. }, ObjectName::SegmentCopy(it)) => {
+                    position == it
+                }
+                (kind, name) => kind.get_name() == name,
+            };
+            if index.log_id != log_id || !is_expected {
                 let actual_key = index.kind.get_name().get_key(index.log_id);
                 return Err(FormatError::Malformed(format!("it was written as {actual_key}")));
             }
-            Self::resolve(index, (content.len() - data.len()) as u64, data)
+            Self::resolve(name, index, (content.len() - data.len()) as u64, data)
         };
         decode().map_err(|error| LogError::corrupt(name.get_key(log_id), error))
     }
 
-    /// `data` starts at `offset` of the object. It is not used for a pack.
+    /// `data` starts at `offset` of the object `name`. It is not used for a pack.
     fn resolve(
+        name: ObjectName,
         index: ContainerIndex,
         mut offset: u64,
         mut data: Bytes,
@@ -157,7 +164,7 @@ impl Container {
                             )));
                         }
                     };
-                    let range = ObjectRange { object: kind.get_name(), offset, length };
+                    let range = ObjectRange { object: name, offset, length };
                     offset = range.get_end();
                     (range, content)
                 }
@@ -255,14 +262,15 @@ impl ContainerBuilder {
         let index = self.index.encode();
         let length = u32::try_from(index.len()).expect("an index is smaller than 4 GiB");
         let prefix = Bytes::from([&CONTAINER_MAGIC, &length.to_le_bytes(), &index[..]].concat());
-        let key = self.index.kind.get_name().get_key(self.index.log_id);
+        let name = self.index.kind.get_name();
+        let key = name.get_key(self.index.log_id);
         let (data_offset, is_pack) = (prefix.len(), self.is_pack());
         self.chunks.insert(0, prefix);
         if !is_pack && self.chunks.len() > 1 {
             self.chunks = vec![self.chunks.concat().into()];
         }
         let data = self.chunks[0].slice(data_offset..);
-        let container = Container::resolve(self.index, data_offset as u64, data)
+        let container = Container::resolve(name, self.index, data_offset as u64, data)
             .expect("only segments and packs are given inline runs");
         EncodedContainer { key, chunks: self.chunks, runs: container.runs }
     }

@@ -13,6 +13,8 @@ pub(crate) enum ObjectName {
     Header,
     /// A segment or a seal, by position.
     Segment(u64),
+    /// The same bytes as the segment at this position.
+    SegmentCopy(u64),
     /// By a counter of the owner.
     Pack(u64),
     /// By the version of the header that lists it.
@@ -26,6 +28,7 @@ impl ObjectName {
         let (number, extension) = match self {
             Self::Header => return format!("{LOG_PREFIX}{log_id}/header"),
             Self::Segment(position) => (position, "segment"),
+            Self::SegmentCopy(position) => (position, "copy"),
             Self::Pack(sequence) => (sequence, "pack"),
             Self::Checkpoint(version) => (version, "checkpoint"),
             Self::Watermark(position) => (position, "watermark"),
@@ -41,6 +44,7 @@ impl ObjectName {
         let number = number.parse().ok()?;
         match extension {
             "segment" => Some(Self::Segment(number)),
+            "copy" => Some(Self::SegmentCopy(number)),
             "pack" => Some(Self::Pack(number)),
             "checkpoint" => Some(Self::Checkpoint(number)),
             "watermark" => Some(Self::Watermark(number)),
@@ -55,7 +59,9 @@ mod tests {
 
     #[test]
     fn names_round_trip() {
-        for name in [Header, Segment(0), Pack(7), Checkpoint(u64::MAX), Watermark(3)] {
+        for name in
+            [Header, Segment(0), SegmentCopy(1), Pack(7), Checkpoint(u64::MAX), Watermark(3)]
+        {
             assert_eq!(ObjectName::parse(&name.get_key(LogId(1))), Some(name));
         }
         assert_eq!(Segment(5).get_key(LogId(1)), "logs/0000000000000001/000000000005.segment");

@@ -282,7 +282,9 @@ async fn delete_trimmed_objects(
 ) -> Result<(), LogError> {
     let is_garbage = |name| match name {
         ObjectName::Header => false,
-        ObjectName::Segment(position) => position < header.trim_position,
+        ObjectName::Segment(position) | ObjectName::SegmentCopy(position) => {
+            position < header.trim_position
+        }
         ObjectName::Pack(sequence) => !retained_packs.contains(sequence),
         ObjectName::Checkpoint(version) => version < header.version,
         ObjectName::Watermark(position) => position <= header.trim_position,

@@ -1,8 +1,8 @@
-//! Records how far a log in object storage is stored, before that part is acknowledged.
+//! Records how far a log in object storage is stored, before that part is acknowledged. It is used only at
+//! format level 3, whose sealers and trims may not know the copies of segments.
 //!
-//! A segment proves that earlier ones were stored, but no segment does that for the last ones. Their
-//! loss would look like writes that never arrived. A watermark is sent only after the segments below
-//! it are stored, so no crash leaves it without them. Each has a key of its own.
+//! A watermark is sent only after the segments below it are stored, so no crash leaves it without them.
+//! Each has a key of its own.
 
 use std::{
     sync::Arc,

@@ -22,8 +22,9 @@ impl LogRecovery {
         StoredHeader::read(bucket, log_id).await?.header.get_end()?;
         let mut ended_streams = BTreeMap::new();
         for object in bucket.list(&get_log_prefix(log_id)).await? {
-            if let Some(name @ (ObjectName::Segment(_) | ObjectName::Pack(_))) =
-                ObjectName::parse(&object.key)
+            if let Some(
+                name @ (ObjectName::Segment(_) | ObjectName::SegmentCopy(_) | ObjectName::Pack(_)),
+            ) = ObjectName::parse(&object.key)
             {
                 erase_runs(bucket, log_id, name, &mut ended_streams).await?;
             }

@@ -11,6 +11,7 @@ use pagestore_types::{LogId, Lsn, WriterEpoch, envelope::StoredFormat};
 use super::{
     final_checkpoint::{FIRST_RANDOM_NUMBER, FIRST_SALVAGE_NUMBER, is_added_by_salvage},
     sealed_log::read_container,
+    stored_segments::find_listed_end,
 };
 use crate::{
     LogError, LogHeader,
@@ -25,20 +26,29 @@ pub async fn has_log_position(
     log_id: LogId,
     position: u64,
 ) -> Result<bool, LogError> {
-    // A watermark is deleted only after the header covers it, so the header is read last.
-    if position == 0 || LogListing::read(bucket, log_id).await?.watermark >= position {
+    if position == 0 {
         return Ok(true);
     }
-    let object = bucket.get(&ObjectName::Header.get_key(log_id)).await?;
-    Ok(object.is_some_and(|it| {
-        !LogHeader::decode(&it.content).is_ok_and(|header| header.trim_position < position)
-    }))
+    // Objects are deleted only after the header covers them, so the header is read last.
+    let listing = LogListing::read(bucket, log_id).await?;
+    let is_reached_from = |start| find_listed_end(log_id, &listing, start) >= position;
+    if is_reached_from(listing.watermark) {
+        return Ok(true);
+    }
+    Ok(match bucket.get(&ObjectName::Header.get_key(log_id)).await? {
+        Some(object) => LogHeader::decode(&object.content)
+            .ok()
+            .is_none_or(|it| is_reached_from(it.trim_position)),
+        None => listing.copies.first().is_some_and(|&first| is_reached_from(first)),
+    })
 }
 
 #[derive(Default)]
 pub(super) struct LogListing {
     /// The size of each segment or seal, by position.
     pub segment_sizes: BTreeMap<u64, u64>,
+    /// The positions that have a copy of their segment.
+    pub copies: BTreeSet<u64>,
     pub checkpoints: BTreeSet<u64>,
     packs: BTreeSet<u64>,
     /// Every segment below this position has been durable.
@@ -53,6 +63,7 @@ impl LogListing {
                 Some(ObjectName::Segment(position)) => {
                     listing.segment_sizes.insert(position, object.byte_count);
                 }
+                Some(ObjectName::SegmentCopy(position)) => _ = listing.copies.insert(position),
                 Some(ObjectName::Checkpoint(number)) => _ = listing.checkpoints.insert(number),
                 Some(ObjectName::Pack(number)) => _ = listing.packs.insert(number),
                 Some(ObjectName::Watermark(position)) => {

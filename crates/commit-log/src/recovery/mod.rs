@@ -9,6 +9,7 @@ mod request_cache;
 mod salvage;
 mod seal;
 mod sealed_log;
+mod stored_segments;
 mod window_cache;
 
 use std::sync::Arc;

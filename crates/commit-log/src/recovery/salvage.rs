@@ -23,6 +23,7 @@ use super::{
     replicas::FencedReplicas,
     seal::fence_store_writes,
     sealed_log::{get_coverage, read_container},
+    stored_segments::get_seal_size,
 };
 use crate::{
     Coverage, LogError, LogHeader, LogPayload, LogState,
@@ -354,7 +355,13 @@ impl LogRecovery {
         let listing = LogListing::read(&self.bucket, log_id).await?;
         let mut names: Vec<_> =
             listing.checkpoints.into_iter().map(ObjectName::Checkpoint).collect();
-        names.extend(listing.segment_sizes.into_keys().map(ObjectName::Segment));
+        for (position, size) in listing.segment_sizes {
+            names.push(ObjectName::Segment(position));
+            // A fenced owner can store a copy where a seal has refused its segment.
+            if listing.copies.contains(&position) && size != get_seal_size(log_id, position) {
+                names.push(ObjectName::SegmentCopy(position));
+            }
+        }
         let mut table = RunTable::default();
         for name in names {
             let container = read_container(&self.bucket, log_id, name).await;

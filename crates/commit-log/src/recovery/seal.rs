@@ -2,8 +2,9 @@
 //!
 //! 1. A CAS to `sealing` freezes `trim_position`. The owner then deletes no segment at or above
 //!    it, so a position there that is free has never been written.
-//! 2. Seals are created at free positions. The owner acknowledges a segment only after all earlier
-//!    ones, so nothing at or above the first seal has been or will be acknowledged.
+//! 2. Missing segments are restored from their copies, and seals are created at free positions. The
+//!    owner acknowledges a segment only after all earlier ones, so nothing at or above the first seal
+//!    has been or will be acknowledged.
 //! 3. A CAS records the first seal as the end. If the log was sealed and trimmed in the meantime,
 //!    what step 2 saw is meaningless, and this CAS fails.
 //!
@@ -13,7 +14,6 @@
 //! If the header names an ensemble, step 1 freezes that too. Step 2 then fences the log servers and
 //! copies their tail into a final checkpoint, which step 3 names. Segments in the store are ignored.
 
-use bytes::Bytes;
 use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, try_join_all},
@@ -32,11 +32,12 @@ use super::{
     },
     replicas::FencedReplicas,
     salvage::LOST_CHECKPOINT,
-    sealed_log::{read_container, read_runs},
+    sealed_log::read_runs,
+    stored_segments::{encode_seal, get_seal_size, skip_stored_segments},
 };
 use crate::{
     LogError, LogHeader, LogState,
-    format::{Container, ContainerBuilder, ContainerKind, HeaderCas, ObjectName, StoredHeader},
+    format::{HeaderCas, ObjectName, StoredHeader},
     retry::Hedge,
 };
 
@@ -234,67 +235,13 @@ pub(super) async fn fence_store_writes(
     header: &LogHeader,
 ) -> Result<u64, LogError> {
     let (log_id, trim_position) = (header.log_id, header.trim_position);
-    let sizes = LogListing::read(bucket, log_id).await?.segment_sizes;
-    let end = sizes.keys().last().map_or(0, |last| last + 1).max(trim_position);
+    let LogListing { segment_sizes: sizes, copies, .. } = LogListing::read(bucket, log_id).await?;
+    let end = sizes.keys().last().max(copies.last()).map_or(0, |last| last + 1).max(trim_position);
     // The owner may still be writing into a hole below its last segment.
     let holes = (end.saturating_sub(MAX_PROBE_WIDTH).max(trim_position)..end)
         .filter(|position| !sizes.contains_key(position));
     try_join_all(holes.map(|position| create_first_seal(bucket, log_id, position))).await?;
     create_first_seal(bucket, log_id, end).await
-}
-
-fn encode_seal(log_id: LogId, position: u64) -> Bytes {
-    ContainerBuilder::new(log_id, ContainerKind::Seal { position }, 0).finish().chunks.remove(0)
-}
-
-fn get_seal_size(log_id: LogId, position: u64) -> u64 {
-    encode_seal(log_id, position).len() as u64
-}
-
-/// Returns a position such that the owner wrote every position from `trim_position` up to it.
-async fn skip_stored_segments(
-    bucket: &Bucket,
-    header: &LogHeader,
-    listing: &LogListing,
-) -> Result<u64, LogError> {
-    let (log_id, sizes) = (header.log_id, &listing.segment_sizes);
-    let mut position = header.trim_position;
-    // A segment has at least one run, so it is larger than a seal at the same position.
-    while sizes.get(&position).is_some_and(|&size| size > get_seal_size(log_id, position)) {
-        position += 1;
-    }
-
-    // A hole is normally a write that was in flight. If a later segment or a watermark proves that
-    // the position was stored, the object has been lost. Sealing there would silently discard
-    // acknowledged commits and would not fence the owner, so it stays for readers to report.
-    let later_objects: Vec<_> =
-        sizes.range(position..).map(|(&later, &size)| (later, size)).collect();
-    let proven_ends: Vec<u64> = stream::iter(later_objects)
-        .map(|(later, size)| read_proven_end(bucket, log_id, later, size))
-        .buffer_unordered(MAX_CONCURRENT_READS)
-        .try_collect()
-        .await?;
-    Ok(proven_ends.into_iter().fold(position.max(listing.watermark), u64::max))
-}
-
-/// Returns the lowest end of the log that the object of `size` bytes at `position` allows.
-async fn read_proven_end(
-    bucket: &Bucket,
-    log_id: LogId,
-    position: u64,
-    size: u64,
-) -> Result<u64, LogError> {
-    match read_container(bucket, log_id, ObjectName::Segment(position)).await {
-        Ok(Some(Container { kind: ContainerKind::Segment { durable_position, .. }, .. })) => {
-            Ok(durable_position)
-        }
-        Ok(_) => Ok(0),
-        // A damaged object may have been the proof for any earlier position.
-        Err(LogError::Corrupt { .. }) if size != get_seal_size(log_id, position) => {
-            Ok(position + 1)
-        }
-        Err(error) => Err(error),
-    }
 }
 
 /// Returns the lowest position at or above `first_position` that holds a seal.

@@ -42,7 +42,7 @@ async fn truncated_lost_or_misplaced_segment_is_reported() {
         match damage {
             "truncated" => store.set_object(&key, content.slice(..content.len() - 1)),
             "empty" => store.set_object(&key, content.slice(..0)),
-            "lost" => store.remove_object(&key),
+            "lost" => fixture.remove_segment_and_copy(1),
             _ => store.set_object(&key, store.get_object(&fixture.get_segment_key(0)).unwrap()),
         }
         assert_corrupt(fixture.recover(FIRST, 0).await, &key);
@@ -64,7 +64,7 @@ async fn lost_segment_is_reported_although_the_last_one_is_damaged() {
                 store.set_object(&last_key, store.get_object(&fixture.get_segment_key(0)).unwrap())
             }
         }
-        store.remove_object(&fixture.get_segment_key(lost_position));
+        fixture.remove_segment_and_copy(lost_position);
         assert_corrupt(fixture.recover(FIRST, 0).await, &fixture.get_segment_key(lost_position));
     }
 }
@@ -75,9 +75,8 @@ async fn damaged_segment_above_writes_that_never_arrived_is_named() {
         let fixture = Fixture::new().await;
         fixture.write_commits(FIRST, 1..=1).await;
         let _stalls: Vec<_> = (1..=hole_count)
-            .map(|it| {
-                fixture.intercept_owner_puts(&fixture.get_segment_key(it), Interception::Stall)
-            })
+            .flat_map(|it| [fixture.get_segment_key(it), fixture.get_copy_key(it)])
+            .map(|key| fixture.intercept_owner_puts(&key, Interception::Stall))
             .collect();
         for lsn in 2..=hole_count + 2 {
             drop(fixture.append(FIRST, create_small_commit(lsn)));
@@ -171,7 +170,7 @@ async fn lost_pack_or_checkpoint_is_reported() {
 
 #[tokio::test(start_paused = true)]
 async fn every_object_can_be_described() {
-    let fixture = Fixture::new().await;
+    let fixture = Fixture::at_level_3().await;
     fixture.write_commits(FIRST, 1..=1).await;
     advance_until_idle().await;
     fixture.append(FIRST, LogPayload::WriterEpoch(create_epoch_start(1))).await.unwrap();
@@ -239,7 +238,7 @@ async fn merge_reports_a_missing_pack_only_while_the_log_is_open() {
 #[tokio::test(start_paused = true)]
 async fn lost_last_segments_are_reported() {
     for first_lost_position in [0, 2] {
-        let fixture = Fixture::new().await;
+        let fixture = Fixture::at_level_3().await;
         let failure = fixture.intercept_owner_puts(".watermark", Interception::Fail);
         tokio::join!(fixture.write_commits(FIRST, 1..=3), async {
             sleep(Duration::from_secs(1)).await;
@@ -254,7 +253,7 @@ async fn lost_last_segments_are_reported() {
 
 #[tokio::test(start_paused = true)]
 async fn watermarks_precede_acknowledgements_and_are_trimmed() {
-    let fixture = Fixture::new().await;
+    let fixture = Fixture::at_level_3().await;
     fixture.write_commits(FIRST, 1..=10).await;
     assert_eq!(fixture.list_keys(".watermark").len(), 10);
     advance_until_idle().await;
@@ -265,7 +264,7 @@ async fn watermarks_precede_acknowledgements_and_are_trimmed() {
 #[tokio::test(start_paused = true)]
 async fn owner_that_ends_before_a_segment_or_its_watermark_leaves_an_intact_log() {
     for (extension, expected_lsn) in [(".segment", 1), (".watermark", 2)] {
-        let fixture = Fixture::new().await;
+        let fixture = Fixture::at_level_3().await;
         fixture.write_commits(FIRST, 1..=1).await;
         let _stall = fixture.intercept_owner_puts(extension, Interception::Stall);
         let ticket = fixture.append(FIRST, create_small_commit(2));
@@ -278,7 +277,7 @@ async fn owner_that_ends_before_a_segment_or_its_watermark_leaves_an_intact_log(
 
 #[tokio::test(start_paused = true)]
 async fn lost_segment_of_the_last_moment_is_reported() {
-    let fixture = Fixture::new().await;
+    let fixture = Fixture::at_level_3().await;
     let _stall = fixture.intercept_owner_puts(".watermark", Interception::Stall);
     let ticket = fixture.append(FIRST, create_small_commit(1));
     sleep(Duration::from_secs(1)).await;

@@ -34,13 +34,13 @@ async fn every_kind_of_entry_is_recovered_in_order() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn commit_on_an_idle_log_takes_a_segment_a_watermark_and_no_timer() {
+async fn commit_on_an_idle_log_takes_one_round_trip_and_no_timer() {
     let fixture = Fixture::new().await;
     fixture.store.take_requests();
     let start = Instant::now();
     fixture.write_commits(FIRST, 1..=10).await;
     // The store's two sleeps per request are each rounded up to a millisecond.
-    assert!(start.elapsed() <= (LATENCY + Duration::from_millis(1)) * 20);
+    assert!(start.elapsed() <= (LATENCY + Duration::from_millis(1)) * 10);
     let requests = fixture.store.take_requests();
     assert_eq!(requests.iter().filter(|request| request.kind == RequestKind::Put).count(), 20);
     assert!(requests.len() <= 23, "the header is read at most every 50 ms: {requests:?}");
@@ -64,6 +64,7 @@ async fn commit_is_not_durable_before_all_earlier_segments() {
     let fixture = Fixture::new().await;
     fixture.write_commits(FIRST, 1..=1).await;
     let failure = fixture.intercept_owner_puts(&fixture.get_segment_key(1), Interception::Fail);
+    let _copy_failure = fixture.intercept_owner_puts(&fixture.get_copy_key(1), Interception::Fail);
     let failing_ticket = fixture.append(SECOND, create_small_commit(1));
     failure.wait_until_reached().await;
     let later_ticket = fixture.append(FIRST, create_small_commit(2));
@@ -208,8 +209,7 @@ async fn packs_are_paced_only_after_a_recent_small_commit() {
     let measure_large_commit = async |lsn| {
         let start_time = Instant::now();
         fixture.append(FIRST, create_commit(lsn, &[1 << 20; 40])).await.unwrap();
-        // The write of the watermark does not count.
-        start_time.elapsed() - (LATENCY + Duration::from_millis(1))
+        start_time.elapsed()
     };
     fixture.write_commits(SECOND, 1..=1).await;
     let paced_time = measure_large_commit(1).await;

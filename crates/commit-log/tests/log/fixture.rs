@@ -4,7 +4,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use pagestore_bucket::{
-    Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter, RequestKind,
+    Bucket, Interception, InterceptionHandle, MemoryFaults, MemoryStore, RequestFilter, RequestKind,
 };
 use pagestore_commit_log::{
     CommitLog, Coverage, DurabilityTicket, EntryReader, LogConfig, LogEntry, LogError, LogPayload,
@@ -98,6 +98,7 @@ pub struct Fixture {
     pub network: SimulatedNetwork,
     pub environment: Environment,
     pub log: CommitLog,
+    pub owner_bucket: Bucket,
 }
 
 impl Fixture {
@@ -106,16 +107,27 @@ impl Fixture {
     }
 
     pub async fn with_config(config: LogConfig, seed: u64) -> Self {
+        Self::at_level(config, seed, FormatLevel::LATEST).await
+    }
+
+    /// Returns a log that writes watermarks instead of copies, as during a rolling upgrade.
+    pub async fn at_level_3() -> Self {
+        Self::at_level(LogConfig::default(), 0, FormatLevel::MIN_WRITABLE).await
+    }
+
+    async fn at_level(config: LogConfig, seed: u64, level: FormatLevel) -> Self {
         let store = MemoryStore::with_seed(seed);
         store.set_faults(MemoryFaults::with_latency(LATENCY));
         let network = SimulatedNetwork::new(seed);
         let environment = Environment::simulated(&network, "owner");
-        create_cluster_at_level(&store.connect(), &environment, FormatLevel::LATEST).await.unwrap();
+        create_cluster_at_level(&store.connect(), &environment, level).await.unwrap();
         let server_id = "server".parse().unwrap();
         let bucket = store.connect_as("owner");
-        bucket.raise_format_level(FormatLevel::LATEST);
-        let log = CommitLog::create(bucket, environment.clone(), server_id, config).await.unwrap();
-        Self { store, network, environment, log }
+        bucket.raise_format_level(level);
+        let log = CommitLog::create(bucket.clone(), environment.clone(), server_id, config)
+            .await
+            .unwrap();
+        Self { store, network, environment, log, owner_bucket: bucket }
     }
 
     pub fn append(&self, database_id: DatabaseId, payload: LogPayload) -> DurabilityTicket {
@@ -177,6 +189,15 @@ impl Fixture {
 
     pub fn get_segment_key(&self, position: u64) -> String {
         format!("logs/{}/{position:012}.segment", self.log.get_id())
+    }
+
+    pub fn get_copy_key(&self, position: u64) -> String {
+        format!("logs/{}/{position:012}.copy", self.log.get_id())
+    }
+
+    pub fn remove_segment_and_copy(&self, position: u64) {
+        self.store.remove_object(&self.get_segment_key(position));
+        self.store.remove_object(&self.get_copy_key(position));
     }
 
     pub fn list_keys(&self, extension: &str) -> Vec<String> {

@@ -11,3 +11,4 @@ mod randomized;
 mod replicated;
 mod salvage;
 mod sealing;
+mod segment_copies;

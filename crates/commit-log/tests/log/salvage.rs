@@ -39,6 +39,7 @@ async fn each_database_keeps_its_intact_prefix() {
     ] {
         let fixture = create_log().await;
         let (store, key) = (&fixture.store, fixture.list_keys(suffix).remove(0));
+        fixture.list_keys(".copy").iter().for_each(|copy_key| store.remove_object(copy_key));
         match is_removed {
             true => store.remove_object(&key),
             false => store.corrupt_object(&key, store.get_object(&key).unwrap().len() - 1),
@@ -81,6 +82,7 @@ async fn write_in_flight_below_the_last_segment_is_fenced() {
     // The checkpoint deletes all segments below position 10.
     advance_until_idle().await;
     let stall = fixture.intercept_owner_puts(&fixture.get_segment_key(10), Interception::Stall);
+    let _copy_stall = fixture.intercept_owner_puts(&fixture.get_copy_key(10), Interception::Stall);
     let stalled_ticket = fixture.append(FIRST, create_small_commit(6));
     stall.wait_until_reached().await;
     let later_ticket = fixture.append(SECOND, create_small_commit(6));
@@ -120,4 +122,18 @@ async fn header_that_is_put_back_after_an_interrupted_salvage_is_accepted() {
         fixture.store.set_object(&key, header);
         assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=5));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn copies_replace_corrupt_segments() {
+    let fixture = create_log().await;
+    let (store, key) = (&fixture.store, fixture.get_segment_key(7));
+    store.corrupt_object(&fixture.get_segment_key(5), 20);
+    store.corrupt_object(&key, store.get_object(&key).unwrap().len() - 1);
+    store.remove_object(&fixture.list_keys("header")[0]);
+    salvage_log(&fixture).await.unwrap();
+    for database_id in [FIRST, SECOND] {
+        assert_eq!(fixture.recover(database_id, 0).await.unwrap(), create_small_commits(1..=5));
+    }
+    assert_eq!(fixture.append(FIRST, create_small_commit(6)).await, Err(LogClosed));
 }

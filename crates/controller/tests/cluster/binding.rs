@@ -233,6 +233,8 @@ async fn a_resumed_process_with_the_id_of_its_replacement_gets_no_database() {
     cluster.set_store_disconnected(0, true);
     cluster.start_server_with(1, |options| options.settings.id = get_server_id(0));
     counter.verify().await;
+    // The replacement can serve before it is listed as active.
+    sleep(Duration::from_secs(2)).await;
     let processes = cluster.list_processes().await;
     cluster.network.set_paused("server-0", false);
     cluster.set_store_disconnected(0, false);

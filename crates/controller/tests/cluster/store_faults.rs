@@ -156,6 +156,7 @@ async fn purged_database_is_erased_from_a_log_that_lacks_a_segment() {
     let segment_key = format!("logs/{log_id}/000000000000.segment");
     let segment = cluster.store.get_object(&segment_key).unwrap();
     cluster.store.remove_object(&segment_key);
+    cluster.store.remove_object(&segment_key.replace(".segment", ".copy"));
     cluster.start_server(0);
     sleep(Duration::from_secs(60)).await;
     cluster.client.purge_database(counter.id).await.unwrap();

@@ -3,3 +3,4 @@
 mod check;
 mod followers;
 mod replication;
+mod segment_copies;

@@ -1,6 +1,9 @@
 //! Writes the tail to object storage, several segments at a time.
 //!
 //! A position is written with the same bytes until it holds them or a seal. It is never skipped.
+//!
+//! A segment proves that earlier ones were stored, but no segment does that for the last ones. Their loss
+//! would look like writes that never arrived, so each is acknowledged only together with a copy.
 
 use std::{
     sync::Arc,
@@ -8,7 +11,12 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
+use bytes::Bytes;
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, OptionFuture},
+    stream::FuturesOrdered,
+};
 use pagestore_bucket::{Bucket, WriteOutcome};
 
 use super::tail::Tail;
@@ -16,7 +24,7 @@ use crate::{
     LogClosed,
     format::ObjectName,
     owner::{shared::SharedState, watermark::WatermarkWriter},
-    retry::{AdaptiveHedge, HedgedResult},
+    retry::{AdaptiveHedge, Hedge, HedgedResult},
 };
 
 type SegmentWrite = BoxFuture<'static, HedgedResult<Result<WriteOutcome, LogClosed>>>;
@@ -27,6 +35,8 @@ pub(super) struct StoreWriter {
     /// The writes of the positions from `stored_end`.
     writes: FuturesOrdered<SegmentWrite>,
     hedge: AdaptiveHedge,
+    /// The positions from here have copies. Those below it need a watermark.
+    first_copied_position: u64,
     watermarks: WatermarkWriter,
 }
 
@@ -34,12 +44,21 @@ impl StoreWriter {
     pub fn new(shared: &SharedState, first_position: u64) -> Self {
         let hedge = AdaptiveHedge::new(shared.config.segment_policy.hedge_factor);
         let watermarks = WatermarkWriter::new(shared, first_position);
-        Self { stored_end: first_position, writes: FuturesOrdered::new(), hedge, watermarks }
+        Self {
+            stored_end: first_position,
+            writes: FuturesOrdered::new(),
+            hedge,
+            first_copied_position: first_position,
+            watermarks,
+        }
     }
 
-    /// Returns the position below which the store has the segments and a watermark that proves it.
+    /// Returns the position below which the store has the segments, and the evidence of each.
     pub fn get_proven_end(&self) -> u64 {
-        self.watermarks.stored_position
+        match self.watermarks.stored_position {
+            position if position < self.first_copied_position => position,
+            _ => self.stored_end,
+        }
     }
 
     pub fn estimate_queueing_delay(&self) -> Duration {
@@ -55,16 +74,12 @@ impl StoreWriter {
     ) {
         for position in self.stored_end + self.writes.len() as u64..tail.get_end() {
             let content = tail.get_segment(position).expect("only durable segments are trimmed");
-            let (shared, hedge) = (shared.clone(), self.hedge.hedge.clone());
-            let write = async move {
-                let (key, content) =
-                    (&ObjectName::Segment(position).get_key(shared.log_id), &content);
-                let create =
-                    |bucket: Bucket| async move { bucket.create(key, content.clone()).await };
-                hedge
-                    .run_request(|| shared.write_checked(&shared.runtimes.segments.bucket, create))
-                    .await
-            };
+            let has_copy = shared.bucket.get_format_level().is_finalized();
+            if !has_copy {
+                self.first_copied_position = position + 1;
+            }
+            let hedge = self.hedge.hedge.clone();
+            let write = write_segment(shared.clone(), hedge, position, content, has_copy);
             self.writes.push_back(write.boxed());
         }
         while let Poll::Ready(Some(result)) = self.writes.poll_next_unpin(context) {
@@ -73,7 +88,9 @@ impl StoreWriter {
                 self.writes.push_front(std::future::pending().boxed());
                 return shared.fence("a seal occupies the position of the next segment");
             }
-            if self.stored_end == self.get_proven_end() {
+            if self.stored_end == self.get_proven_end()
+                && self.stored_end < self.first_copied_position
+            {
                 shared.ledger.lock().statistics.watermark_wait_count += 1;
             }
             self.stored_end += 1;
@@ -82,6 +99,42 @@ impl StoreWriter {
                 shared.ledger.lock().statistics.hedged_request_count += 1;
             }
         }
-        self.watermarks.poll_writes(context, shared, self.stored_end);
+        self.watermarks.poll_writes(
+            context,
+            shared,
+            self.stored_end.min(self.first_copied_position),
+        );
+    }
+}
+
+/// Returns the latency of the segment's own request, which the hedge delay is derived from.
+async fn write_segment(
+    shared: Arc<SharedState>,
+    hedge: Hedge,
+    position: u64,
+    content: Bytes,
+    has_copy: bool,
+) -> HedgedResult<Result<WriteOutcome, LogClosed>> {
+    let (bucket, content) = (&shared.runtimes.segments.bucket, &content);
+    let [key, copy_key] = &[ObjectName::Segment(position), ObjectName::SegmentCopy(position)]
+        .map(|name| name.get_key(shared.log_id));
+    let create_segment = async {
+        let create = |bucket: Bucket| async move { bucket.create(key, content.clone()).await };
+        let result = hedge.run_request(|| shared.write_checked(bucket, create)).await;
+        // A fence does not wait for the copy.
+        if matches!(result.value, Ok(WriteOutcome::Written(_))) { Ok(result) } else { Err(result) }
+    };
+    let put_copy = async {
+        let put = |bucket: Bucket| async move { bucket.put(copy_key, content.clone()).await };
+        let write = has_copy.then(|| hedge.run_request(|| shared.write_checked(bucket, put)));
+        Ok(OptionFuture::from(write).await)
+    };
+    match tokio::try_join!(biased; create_segment, put_copy) {
+        Ok((segment, Some(copy))) => HedgedResult {
+            value: copy.value.and(segment.value),
+            latency: segment.latency,
+            was_hedged: segment.was_hedged || copy.was_hedged,
+        },
+        Ok((segment, None)) | Err(segment) => segment,
     }
 }

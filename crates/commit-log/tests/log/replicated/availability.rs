@@ -70,8 +70,8 @@ async fn commits_fall_back_to_the_store_and_return_without_a_controller() {
         (0..failed_count).for_each(|index| cluster.network.isolate_host(&get_host(index)));
         assert!(cluster.measure_commits(51..=60).await < Duration::from_secs(1));
         assert_eq!(cluster.get_stored_header().ensemble, None);
-        // The attempts to return cost commits nothing beyond a segment and its watermark.
-        assert!(cluster.measure_commits(61..=400).await < STORE_LATENCY * 3);
+        // The attempts to return cost commits nothing beyond a segment.
+        assert!(cluster.measure_commits(61..=400).await < STORE_LATENCY * 2);
 
         cluster.network.heal_all();
         cluster.wait_for_ensemble(Some([0, 1, 2])).await;

@@ -82,6 +82,7 @@ fn recovery_beside_a_page_server_loses_no_commit_at_any_step() {
 fn the_run_after_an_interrupted_recovery_reports_every_loss() {
     let mut damaged = run_paused(MixedCluster::create());
     let objects = &mut damaged.snapshot.objects;
+    objects.retain(|key, _| !(key.starts_with("logs/") && key.ends_with(".copy")));
     let segment_key = objects.keys().filter(|key| key.ends_with(".segment")).nth_back(3).cloned();
     let manifest_key = get_manifest_key(damaged.databases["branch"].0);
     for key in [&segment_key.unwrap(), &manifest_key, "catalog/head", "cluster"] {
@@ -108,6 +109,7 @@ fn the_run_after_an_interrupted_recovery_of_every_manifest_finishes_it() {
 fn concurrent_recoveries_lose_no_more_than_one() {
     let mut damaged = run_paused(MixedCluster::create());
     let objects = &mut damaged.snapshot.objects;
+    objects.retain(|key, _| !(key.starts_with("logs/") && key.ends_with(".copy")));
     let segment_key = objects.keys().filter(|key| key.ends_with(".segment")).nth_back(3).cloned();
     let manifest_key = get_manifest_key(damaged.databases["branch"].0);
     for key in [&segment_key.unwrap(), &manifest_key, "catalog/head", "cluster"] {

@@ -177,7 +177,9 @@ fn a_damaged_log_keeps_the_commits_of_a_database_whose_manifest_is_lost() {
     let (id, last_lsn) = intact.databases["parent"];
     // It has the last commit of `importing`, or an epoch of it or of `restored`.
     let mut segment_keys = intact.snapshot.objects.keys().filter(|key| key.ends_with(".segment"));
-    let removed_keys = [segment_keys.nth_back(2).unwrap(), &get_manifest_key(id)];
+    let segment_key = segment_keys.nth_back(2).unwrap();
+    let removed_keys =
+        [segment_key, &segment_key.replace(".segment", ".copy"), &get_manifest_key(id)];
     let mut damaged = intact.clone();
     damaged.snapshot.objects.retain(|key, _| !removed_keys.contains(&key));
     let findings = run_paused(damaged.snapshot.run_recovery(false)).unwrap();
