@@ -64,7 +64,7 @@ Two alternating pairs of `reference-disk`, with followers and suspended searches
 
 The load is metastable. The one good run above had a p99 of 1.4 to 3 ms in about half of its seconds, with the reactors at 85%. The others fell behind and did not recover, and their profiles have
 about twice the time in searches. The likely cause, which has not been confirmed, is that a delayed read keeps its LSN. It then needs an older version than the cached one, which in a busy database
-takes a chunk from every delta. With one seed, both builds fell behind in second 8, for an unknown reason.
+takes a chunk from every delta. With one seed, both builds fell behind in second 8, for an unknown reason. Both also had a fault that moved busy connections back and forth between reactors.
 
 Compaction's reads show that maintained versions were also lost in those runs. A flush removed each version and then had to win admission for it again, so it now always puts back one that it has
 replayed in place. That has not been measured.
