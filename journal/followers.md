@@ -38,9 +38,20 @@ Copies of the two workloads that last 36 s, on an otherwise idle 32-core machine
 
 A takeover that outlasts the lease of 3 s stops reads again.
 
+The next runs shared the machine with compilers, and used a release build without LTO. `follower-fleet` had about a sixth of its pages, and ended after 15 s, before its failure.
+
+| Workload | Measure | `follower_count = 0` | With followers | Ratio |
+|---|---|---|---|---|
+| `follower-fleet`, alternating | Server cores, seconds 9 to 15 | 4.73 and 5.11 | 5.21 and 5.83 | 1.10 and 1.14 |
+| `follower-spread` | Reads/s in the last 5 or 6 s | 62,200 and 19,600 | 173,400 (one run) | 2.8 of the better run |
+
+The run with 19,600 reads/s was made under a much higher load of the machine. So was an aborted pair of `follower-fleet`, which used 7.4 and 9.6 cores while the followers were starting.
+In that pair the servers' disks were on tmpfs, which counts against their memory limit, and the kernel killed a server in both runs.
+
 ## Open
 
-- The CPU cost of followers (`follower-fleet`) and the gain of divided reads (`follower-spread`) have not been measured.
+- `follower-fleet` and `follower-spread` have not run unchanged on an idle machine, so the effect of a failure on other databases is unknown.
+- Moves through a follower, and the rule that a throttling owner is not hedged, have not been measured.
 - One link carries all commits of a pair of servers on one reactor, which the balancer of connections does not count.
 - A saturated owner that has not yet refused anything can leave a connection without an answer for 24 ms. Its reads then move to the follower.
 - A follower gets no layers of a write-heavy database, so those start cold after a failover.
