@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use pagestore_arena::{Arena, MAX_EXTENT_BYTES};
+use pagestore_arena::Arena;
 use pagestore_manifest::{CommitRange, Extent, LayerDescriptor, LayerKind, ObjectName};
 use pagestore_types::{
     CommitInfo, DatabaseId, Lsn, Operation, PageSize, envelope::StoredFormat, varint::write_varint,
@@ -15,6 +15,7 @@ use crate::{
     block::{
         CommitBlockReference, CommitEntry, IndexBlockReference, MAX_CHUNK_BYTES, compress_chunk,
     },
+    file_content::PieceWriter,
     page_filter::PageFilter,
     page_replay::ZEROS,
 };
@@ -23,6 +24,8 @@ use crate::{
 pub(crate) const TRAILER_MAGIC: [u8; 4] = *b"PSLF";
 /// The most entries in an index block or a commit block.
 pub const MAX_BLOCK_LENGTH: usize = 128;
+/// A smaller file is built in `content`, so that it takes no whole slab from the cache.
+const MIN_PIECE_BYTES: usize = 64 << 10;
 const MIN_COMPRESSED_CHUNK_BYTES: usize = 512;
 /// A page is sparse if its nonzero words take at most this part of it as records.
 const SPARSE_PAGE_DIVISOR: usize = 8;
@@ -98,12 +101,11 @@ pub struct LayerFileWriter {
     page_size: PageSize,
     /// `None` disables compression.
     compression_buffer: Option<Vec<u8>>,
-    /// Supplies `full_pieces`. Without it the heap does.
-    arena: Option<Arena>,
-    full_pieces: Vec<Bytes>,
+    /// Without it the whole file stays in `content`.
+    pieces: Option<PieceWriter>,
     /// The file offset of `content`.
-    piece_offset: usize,
-    /// The current piece. All pieces are built in this allocation, which stays in the CPU cache.
+    content_offset: usize,
+    /// The blocks that are not in `pieces`. Usually that is only the open one, which stays in the CPU cache.
     content: Vec<u8>,
     index: Vec<IndexEntry>,
     open_chunk: Option<OpenChunk>,
@@ -116,9 +118,8 @@ impl LayerFileWriter {
         Self {
             page_size,
             compression_buffer: is_compressed.then(Vec::new),
-            arena: None,
-            full_pieces: Vec::new(),
-            piece_offset: 0,
+            pieces: None,
+            content_offset: 0,
             content: Vec::new(),
             index: Vec::new(),
             open_chunk: None,
@@ -128,7 +129,7 @@ impl LayerFileWriter {
     }
 
     pub fn with_arena(self, arena: Arena) -> Self {
-        Self { arena: Some(arena), ..self }
+        Self { pieces: Some(PieceWriter::new(arena)), ..self }
     }
 
     /// Sets the number of entries in a full index block or commit block.
@@ -142,7 +143,7 @@ impl LayerFileWriter {
     }
 
     pub fn get_byte_count(&self) -> usize {
-        self.piece_offset + self.content.len() + size_of_val(&*self.index)
+        self.content_offset + self.content.len() + size_of_val(&*self.index)
     }
 
     #[inline]
@@ -238,24 +239,17 @@ impl LayerFileWriter {
             entry.mark_as_final_image();
         }
         self.index.push(entry);
-        self.end_full_piece(offset);
+        self.move_blocks_to_pieces();
     }
 
-    /// Ends the piece before its last block, at `block_offset`, if an extent cannot hold both.
-    fn end_full_piece(&mut self, block_offset: usize) {
-        if self.content.len() > MAX_EXTENT_BYTES && block_offset > 0 {
-            self.end_piece(block_offset);
+    /// Must be called between blocks.
+    fn move_blocks_to_pieces(&mut self) {
+        let end_offset = self.content_offset + self.content.len();
+        if let Some(pieces) = self.pieces.as_mut().filter(|_| end_offset >= MIN_PIECE_BYTES) {
+            pieces.append_blocks(&self.content);
+            self.content.clear();
+            self.content_offset = end_offset;
         }
-    }
-
-    fn end_piece(&mut self, length: usize) {
-        let piece = &self.content[..length];
-        self.full_pieces.push(match &self.arena {
-            Some(arena) => arena.copy_to_buffer(piece),
-            None => Bytes::copy_from_slice(piece),
-        });
-        self.piece_offset += length;
-        self.content.drain(..length);
     }
 
     /// Compresses the content after `offset` in place if that saves an eighth of it.
@@ -277,7 +271,7 @@ impl LayerFileWriter {
         let block = &self.content[offset..];
         let length = block.len().try_into().expect("a block is smaller than 4 GiB");
         Extent {
-            offset: (self.piece_offset + offset) as u64,
+            offset: (self.content_offset + offset) as u64,
             length,
             checksum: checksum_kind.compute_checksum(block),
         }
@@ -287,7 +281,7 @@ impl LayerFileWriter {
         let offset = self.content.len();
         self.content.extend_from_slice(block);
         let extent = self.get_extent_from(offset, checksum_kind);
-        self.end_full_piece(offset);
+        self.move_blocks_to_pieces();
         extent
     }
 
@@ -353,12 +347,15 @@ impl LayerFileWriter {
             stored_page_count: pages.len() as u64,
             start_lsn,
             end_lsn,
-            byte_count: (self.piece_offset + self.content.len()) as u64,
+            byte_count: (self.content_offset + self.content.len()) as u64,
             summary,
             commits,
             origin: None,
         };
-        self.end_piece(self.content.len());
-        (descriptor, FileContent::new(self.full_pieces))
+        let content = match self.pieces {
+            Some(pieces) => pieces.finish(&self.content),
+            None => Bytes::from(self.content).into(),
+        };
+        (descriptor, content)
     }
 }

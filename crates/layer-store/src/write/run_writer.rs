@@ -236,6 +236,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
             if let Some(reads_per_s) = maintained_reads_per_s
                 && records.peek().is_none_or(|&(next_page, ..)| next_page != page)
             {
+                records.peek().inspect(|&&(next_page, ..)| store.prefetch_version(next_page));
                 writer.maintain_version(page, std::mem::take(&mut has_image), reads_per_s);
                 yield_after_time_slice().await;
             }
