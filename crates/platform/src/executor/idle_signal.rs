@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Builder;
 
 /// A runtime that has run out of tasks this soon after it polled its sockets is idle.
-const MAX_IDLE_ROUND_TIME: Duration = Duration::from_micros(25);
+pub(super) const MAX_IDLE_ROUND_TIME: Duration = Duration::from_micros(25);
 
 #[repr(align(128))]
 pub(super) struct IdleSignal {

@@ -14,10 +14,11 @@ use std::{
     time::{Duration, Instant},
 };
 
+use pagestore_scheduler::WorkClass;
 use tokio::{runtime::Runtime, task::yield_now};
 
 use super::{
-    idle_signal::IdleSignal,
+    idle_signal::{IdleSignal, MAX_IDLE_ROUND_TIME},
     time_slice::run_in_time_slice,
     worker_pool::{Task, ThreadKey, WorkerPool},
 };
@@ -28,12 +29,14 @@ const REACTOR_TIME_SLICE: Duration = Duration::from_micros(75);
 const SERVICE_TIME_SLICE: Duration = Duration::from_micros(200);
 /// The longest time for which a service worker starts tasks without returning to its runtime.
 const MAX_SERVICE_PERIOD: Duration = Duration::from_millis(2);
+/// On the only worker of a server, busy connections get this many times as long as flushes and compactions.
+const SOLE_WORKER_RUNTIME_WEIGHT: u32 = 8;
 
 /// Returns when the pool is stopped or the thread has been replaced.
 pub(super) fn run_worker(pool: &WorkerPool, key: ThreadKey, runtime: &Runtime) {
     let mut is_stopped = pool.subscribe_to_stop();
     let stop = pin!(async { drop(is_stopped.wait_for(|&is_stopped| is_stopped).await) });
-    let mut thread = WorkerThread { pool, key, runtime, stop };
+    let mut thread = WorkerThread { pool, key, runtime, stop, background_time: Duration::ZERO };
     let _ = match &pool.workers[key.worker_index].idle_signal {
         Some(idle_signal) => thread.run_reactor(idle_signal),
         None => thread.run_service_worker(),
@@ -45,6 +48,8 @@ struct WorkerThread<'a> {
     key: ThreadKey,
     runtime: &'a Runtime,
     stop: Pin<&'a mut dyn Future<Output = ()>>,
+    /// The time in tasks that no client waits for, since the last [`Self::serve_runtime`].
+    background_time: Duration,
 }
 
 impl WorkerThread<'_> {
@@ -62,15 +67,32 @@ impl WorkerThread<'_> {
             let (mut task, mut duration) = (Some(self.drive_runtime(next_task)?), Duration::ZERO);
             // If both are saturated, the run queue gets as much time as the runtime.
             while self.run_tasks(task.take(), duration.max(SERVICE_TIME_SLICE))? {
-                let start_time = Instant::now();
-                // The first yield polls the sockets and timers, and the second runs what they woke.
-                self.drive_runtime(async {
-                    yield_now().await;
-                    yield_now().await;
-                })?;
-                duration = start_time.elapsed().min(MAX_SERVICE_PERIOD);
+                duration = self.serve_runtime()?.min(MAX_SERVICE_PERIOD);
             }
         }
+    }
+
+    /// Runs what is ready in the runtime of a service worker. Returns the time that is now due to the run queue.
+    fn serve_runtime(&mut self) -> ControlFlow<(), Duration> {
+        let background_time = std::mem::take(&mut self.background_time);
+        if self.pool.workers.len() > 1 || background_time.is_zero() {
+            return self.run_runtime_round();
+        }
+        let end_time =
+            Instant::now() + SOLE_WORKER_RUNTIME_WEIGHT * background_time.min(SERVICE_TIME_SLICE);
+        while self.run_runtime_round()? > MAX_IDLE_ROUND_TIME && Instant::now() < end_time {}
+        Continue(Duration::ZERO)
+    }
+
+    /// Returns its duration.
+    fn run_runtime_round(&mut self) -> ControlFlow<(), Duration> {
+        let start_time = Instant::now();
+        // The first yield polls the sockets and timers, and the second runs what they woke.
+        self.drive_runtime(async {
+            yield_now().await;
+            yield_now().await;
+        })?;
+        Continue(start_time.elapsed())
     }
 
     /// Runs the tasks of the runtime until `future` is ready.
@@ -83,7 +105,11 @@ impl WorkerThread<'_> {
     }
 
     /// Polls `first_task` and further tasks for `duration`. Returns `false` if it ran out of tasks.
-    fn run_tasks(&self, mut first_task: Option<Task>, duration: Duration) -> ControlFlow<(), bool> {
+    fn run_tasks(
+        &mut self,
+        mut first_task: Option<Task>,
+        duration: Duration,
+    ) -> ControlFlow<(), bool> {
         let index = self.key.worker_index;
         let is_on_service_worker = self.pool.workers[index].config.is_service_worker;
         let mut now = Instant::now();
@@ -105,6 +131,9 @@ impl WorkerThread<'_> {
             });
             let poll_time = now.elapsed();
             now += poll_time;
+            if account.consumer.class > WorkClass::Commit {
+                self.background_time += poll_time;
+            }
             account.last_poll_ns.store(poll_time.as_nanos() as u64, Relaxed);
             if !self.pool.finish_poll(self.key, poll_time) {
                 return Break(());

@@ -43,7 +43,7 @@ const MAX_BLOCKING_THREAD_COUNT: usize = 64;
 pub(super) type Task = async_task::Runnable<Arc<TaskAccount>>;
 
 pub(super) struct TaskAccount {
-    consumer: Consumer,
+    pub consumer: Consumer,
     /// Serves the timers and sockets of the task.
     pub runtime: Handle,
     /// Charged when the task next enters the queue.
