@@ -12,6 +12,8 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Batched reads, hot connections and the backlog](batched-reads.md)
 - [Thread placement and the read tail](thread-placement.md)
 - [An executor for the tasks of databases](executor.md)
+- [Flushes and compactions on idle reactors](idle-reactors.md)
+- [The cost of ingest](ingest-path.md)
 - [Local disk reads and writes](disk-io.md)
 - [Data three times the memory, on one disk](disk-overload.md)
 - [Submitting disk reads](disk-submission.md)
