@@ -3,6 +3,7 @@
 //! A commit is indexed when it is durable, milliseconds later. By then its records have left the CPU
 //! cache, and decoding them again would be a chain of dependent misses. See `journal/ingest-path.md`.
 
+use bytes::Bytes;
 use pagestore_arena::{Arena, MAX_EXTENT_BYTES};
 use pagestore_types::{ApiError, Commit, PageSize, Record, RecordBatch};
 
@@ -11,6 +12,9 @@ const MAX_LOCATION_COUNT: usize = 4096;
 /// The initial capacity for locations is one per this many bytes of records.
 const EXPECTED_RECORD_BYTES: usize = 256;
 const MAX_UNSPLIT_BATCH_BYTES: usize = 32 << 10;
+/// A batch of an idle database keeps its slab allocated for minutes, so a smaller one is on the heap.
+/// See `journal/bugs/small-commits-pin-slabs.md`.
+const MIN_ARENA_BATCH_BYTES: usize = MAX_EXTENT_BYTES / 16;
 
 /// What the index of a memory layer needs to know of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -53,7 +57,15 @@ fn select_extent_bytes(remaining_bytes: usize) -> usize {
     (1 << remaining_bytes.ilog2()).clamp(MAX_UNSPLIT_BATCH_BYTES, MAX_EXTENT_BYTES)
 }
 
-/// A commit whose records are valid, and in nonempty batches in the arena.
+#[inline]
+fn copy_batch(records: &[u8], arena: &Arena) -> RecordBatch {
+    RecordBatch(match records.len() < MIN_ARENA_BATCH_BYTES {
+        true => Bytes::copy_from_slice(records),
+        false => arena.copy_to_buffer(records),
+    })
+}
+
+/// A commit whose records are valid, and in nonempty batches that share no receive buffer.
 #[derive(Debug)]
 pub struct PreparedCommit {
     pub commit: Commit,
@@ -78,7 +90,7 @@ impl PreparedCommit {
                 if remainder.len() - input.len() > select_extent_bytes(remainder.len())
                     && offset > 0
                 {
-                    batches.push(RecordBatch(arena.copy_to_buffer(&remainder[..offset])));
+                    batches.push(copy_batch(&remainder[..offset], arena));
                     (remainder, offset) = (&remainder[offset..], 0);
                 }
                 if record_count < MAX_LOCATION_COUNT {
@@ -88,7 +100,7 @@ impl PreparedCommit {
                 record_count += 1;
             }
             if !remainder.is_empty() {
-                batches.push(RecordBatch(arena.copy_to_buffer(remainder)));
+                batches.push(copy_batch(remainder, arena));
             }
         }
         commit.batches = batches;
@@ -144,6 +156,25 @@ mod tests {
             for page in 0..PAGE_COUNT {
                 assert!(actual.iter_records(page).eq(expected.iter_records(page)));
             }
+        }
+    }
+
+    #[test]
+    fn unflushed_commits_of_idle_databases_keep_a_bounded_multiple_of_their_size_in_slabs() {
+        let arena = Arena::new(64 << 20);
+        for record_count in [1, 4, 16, 64, 128, 256] {
+            let original = create_commit(record_count);
+            let commits_per_slab = MAX_EXTENT_BYTES / original.get_byte_count();
+            let prepare_commit =
+                |_| PreparedCommit::new(original.clone(), PageSize::MIN, &arena).unwrap();
+            let commits = Vec::from_iter((0..8 * commits_per_slab).map(prepare_commit));
+            let unflushed_commits = Vec::from_iter(commits.into_iter().step_by(commits_per_slab));
+            let record_bytes = (unflushed_commits.len() * original.get_byte_count()) as u64;
+            let slab_bytes = arena.get_buffer_bytes();
+            assert!(
+                slab_bytes <= 16 * record_bytes,
+                "slab_bytes {slab_bytes} exceeds 16 times record_bytes {record_bytes}"
+            );
         }
     }
 
