@@ -35,6 +35,7 @@ mod short_lived_layers;
 mod shutdown_races;
 mod stream_memory;
 mod support;
+mod thread_races;
 mod undeletes;
 mod version_1_layers;
 mod writers;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
-use pagestore_types::Lsn;
+use pagestore_types::{ErrorCode, Lsn};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -32,6 +32,22 @@ async fn read_latest_pages(database: &Database) {
     }
 }
 
+/// Page 5 is above the page count from LSN 3 through 5, and is zeros at LSN 6.
+async fn create_pruned_delta(cluster: &Cluster, database: &mut Database) {
+    database.commit(create_additions(1, 6, [0])).await;
+    database.attachment.flusher.flush().await.unwrap();
+    cluster.store.corrupt_object(&cluster.list_layer_keys(database)[0], 0);
+    database.attachment.maintenance.evict().await.unwrap();
+    for (lsn, page_count, page) in [(2, 6, 5), (3, 2, 1), (4, 2, 1)] {
+        database.commit(create_additions(lsn, page_count, [page])).await;
+    }
+    database.attachment.retention.expire_versions(Lsn(4)).await.unwrap();
+    // Pruning replaces the record of page 5 by an image of zeros at LSN 4, where `page_count` is 2.
+    database.attachment.maintenance.compact().await.unwrap_err();
+    database.commit(create_additions(5, 2, [1])).await;
+    database.commit(create_additions(6, 6, [1])).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_version_does_not_survive_a_shrink_that_has_been_collected() {
     let (_cluster, _, _, mut database) = start_cluster(create_config()).await;
@@ -50,20 +66,32 @@ async fn a_version_does_not_survive_a_shrink_that_has_been_collected() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lookup_does_not_return_a_version_at_an_expired_lsn() {
+    let (_cluster, _a, _, mut database) = start_cluster(create_config()).await;
+    commit_images(&mut database).await;
+    database.attachment.flusher.flush().await.unwrap();
+    wait_for_background_work().await;
+    read_latest_pages(&database).await;
+
+    database.commit(create_additions(2, PAGE_COUNT, [0])).await;
+    database.attachment.retention.expire_versions(Lsn(2)).await.unwrap();
+    let error = database.attachment.view.try_read_page(5, Lsn(1)).unwrap_err();
+    assert_eq!(error.code, ErrorCode::LsnExpired);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_does_not_return_a_version_of_zeros_above_the_page_count() {
+    let (cluster, _a, _, mut database) = start_cluster(create_config()).await;
+    create_pruned_delta(&cluster, &mut database).await;
+    let view = &database.attachment.view;
+    database.check_read(5, 6, view.read_page(5, Lsn(6)).await);
+    assert_eq!(view.try_read_page(5, Lsn(5)).unwrap_err().code, ErrorCode::PageOutOfRange);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_version_from_a_pruned_delta_is_out_of_range_before_the_regrowth() {
     let (cluster, _a, _, mut database) = start_cluster(create_config()).await;
-    database.commit(create_additions(1, 6, [0])).await;
-    database.attachment.flusher.flush().await.unwrap();
-    cluster.store.corrupt_object(&cluster.list_layer_keys(&database)[0], 0);
-    database.attachment.maintenance.evict().await.unwrap();
-    for (lsn, page_count, page) in [(2, 6, 5), (3, 2, 1), (4, 2, 1)] {
-        database.commit(create_additions(lsn, page_count, [page])).await;
-    }
-    database.attachment.retention.expire_versions(Lsn(4)).await.unwrap();
-    // Pruning replaces the record of page 5 by an image of zeros at LSN 4, where `page_count` is 2.
-    database.attachment.maintenance.compact().await.unwrap_err();
-    database.commit(create_additions(5, 2, [1])).await;
-    database.commit(create_additions(6, 6, [1])).await;
+    create_pruned_delta(&cluster, &mut database).await;
     for lsn in [6, 5, 4] {
         database.check_read(5, lsn, database.attachment.view.read_page(5, Lsn(lsn)).await);
     }
