@@ -13,8 +13,10 @@ const MAX_LOCATION_COUNT: usize = 4096;
 const EXPECTED_RECORD_BYTES: usize = 256;
 const MAX_UNSPLIT_BATCH_BYTES: usize = 32 << 10;
 /// A batch of an idle database keeps its slab allocated for minutes, so a smaller one is on the heap.
-/// See `journal/bugs/small-commits-pin-slabs.md`.
 const MIN_ARENA_BATCH_BYTES: usize = MAX_EXTENT_BYTES / 16;
+/// A larger commit stays in its receive buffers. The heap keeps freed pages, so a copy would double its
+/// resident size. See `journal/bugs/commit-buffers-exceed-their-charge.md`.
+const MAX_COPIED_COMMIT_BYTES: usize = 8 << 20;
 
 /// What the index of a memory layer needs to know of a record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +67,7 @@ fn copy_batch(records: &[u8], arena: &Arena) -> RecordBatch {
     })
 }
 
-/// A commit whose records are valid, and in nonempty batches that share no receive buffer.
+/// A commit whose records are valid, and in nonempty batches.
 #[derive(Debug)]
 pub struct PreparedCommit {
     pub commit: Commit,
@@ -80,7 +82,12 @@ impl PreparedCommit {
         let capacity = commit.get_byte_count().div_ceil(EXPECTED_RECORD_BYTES);
         let mut locations = Vec::with_capacity(capacity.clamp(8, MAX_LOCATION_COUNT));
         let (mut batches, mut record_count) = (Vec::with_capacity(commit.batches.len()), 0);
+        let is_copied = commit.get_byte_count() <= MAX_COPIED_COMMIT_BYTES;
         for RecordBatch(batch) in commit.batches {
+            let store_records = |records: &[u8]| match is_copied {
+                true => copy_batch(records, arena),
+                false => RecordBatch(batch.slice_ref(records)),
+            };
             // `remainder` starts with the first record that has not been copied.
             let (mut input, mut remainder) = (&batch[..], &batch[..]);
             while !input.is_empty() {
@@ -90,7 +97,7 @@ impl PreparedCommit {
                 if remainder.len() - input.len() > select_extent_bytes(remainder.len())
                     && offset > 0
                 {
-                    batches.push(copy_batch(&remainder[..offset], arena));
+                    batches.push(store_records(&remainder[..offset]));
                     (remainder, offset) = (&remainder[offset..], 0);
                 }
                 if record_count < MAX_LOCATION_COUNT {
@@ -100,7 +107,7 @@ impl PreparedCommit {
                 record_count += 1;
             }
             if !remainder.is_empty() {
-                batches.push(copy_batch(remainder, arena));
+                batches.push(store_records(remainder));
             }
         }
         commit.batches = batches;
@@ -176,6 +183,15 @@ mod tests {
                 "slab_bytes {slab_bytes} exceeds 16 times record_bytes {record_bytes}"
             );
         }
+    }
+
+    #[test]
+    fn large_commit_is_not_copied() {
+        let (arena, original) = (Arena::new(64 << 20), create_commit(50_000));
+        let prepared = PreparedCommit::new(original.clone(), PageSize::MIN, &arena).unwrap();
+        assert_eq!(arena.get_resident_bytes(), 0);
+        assert_eq!(prepared.commit.batches[0].0.as_ptr(), original.batches[1].0.as_ptr());
+        assert_eq!(prepared.commit.compute_digest(), original.compute_digest());
     }
 
     #[test]
