@@ -18,6 +18,8 @@ use crate::support::*;
 
 const COMMIT_COUNT: u64 = 400;
 const MAX_PAGE_COUNT: u64 = 40;
+/// Maintenance expires all but this many LSNs below the durable one.
+const RETAINED_LSN_COUNT: u64 = 20;
 const READER_COUNT: u64 = 3;
 
 /// One commit in eight is a shrink.
@@ -65,7 +67,7 @@ async fn run_maintenance_step(server: &Server, database: &Database, random: &mut
         0 => attachment.maintenance.compact().await.unwrap(),
         1 => attachment.maintenance.evict().await.unwrap(),
         2 => {
-            let lsn = Lsn(attachment.view.get_durable_lsn().0.saturating_sub(20));
+            let lsn = Lsn(attachment.view.get_durable_lsn().0.saturating_sub(RETAINED_LSN_COUNT));
             attachment.retention.expire_versions(lsn).await.unwrap();
         }
         3..7 => server.engine.limit_arena(random.random_range(0..6 << 20)),
@@ -76,7 +78,7 @@ async fn run_maintenance_step(server: &Server, database: &Database, random: &mut
 
 async fn check_random_read(cluster: &Cluster, database: &Database, random: &mut SmallRng) {
     let view = &database.attachment.view;
-    let age = if random.random() { 0 } else { random.random_range(0..40) };
+    let age = if random.random() { 0 } else { random.random_range(0..2 * RETAINED_LSN_COUNT) };
     let lsn = Lsn(view.get_durable_lsn().0.saturating_sub(age));
     let page = random.random_range(0..MAX_PAGE_COUNT);
     let outcome = match view.look_up_page(page, lsn) {
@@ -94,8 +96,13 @@ async fn check_random_read(cluster: &Cluster, database: &Database, random: &mut 
         Some(outcome) => outcome,
         None => view.read_page(page, lsn).await,
     };
-    if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Throttled) {
-        database.check_read(page, lsn.0, outcome);
+    match outcome.as_ref().map_err(|error| error.code) {
+        Err(ErrorCode::Throttled) => {}
+        // The status, which `check_read` uses, gets a new `oldest_lsn` shortly after the view.
+        Err(ErrorCode::LsnExpired) => {
+            assert!(lsn.0 + RETAINED_LSN_COUNT < view.get_durable_lsn().0)
+        }
+        _ => database.check_read(page, lsn.0, outcome),
     }
 }
 
