@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pagestore_manifest::{Manifest, Ownership};
 use pagestore_types::{
     Commit, DatabaseId, Generation, Lsn, Timestamp, WriterEpoch, WriterEpochStart,
 };
@@ -43,6 +44,18 @@ pub enum Coverage {
     /// Commits through `flushed_lsn`, and writer epochs through `writer_epoch`.
     Through { flushed_lsn: Lsn, writer_epoch: WriterEpoch },
     /// Every entry of this and all lower generations: the manifest is released or deleted, or has
-    /// a later generation.
+    /// a later generation that does not inherit this one.
     All,
+}
+
+impl Coverage {
+    /// Returns what `manifest` covers of the entries of `generation`, unless it precedes that generation.
+    pub fn from_manifest(manifest: &Manifest, generation: Generation) -> Option<Self> {
+        if manifest.list_log_streams().iter().any(|stream| stream.generation == generation) {
+            let (flushed_lsn, writer_epoch) = (manifest.flushed.lsn, manifest.get_writer_epoch());
+            return Some(Self::Through { flushed_lsn, writer_epoch });
+        }
+        (manifest.generation >= generation || manifest.ownership == Ownership::Deleted)
+            .then_some(Self::All)
+    }
 }

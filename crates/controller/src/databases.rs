@@ -183,8 +183,7 @@ impl Leader {
             // `database_not_found` is final, so only a confirmed leader may answer it.
             self.resolve_database(selector).await?;
         }
-        let state = self.routes.wait_for_route(selector, permits).await?;
-        Ok(describe_database(&state, state.select_database(selector)?))
+        self.routes.wait_for_route(selector, permits).await
     }
 
     /// Unlike [`Self::get_database`], it needs no server, and finds an unfinished import by name.

@@ -150,7 +150,8 @@ impl Leader {
                 .then_some(ServerRequest::UpdateLimits { update: limits }),
         ];
         let database_id = record.id;
-        let state = self.routes.wait_for_route(&database_id.into(), None).await?;
+        self.routes.wait_for_route(&database_id.into(), None).await?;
+        let state = self.term.catalog.get_state();
         let owner = state.get_live_owner(state.select_database(&database_id.into())?)?.clone();
         drop(state);
         self.term.reach_failpoint("rename.before_owner", database_id).await?;

@@ -10,19 +10,20 @@ use futures::{StreamExt, future::join_all, stream};
 use pagestore_manifest::{Manifest, Ownership};
 use pagestore_protocol::{
     ConnectionLimits,
-    control::{DatabaseSelector, Heartbeat, ServerRequest},
+    control::{DatabaseInfo, DatabaseSelector, Heartbeat, ServerRequest},
 };
-use pagestore_types::{ApiError, DatabaseId, ServerId};
+use pagestore_types::{ApiError, DatabaseId, ServerAddress, ServerId};
 use serde::de::IgnoredAny;
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep},
 };
 
 use crate::{
     catalog::{CatalogState, DatabaseRecord, MoveReason, Operation},
+    databases::describe_database,
     fleet::{Fleet, FleetView},
-    operations::{begin_delete_of_tombstone, begin_move, wait_until_idle},
+    operations::{begin_delete_of_tombstone, begin_move},
     reconciler::Reconciler,
     rename_table::RenameTable,
     term::Term,
@@ -69,18 +70,19 @@ impl Routes {
         Arc::new(Self { term, fleet, reconciler, renames })
     }
 
-    /// Returns a state whose route to the database may be given to a client. If the database's
+    /// Describes a database with a route that may be given to a client. If the database's
     /// server is down, it recovers the database ahead of those without a client.
     pub async fn wait_for_route(
         &self,
         selector: &DatabaseSelector,
         permits: Option<&LookupPermits>,
-    ) -> Result<Arc<CatalogState>, ApiError> {
+    ) -> Result<DatabaseInfo, ApiError> {
         let state = self.term.catalog.get_state();
         let record = state.select_database(selector)?;
         self.record_lookup(&state, record, selector.name.is_none());
-        let (id, Err(refusal)) = (record.id, self.check_route(&state, record)) else {
-            return Ok(state);
+        let (id, refusal) = match self.find_route(&state, record) {
+            Ok(info) => return Ok(info),
+            Err(refusal) => (record.id, refusal),
         };
         let mut is_recovery_requested = state.get_live_server(&record.server).is_none();
         drop(state);
@@ -89,14 +91,11 @@ impl Routes {
         let (catalog, deadline) = (&self.term.catalog, Instant::now() + ROUTE_TIMEOUT);
         loop {
             sleep(ROUTE_POLL_INTERVAL).await;
-            if is_recovery_requested {
-                _ = timeout_at(deadline, wait_until_idle(catalog, id)).await;
-            }
             let state = catalog.get_state();
             let record = state.select_database(&id.into())?;
-            match self.check_route(&state, record) {
+            match self.find_route(&state, record) {
                 Err(_) if Instant::now() < deadline => {}
-                result => return result.map(|()| state.clone()),
+                result => return result,
             }
             if !is_recovery_requested && state.get_live_server(&record.server).is_none() {
                 self.reconciler.request_recovery(id);
@@ -106,10 +105,23 @@ impl Routes {
     }
 
     /// Fails unless the route to a database may be given to a client.
-    fn check_route(&self, state: &CatalogState, record: &DatabaseRecord) -> Result<(), ApiError> {
+    fn find_route(
+        &self,
+        state: &CatalogState,
+        record: &DatabaseRecord,
+    ) -> Result<DatabaseInfo, ApiError> {
         let result = match state.get_live_server(&record.server) {
-            Some(server) => self.fleet.check_verified(server),
+            Some(server) => {
+                self.fleet.check_verified(server).map(|()| describe_database(state, record))
+            }
             None => {
+                // Servers verify routes, so a client need not wait until the catalog has stored this one.
+                if let Some(id) = self.reconciler.find_routable_destination(record.id)
+                    && let Some(destination) = state.get_live_server(&id)
+                {
+                    let server = ServerAddress { id, address: destination.address.clone() };
+                    return Ok(DatabaseInfo { server, ..describe_database(state, record) });
+                }
                 let cause = self.reconciler.find_last_error(record.id);
                 let cause = cause.map(|error| format!(": {}", error.message)).unwrap_or_default();
                 let message = format!("database id {} is being recovered{cause}", record.id);

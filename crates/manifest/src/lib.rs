@@ -25,7 +25,9 @@ pub use copy::{
 pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
 pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
-pub use manifest::{DurabilityMark, Manifest, Ownership, RecoverableDeletion, VersionHold};
+pub use manifest::{
+    DurabilityMark, LogStream, Manifest, Ownership, RecoverableDeletion, VersionHold,
+};
 pub use recovery_bounds::{EPOCH_BLOCK_LENGTH, RecoveryBound, record_epoch_bound};
 pub use references::{BranchReferences, list_inherited_layers};
 pub use store::{
@@ -38,3 +40,6 @@ pub use store::{
 pub const MAX_READ_PERIOD: std::time::Duration = std::time::Duration::from_secs(3);
 /// The longest time for which a follower serves reads after the last grant of its owner.
 pub const FOLLOWER_LEASE_DURATION: std::time::Duration = std::time::Duration::from_secs(3);
+/// The entries of inherited logs are flushed after about this long. A sealed log is trimmed whole, so it
+/// keeps the expired data of all its databases until then. Earlier flushes would slow the failover.
+pub const INHERITED_FLUSH_DELAY: std::time::Duration = std::time::Duration::from_secs(15);

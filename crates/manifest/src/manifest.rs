@@ -21,7 +21,7 @@ const UNDELETE_HOLD_MASK: u64 = 0x9e37_79b9_7f4a_7c15;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Ownership {
-    /// Commits above the flushed LSN may exist in this log.
+    /// Commits above the flushed LSN may exist in this log, and in the inherited ones.
     Owned { server: ServerAddress, log_id: LogId },
     /// Everything is flushed. `successor` attaches on its first request, without the controller.
     Released { successor: Option<ServerAddress> },
@@ -38,6 +38,13 @@ impl Ownership {
             Self::Deleted => None,
         }
     }
+}
+
+/// The entries of one generation of a database, and the log that has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LogStream {
+    pub generation: Generation,
+    pub log_id: LogId,
 }
 
 /// Keeps `oldest_lsn` at or below `lsn` until `expiration_time`.
@@ -64,6 +71,10 @@ pub struct Manifest {
     pub version: u64,
     pub generation: Generation,
     pub ownership: Ownership,
+    /// The earlier generations whose entries may not be flushed, in ascending order. Anyone may seal their
+    /// logs. It is empty unless the database is owned, and below format level 4.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inherited_logs: Vec<LogStream>,
     pub page_size: PageSize,
     pub retention_s: Option<u64>,
     /// The last commit that the layers hold.
@@ -137,6 +148,7 @@ impl Manifest {
             version: 0,
             generation: Generation::ZERO,
             ownership: Ownership::Released { successor },
+            inherited_logs: Vec::new(),
             page_size,
             retention_s,
             flushed: CommitInfo::default(),
@@ -182,6 +194,12 @@ impl Manifest {
     /// Returns whether the attachment of `generation` still owns the database.
     pub fn is_owned_in(&self, generation: Generation) -> bool {
         self.generation == generation && matches!(self.ownership, Ownership::Owned { .. })
+    }
+
+    /// Returns the streams that continue the layers: the inherited ones, and then that of the owner.
+    pub fn list_log_streams(&self) -> Vec<LogStream> {
+        let Ownership::Owned { log_id, .. } = self.ownership else { return Vec::new() };
+        [&self.inherited_logs[..], &[LogStream { generation: self.generation, log_id }]].concat()
     }
 
     /// Returns whether this is a tombstone that cannot be recovered.

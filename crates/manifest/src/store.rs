@@ -181,9 +181,10 @@ pub async fn replace_manifest(
 
 /// Marks a database as purged, even one whose creation has not reached its manifest.
 ///
-/// While the database is owned, `ensure_owner_stopped` must return `Ok` only if that owner can
-/// acknowledge no further commit of it: the log is sealed, or the attachment has shut down. The followers
-/// of that owner and of earlier ones must have ended too.
+/// While the database is owned, `ensure_owner_stopped` gets the owner with each inherited log, and then
+/// with its own. It must return `Ok` only if no further commit of the database can be acknowledged from
+/// that log: it is sealed, or the attachment has shut down. The followers of that owner and of earlier
+/// ones must have ended too.
 pub async fn write_tombstone<E, F>(
     bucket: &Bucket,
     database_id: DatabaseId,
@@ -213,8 +214,10 @@ where
                         tokio::time::sleep(crate::FOLLOWER_LEASE_DURATION).await;
                     }
                     Ownership::Deleted | Ownership::Released { .. } => {}
-                    Ownership::Owned { server, log_id } => {
-                        ensure_owner_stopped(server.clone(), *log_id).await?;
+                    Ownership::Owned { server, .. } => {
+                        for stream in stored.manifest.list_log_streams() {
+                            ensure_owner_stopped(server.clone(), stream.log_id).await?;
+                        }
                     }
                 }
                 let mut tombstone = stored.manifest.clone();

@@ -5,8 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
 use pagestore_manifest::{
-    LayerCatalog, Manifest, ManifestError, Ownership, may_precede_restore, read_latest_copy,
-    read_manifest,
+    LayerCatalog, Manifest, ManifestError, may_precede_restore, read_latest_copy, read_manifest,
 };
 use pagestore_types::{DatabaseId, LogId};
 
@@ -18,7 +17,7 @@ type Ids = BTreeSet<DatabaseId>;
 struct Entry {
     is_copy: bool,
     is_purged: bool,
-    owner_log_id: Option<LogId>,
+    log_ids: Vec<LogId>,
     /// It is a copy that may be from before a restore, which has given the database an origin.
     is_origin_unknown: bool,
     origin_id: Option<DatabaseId>,
@@ -86,7 +85,7 @@ impl BranchIndex {
     }
 
     pub fn iter_owner_log_ids(&self) -> impl Iterator<Item = LogId> {
-        self.entries.values().filter_map(|entry| entry.owner_log_id)
+        self.entries.values().flat_map(|entry| entry.log_ids.iter().copied())
     }
 
     pub fn get_origin_id(&self, id: DatabaseId) -> Option<DatabaseId> {
@@ -150,10 +149,7 @@ async fn load_entry(bucket: &Bucket, id: DatabaseId) -> Result<Option<Entry>, Ma
         is_origin_unknown,
         is_copy,
         is_purged: manifest.is_purged(),
-        owner_log_id: match manifest.ownership {
-            Ownership::Owned { log_id, .. } => Some(log_id),
-            _ => None,
-        },
+        log_ids: manifest.list_log_streams().iter().map(|stream| stream.log_id).collect(),
         layer_owner_ids: list_layer_owner_ids(bucket, &manifest)
             .await?
             .filter(|_| !is_origin_unknown),

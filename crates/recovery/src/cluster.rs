@@ -11,7 +11,7 @@ use pagestore_platform::Environment;
 use pagestore_store_identity::{
     accept_losses, confirm_waiting_log_servers, find_waiting_log_server,
 };
-use pagestore_types::{ClusterId, DatabaseId, DatabaseName, Generation, LogId, Secret};
+use pagestore_types::{ClusterId, DatabaseId, DatabaseName, Generation, LogId, Lsn, Secret};
 
 use crate::{
     Finding, Outcome, RecoveryError,
@@ -30,6 +30,8 @@ pub(crate) struct ManifestIndex {
     summaries: BTreeMap<DatabaseId, ManifestSummary>,
     /// For each log, the databases that its process owns.
     pub owned_streams: BTreeMap<LogId, BTreeSet<(DatabaseId, Generation)>>,
+    /// Where each stream that follows an inherited one starts, if any log is damaged.
+    pub start_lsns: BTreeMap<(DatabaseId, Generation), Lsn>,
     /// The databases whose manifest is unreadable or outdated, so that nothing shows which commits they need.
     pub unproven_ids: BTreeSet<DatabaseId>,
 }
@@ -247,11 +249,14 @@ impl ClusterRecovery {
             let branches = &branches;
             let repair = async |id| {
                 let database = DatabaseRecovery { cluster: self, logs, catalog, branches, id };
-                database.repair_manifest(counters).await.map(|repair| (id, repair))
+                let repair = database.repair_manifest(counters).await?;
+                let start_lsns = database.list_start_lsns(repair.manifest.as_ref()).await?;
+                Ok::<_, RecoveryError>((id, repair, start_lsns))
             };
             let mut results = stream::iter(selected_ids).map(repair).buffered(DATABASE_CONCURRENCY);
-            while let Some((id, mut repair)) = results.try_next().await? {
+            while let Some((id, mut repair, start_lsns)) = results.try_next().await? {
                 findings.extend(repair.finding.take());
+                index.start_lsns.extend(start_lsns);
                 index.insert(id, repair, catalog);
             }
         }

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::LOG_PREFIX;
 use pagestore_commit_log::{DamagedLog, LogError, RecoveredEntry, SalvageReport, SalvagedDatabase};
 use pagestore_controller::CatalogRecovery;
+use pagestore_manifest::LogStream;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
 
 use crate::{
@@ -32,8 +33,8 @@ type Streams = Vec<(DatabaseId, Generation)>;
 pub(crate) struct LogIndex {
     intact_ids: BTreeSet<LogId>,
     damaged_logs: BTreeMap<LogId, DamagedLog>,
-    /// The latest generation of each database that has entries, and its log.
-    streams: BTreeMap<DatabaseId, (Generation, LogId)>,
+    /// The generations of each database that have entries.
+    streams: BTreeMap<DatabaseId, BTreeSet<LogStream>>,
 }
 
 impl LogIndex {
@@ -50,23 +51,31 @@ impl LogIndex {
         !self.damaged_logs.is_empty()
     }
 
-    pub fn get_stream(&self, id: DatabaseId) -> Option<(Generation, LogId)> {
-        self.streams.get(&id).copied()
+    pub fn are_intact(&self, streams: &[LogStream]) -> bool {
+        streams.iter().all(|stream| self.is_intact(stream.log_id))
+    }
+
+    /// In ascending order.
+    pub fn list_streams(&self, id: DatabaseId) -> Vec<LogStream> {
+        self.streams.get(&id).into_iter().flatten().copied().collect()
     }
 
     pub fn iter_database_ids(&self) -> impl Iterator<Item = DatabaseId> {
         self.streams.keys().copied()
     }
 
-    /// Returns the LSNs from which, and to which, each sequence of consecutive commits of the latest
-    /// stream leads, if it ends above `above_lsn`.
+    /// Returns the LSNs from which, and to which, each sequence of consecutive commits of
+    /// `stream` leads, if it ends above `above_lsn`.
     pub async fn list_commit_ranges(
         &self,
         cluster: &ClusterRecovery,
         id: DatabaseId,
+        stream @ LogStream { generation, log_id }: LogStream,
         above_lsn: Lsn,
     ) -> Result<Vec<RangeInclusive<Lsn>>, LogError> {
-        let Some((generation, log_id)) = self.get_stream(id) else { return Ok(Vec::new()) };
+        if !self.list_streams(id).contains(&stream) {
+            return Ok(Vec::new());
+        }
         if let Some(log) = self.damaged_logs.get(&log_id) {
             let mut ranges = log.list_commit_ranges(id, generation).await?;
             ranges.retain(|range| *range.end() > above_lsn);
@@ -136,8 +145,11 @@ impl ClusterRecovery {
                 None => _ = index.intact_ids.insert(log_id),
             }
             for (database_id, generation) in streams {
-                let latest = index.streams.entry(database_id).or_insert((generation, log_id));
-                *latest = (generation, log_id).max(*latest);
+                index
+                    .streams
+                    .entry(database_id)
+                    .or_default()
+                    .insert(LogStream { generation, log_id });
             }
         }
         Ok(())
@@ -199,8 +211,14 @@ impl ClusterRecovery {
         let store_findings = async |report: &SalvageReport| {
             self.store_findings(&describe_salvage(log_id, report, owned_streams)).await
         };
-        let report =
-            log.salvage_entries(&manifests.unproven_ids, owned_streams, store_findings).await?;
+        let report = log
+            .salvage_entries(
+                &manifests.unproven_ids,
+                owned_streams,
+                &manifests.start_lsns,
+                store_findings,
+            )
+            .await?;
         if !is_unfinished {
             self.bucket.delete(&[key]).await?;
         }
@@ -215,11 +233,9 @@ impl ClusterRecovery {
     ) -> Result<(), LogError> {
         for log_id in log_ids.into_iter().filter(|&id| !logs.contains(id)) {
             let log = self.logs.open_damaged_log(log_id, create_unknown_server_id(), false).await?;
-            log.salvage_entries(
-                &BTreeSet::new(),
-                &BTreeSet::new(),
-                async |_| Ok::<_, LogError>(()),
-            )
+            log.salvage_entries(&BTreeSet::new(), &BTreeSet::new(), &BTreeMap::new(), async |_| {
+                Ok::<_, LogError>(())
+            })
             .await?;
         }
         Ok(())

@@ -137,6 +137,14 @@ async fn execute_request(
             };
             sequencer.run_change(0, header, attach).await
         }
+        ServerRequest::Claim { log_id } => {
+            let claim = |fence: Fence| async move {
+                fence.record_change(Setting::Ownership(database_id))?;
+                engine.claim(database_id, log_id).await;
+                encode_result(Ok(()))
+            };
+            sequencer.run_change(0, header, claim).await
+        }
         ServerRequest::Prefetch { hot_set, timeout_ms } => {
             let hot_set = serde_json::from_value(hot_set).map_err(|error| {
                 ApiError::invalid_argument(format!(

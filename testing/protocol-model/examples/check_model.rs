@@ -36,6 +36,8 @@ fn main() -> ExitCode {
         flush_count: 1,
         release_count: 1,
         attach_count: options.attach_count,
+        claim_count: 1,
+        upload_count: 1,
         delete_count: options.delete_count,
         sealed_trim_count: 1,
         manifest_timeout_count: 1,

@@ -116,12 +116,16 @@ impl LogOwner {
 impl ProtocolModel {
     /// Removes the runs that `manifest`, which has been committed, covers.
     pub(crate) fn mark_covered(&self, owner: &mut LogOwner, manifest: &Manifest) {
-        owner.ledger.retain(|&Run { mut entry, .. }| {
-            if self.has_mutation(Mutation::CoverEpochByLsn) {
-                entry.epoch = None;
-            }
-            !manifest.is_covering(entry)
-        });
+        owner.ledger.retain(|run| !self.is_covered(run.entry, manifest));
+    }
+
+    pub(crate) fn is_covered(&self, mut entry: Entry, manifest: &Manifest) -> bool {
+        if self.has_mutation(Mutation::CoverEpochByLsn) {
+            entry.epoch = None;
+        }
+        manifest.is_covering(entry)
+            || self.has_mutation(Mutation::CoverInheritedGenerations)
+                && entry.generation < manifest.generation
     }
 
     pub(crate) fn list_log_actions(
@@ -219,7 +223,8 @@ impl ProtocolModel {
             LogAction::SwitchToNewLog => {
                 *owner = LogOwner::new(logs.len());
                 logs.push(Log::default());
-                process.attachment = Some(Attachment::new(process.attachment.take()?.manifest));
+                let manifest = process.attachment.take()?.manifest;
+                process.attachment = Some(Attachment::new(manifest.clone(), &manifest));
             }
         }
         Some(())

@@ -53,14 +53,15 @@ pub struct Attachment {
 }
 
 impl Attachment {
-    pub fn new(manifest: Manifest) -> Self {
+    /// `replayed` is `manifest` with the entries of its inherited logs.
+    pub fn new(manifest: Manifest, replayed: &Manifest) -> Self {
         Self {
             generation: manifest.generation,
             is_active: true,
-            history: manifest.get_history(),
-            writer_epoch: manifest.writer_epoch,
-            admitted_lsn: manifest.get_flushed_lsn(),
-            admitted_epoch: manifest.writer_epoch,
+            history: replayed.get_history(),
+            writer_epoch: replayed.writer_epoch,
+            admitted_lsn: replayed.get_flushed_lsn(),
+            admitted_epoch: replayed.writer_epoch,
             flush: None,
             manifest,
         }
@@ -156,6 +157,7 @@ impl ProtocolModel {
         let (flush, mut next) = (attachment.flush.as_ref()?, attachment.manifest.clone());
         next.add_layer(&flush.layer);
         next.writer_epoch = next.writer_epoch.max(flush.writer_epoch);
+        next.inherited_logs.clear();
         if !attachment.is_active {
             next.ownership = Ownership::Released;
         }
@@ -170,6 +172,11 @@ impl ProtocolModel {
             && !self.has_mutation(Mutation::FlushAfterLosingOwnership)
         {
             attachment.is_active = false;
+            let owner = &mut state.processes[index].log_owner;
+            match self.has_mutation(Mutation::CoverAfterLosingOwnership) {
+                true => owner.ledger.clear(),
+                false => self.mark_covered(owner, &state.manifest),
+            }
         } else if self.has_mutation(Mutation::DeleteLayerAfterTimeout) {
             if !state.manifest.layers.contains(&flush.layer) {
                 state.deleted_layers.push(flush.layer);

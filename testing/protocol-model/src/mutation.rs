@@ -42,4 +42,24 @@ pub enum Mutation {
     DeletePendingPack,
     /// A merge deletes its sources before a checkpoint has replaced them.
     DeleteMergeSources,
+    /// An attach lists the previous owner's log, but not those that the previous owner had inherited.
+    DropInheritedLogs,
+    /// An attach does not list an earlier generation in its own log.
+    OmitOwnLog,
+    /// Replayed commits are served before the CAS of the attach, against which a late release can win.
+    ServeBeforeCas,
+    /// An inherited log is assumed to be sealed, although a claim precedes the seal.
+    ReplayUnsealedInheritedLog,
+    /// The own log is replayed while appends of the earlier generation are pending.
+    ReplayBeforeOwnAppends,
+    /// Replay takes every generation of a listed log.
+    ReplayUnlistedGenerations,
+    /// A later generation counts as covering all entries of an earlier one.
+    CoverInheritedGenerations,
+    /// An owner that finds a later generation drops its entries, although its log is still open.
+    CoverAfterLosingOwnership,
+    /// A gap is reported as corruption without another read of the manifest.
+    ReportGapOfOutdatedManifest,
+    /// A delete stops the owner, and leaves the inherited logs open.
+    DeleteWithUnsealedInheritedLog,
 }

@@ -5,7 +5,7 @@ use stateright::Property;
 use crate::{
     Bounds, Mutation, ProtocolModel,
     state::State,
-    store::{LogState, Ownership},
+    store::{LogState, LogStream, Ownership},
 };
 
 pub(crate) fn list_invariants() -> Vec<Property<ProtocolModel>> {
@@ -38,8 +38,22 @@ pub(crate) fn list_situations(bounds: &Bounds) -> Vec<Property<ProtocolModel>> {
             bounds.checkpoint_count.min(bounds.attach_count),
             Property::sometimes("an attach replays a checkpoint", |_, state: &State| {
                 let header = state.logs[0].header;
-                let is_replayed = state.manifest.layers.iter().any(|layer| layer.generation > 1);
+                let is_replayed =
+                    state.manifest.generation > 1 && !state.observations.history.is_empty();
                 header.is_sealed() && header.checkpoint.is_some() && is_replayed
+            }),
+        ),
+        (
+            bounds.claim_count,
+            Property::sometimes("an inherited log is open", |_, state: &State| {
+                let mut streams = state.manifest.inherited_logs.iter();
+                streams.any(|stream| state.logs[stream.log].header.state == LogState::Open)
+            }),
+        ),
+        (
+            bounds.attach_count.saturating_sub(1),
+            Property::sometimes("two logs are inherited", |_, state: &State| {
+                state.manifest.inherited_logs.len() > 1
             }),
         ),
         (
@@ -69,15 +83,22 @@ pub(crate) fn list_situations(bounds: &Bounds) -> Vec<Property<ProtocolModel>> {
 
 /// Returns whether an attach that started now would find everything that was acknowledged.
 fn is_recoverable(State { manifest, logs, observations, .. }: &State) -> bool {
-    let entries = match manifest.ownership {
-        Ownership::Owned { log } => logs[log].read_entries(logs[log].header),
-        Ownership::Released => Some(Vec::new()),
-        Ownership::Deleted => return true,
+    if manifest.ownership == Ownership::Deleted {
+        return true;
+    }
+    let read_stream = |LogStream { log, generation }| {
+        let mut entries = logs[log].read_entries(logs[log].header)?;
+        entries.retain(|entry| entry.generation == generation);
+        Some(entries)
     };
-    entries.and_then(|entries| manifest.replay_entries(&entries)).is_some_and(|recovered| {
-        recovered.get_history().starts_with(&observations.history)
-            && recovered.writer_epoch >= observations.writer_epoch
-    })
+    let streams: Option<Vec<_>> =
+        manifest.list_log_streams().into_iter().map(read_stream).collect();
+    streams.and_then(|streams| manifest.replay_entries(&streams.concat())).is_some_and(
+        |recovered| {
+            recovered.get_history().starts_with(&observations.history)
+                && recovered.writer_epoch >= observations.writer_epoch
+        },
+    )
 }
 
 fn are_layers_valid(state: &State) -> bool {

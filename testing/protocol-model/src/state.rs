@@ -20,6 +20,10 @@ pub struct Bounds {
     pub flush_count: u8,
     pub release_count: u8,
     pub attach_count: u8,
+    /// Those of the attaches whose CAS precedes the seal and the replay.
+    pub claim_count: u8,
+    /// Those of the attaches that upload the replayed commits instead of inheriting their logs.
+    pub upload_count: u8,
     pub delete_count: u8,
     pub sealed_trim_count: u8,
     /// Manifest writes that time out and may land later.
@@ -80,11 +84,17 @@ pub struct State {
 impl State {
     pub fn new(bounds: Bounds) -> Self {
         let ownership = Ownership::Owned { log: 0 };
-        let manifest = Manifest { generation: 1, ownership, writer_epoch: 0, layers: Vec::new() };
+        let manifest = Manifest {
+            generation: 1,
+            ownership,
+            inherited_logs: Vec::new(),
+            writer_epoch: 0,
+            layers: Vec::new(),
+        };
         let mut processes: Vec<_> = (0..bounds.process_count.into())
             .map(|log| Process { log_owner: LogOwner::new(log), ..Process::default() })
             .collect();
-        processes[0].attachment = Some(Attachment::new(manifest.clone()));
+        processes[0].attachment = Some(Attachment::new(manifest.clone(), &manifest));
         Self {
             manifest,
             logs: vec![Log::default(); processes.len()],

@@ -100,6 +100,13 @@ pub enum Ownership {
     Deleted,
 }
 
+/// The entries of one generation, and the log that has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct LogStream {
+    pub log: usize,
+    pub generation: u8,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Layer {
     pub generation: u8,
@@ -113,6 +120,8 @@ pub struct Layer {
 pub struct Manifest {
     pub generation: u8,
     pub ownership: Ownership,
+    /// The earlier generations whose entries still count, in ascending order.
+    pub inherited_logs: Vec<LogStream>,
     pub writer_epoch: u8,
     pub layers: Vec<Layer>,
 }
@@ -136,19 +145,29 @@ impl Manifest {
         }
     }
 
+    /// Returns the inherited streams, and then that of the owner.
+    pub fn list_log_streams(&self) -> Vec<LogStream> {
+        let Ownership::Owned { log } = self.ownership else { return Vec::new() };
+        [&self.inherited_logs[..], &[LogStream { log, generation: self.generation }]].concat()
+    }
+
     pub fn is_covering(&self, entry: Entry) -> bool {
-        !self.is_owned_in(entry.generation)
-            || match entry.epoch {
-                Some(epoch) => epoch <= self.writer_epoch,
-                None => entry.lsn <= self.get_flushed_lsn(),
-            }
+        self.list_log_streams().iter().all(|stream| stream.generation != entry.generation)
+            || self.has_flushed(entry)
+    }
+
+    fn has_flushed(&self, entry: Entry) -> bool {
+        match entry.epoch {
+            Some(epoch) => epoch <= self.writer_epoch,
+            None => entry.lsn <= self.get_flushed_lsn(),
+        }
     }
 
     /// Returns the manifest with `entries` flushed, or `None` if their LSN chain is broken.
     pub fn replay_entries(&self, entries: &[Entry]) -> Option<Self> {
         let (mut next, start_lsn) = (self.clone(), self.get_flushed_lsn());
         let mut layer = Layer { generation: self.generation + 1, start_lsn, commits: Vec::new() };
-        for entry in entries.iter().filter(|entry| !self.is_covering(**entry)) {
+        for entry in entries.iter().filter(|entry| !self.has_flushed(**entry)) {
             match entry.epoch {
                 Some(epoch) => next.writer_epoch = next.writer_epoch.max(epoch),
                 None if entry.lsn == start_lsn + layer.commits.len() as u8 + 1 => {

@@ -4,12 +4,16 @@ use crate::{
     Mutation, ProtocolModel,
     manifest_owner::Attachment,
     state::{State, consume_bound},
-    store::{Entry, Header, LogState, Manifest, Ownership, Slot},
+    store::{Entry, Header, LogState, LogStream, Manifest, Ownership, Slot},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TakeoverAction {
     StartAttach,
+    /// Sends the CAS of an attach that has only read the manifest.
+    Claim,
+    /// Sends the CAS of an attach, with the replayed commits in a layer.
+    UploadReplayedCommits,
     StartDelete,
     /// Sends the next request of the attach or delete.
     Continue,
@@ -24,6 +28,8 @@ pub enum TakeoverAction {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Step {
+    /// Selects the next stream, or the final CAS.
+    SelectStream,
     /// Reads the header, and changes an open one to `sealing`.
     FreezeHeader {
         log: usize,
@@ -54,7 +60,21 @@ pub struct Takeover {
     is_delete: bool,
     /// The version that the final CAS expects.
     manifest: Manifest,
+    /// `manifest` is the result of this takeover's claim.
+    is_claimed: bool,
+    /// The number of listed streams that have been sealed and read, and their entries.
+    stream_count: usize,
+    entries: Vec<Entry>,
     step: Step,
+}
+
+impl Takeover {
+    fn list_log_streams(&self) -> Vec<LogStream> {
+        match self.is_claimed {
+            true => self.manifest.inherited_logs.clone(),
+            false => self.manifest.list_log_streams(),
+        }
+    }
 }
 
 impl ProtocolModel {
@@ -72,7 +92,13 @@ impl ProtocolModel {
             step.is_none() && process.attachment.as_ref().is_none_or(Attachment::has_shut_down);
         // A log with no entries is fully trimmed at once. Its other seals may be deleted too.
         let (is_sealed, is_trimmed) = (log.header.is_sealed(), log.header.is_fully_trimmed());
+        let attach = process.takeover.as_ref().filter(|takeover| !takeover.is_delete);
+        let can_claim = attach.is_some_and(|it| !it.is_claimed && it.stream_count == 0)
+            && matches!(step, Some(Step::FreezeHeader { .. }));
+        let can_upload = attach.is_some() && matches!(step, Some(Step::WriteManifest { .. }));
         let actions = [
+            (Claim, can_claim && remaining.claim_count > 0),
+            (UploadReplayedCommits, can_upload && remaining.upload_count > 0),
             (StartAttach, can_start && remaining.attach_count > 0),
             (StartDelete, can_start && remaining.delete_count > 0),
             (Continue, step.is_some()),
@@ -104,6 +130,23 @@ impl ProtocolModel {
                 consume_bound(&mut state.remaining.attach_count)?;
                 self.read_manifest(state, index, false);
             }
+            TakeoverAction::Claim => {
+                consume_bound(&mut state.remaining.claim_count)?;
+                let takeover = state.processes[index].takeover.take()?;
+                if state.manifest == takeover.manifest {
+                    state.manifest = self.inherit_logs(state, index);
+                    let manifest = state.manifest.clone();
+                    state.processes[index].takeover =
+                        Some(Takeover { manifest, is_claimed: true, ..takeover });
+                } else {
+                    self.read_manifest(state, index, false);
+                }
+            }
+            TakeoverAction::UploadReplayedCommits => {
+                consume_bound(&mut state.remaining.upload_count)?;
+                let takeover = state.processes[index].takeover.take()?;
+                self.write_manifest(state, index, takeover, true)?;
+            }
             TakeoverAction::StartDelete => {
                 consume_bound(&mut state.remaining.delete_count)?;
                 self.read_manifest(state, index, true);
@@ -123,7 +166,10 @@ impl ProtocolModel {
                 consume_bound(&mut state.remaining.sealed_trim_count)?;
                 let LogState::Sealed { end } = log.header.state else { return None };
                 let entries = log.read_entries(log.header)?;
-                entries.into_iter().all(|entry| state.manifest.is_covering(entry)).then_some(())?;
+                entries
+                    .into_iter()
+                    .all(|entry| self.is_covered(entry, &state.manifest))
+                    .then_some(())?;
                 log.update_header(|header| (header.trim_position, header.checkpoint) = (end, None));
             }
             TakeoverAction::DeleteSealedSlot { position } => _ = log.slots.remove(&position),
@@ -137,24 +183,46 @@ impl ProtocolModel {
 
     /// Starts or restarts a takeover.
     fn read_manifest(&self, state: &mut State, index: usize, is_delete: bool) {
-        let (process, manifest) = (&mut state.processes[index], state.manifest.clone());
-        let step = match manifest.ownership {
-            Ownership::Deleted if !self.has_mutation(Mutation::AttachDeletedDatabase) => return,
-            Ownership::Owned { log } if log == process.log_owner.log && !is_delete => {
-                Step::ReplayOwnLog
+        let manifest = state.manifest.clone();
+        if manifest.ownership != Ownership::Deleted
+            || self.has_mutation(Mutation::AttachDeletedDatabase)
+        {
+            let (entries, step) = (Vec::new(), Step::SelectStream);
+            let takeover =
+                Takeover { is_delete, manifest, is_claimed: false, stream_count: 0, entries, step };
+            self.select_stream(state, index, takeover);
+        }
+    }
+
+    fn select_stream(&self, state: &mut State, index: usize, takeover: Takeover) {
+        let is_inherited = takeover.stream_count < takeover.manifest.inherited_logs.len();
+        let skips_seal = self.has_mutation(Mutation::AttachWithoutSeal)
+            || is_inherited
+                && self.has_mutation(match takeover.is_delete {
+                    true => Mutation::DeleteWithUnsealedInheritedLog,
+                    false => Mutation::ReplayUnsealedInheritedLog,
+                });
+        let own_log = state.processes[index].log_owner.log;
+        let step = match takeover.list_log_streams().get(takeover.stream_count).map(|it| it.log) {
+            Some(log) if takeover.is_delete && (log == own_log || skips_seal) => {
+                return self.finish_stream(state, index, takeover, Some(Vec::new()), true);
             }
-            Ownership::Owned { log } if log == process.log_owner.log => {
-                Step::WriteManifest { replayed: manifest.clone() }
-            }
-            Ownership::Owned { log } if self.has_mutation(Mutation::AttachWithoutSeal) => {
-                Step::Replay { log, header: state.logs[log].header }
-            }
-            Ownership::Owned { log } => Step::FreezeHeader { log },
-            Ownership::Released | Ownership::Deleted => {
-                Step::WriteManifest { replayed: manifest.clone() }
-            }
+            Some(log) if log == own_log => Step::ReplayOwnLog,
+            Some(log) if skips_seal => Step::Replay { log, header: state.logs[log].header },
+            Some(log) => Step::FreezeHeader { log },
+            None => match takeover.manifest.replay_entries(&takeover.entries) {
+                Some(replayed) => {
+                    if self.has_mutation(Mutation::ServeBeforeCas) && !takeover.is_delete {
+                        state
+                            .observations
+                            .record_durable_state(&replayed.get_history(), replayed.writer_epoch);
+                    }
+                    Step::WriteManifest { replayed }
+                }
+                None => return self.handle_gap(state, index, &takeover, true),
+            },
         };
-        process.takeover = Some(Takeover { is_delete, manifest, step });
+        state.processes[index].takeover = Some(Takeover { step, ..takeover });
     }
 
     fn continue_takeover(&self, state: &mut State, index: usize) -> Option<()> {
@@ -167,7 +235,10 @@ impl ProtocolModel {
                 }
                 let header = state.logs[log].header;
                 match (header.is_sealed(), takeover.is_delete) {
-                    (true, true) => Step::WriteManifest { replayed: takeover.manifest.clone() },
+                    (true, true) => {
+                        self.finish_stream(state, index, takeover, Some(Vec::new()), true);
+                        return Some(());
+                    }
                     (true, false) => Step::Replay { log, header },
                     (false, _) => Step::Probe { log, header, position: header.trim_position },
                 }
@@ -188,64 +259,124 @@ impl ProtocolModel {
             Step::Replay { log, header } => {
                 let entries = state.logs[log].read_entries(header);
                 let is_header_unchanged = state.logs[log].header == header;
-                return self.replay_entries(state, index, takeover, entries, is_header_unchanged);
+                self.finish_stream(state, index, takeover, entries, is_header_unchanged);
+                return Some(());
             }
             Step::ReplayOwnLog => {
                 let owner = &state.processes[index].log_owner;
-                (!owner.has_backlog()).then_some(())?;
+                (!owner.has_backlog() || self.has_mutation(Mutation::ReplayBeforeOwnAppends))
+                    .then_some(())?;
                 let log = &state.logs[owner.log];
                 let (entries, is_open) =
                     (log.read_runs(&owner.ledger), log.header.state == LogState::Open);
-                return self.replay_entries(state, index, takeover, entries, is_open);
+                self.finish_stream(state, index, takeover, entries, is_open);
+                return Some(());
             }
-            Step::WriteManifest { .. } => return self.write_manifest(state, index, takeover),
+            Step::WriteManifest { .. } => {
+                return self.write_manifest(state, index, takeover, false);
+            }
+            Step::SelectStream => return None,
         };
         state.processes[index].takeover = Some(Takeover { step, ..takeover });
         Some(())
     }
 
-    fn replay_entries(
+    /// `entries` are those of the whole log, or `None` if an object is missing.
+    fn finish_stream(
         &self,
         state: &mut State,
         index: usize,
-        takeover: Takeover,
-        mut entries: Option<Vec<Entry>>,
+        mut takeover: Takeover,
+        entries: Option<Vec<Entry>>,
         is_header_unchanged: bool,
-    ) -> Option<()> {
+    ) {
+        let Some(mut entries) = entries else {
+            return self.handle_gap(state, index, &takeover, is_header_unchanged);
+        };
         if self.has_mutation(Mutation::IgnoreEpochsInReplay) {
-            entries.as_mut()?.retain(|entry| entry.epoch.is_none());
+            entries.retain(|entry| entry.epoch.is_none());
         }
-        if let Some(replayed) = entries.and_then(|next| takeover.manifest.replay_entries(&next)) {
-            let step = Step::WriteManifest { replayed };
-            state.processes[index].takeover = Some(Takeover { step, ..takeover });
-        } else if is_header_unchanged && state.manifest == takeover.manifest {
+        if !self.has_mutation(Mutation::ReplayUnlistedGenerations) {
+            let stream = takeover.list_log_streams()[takeover.stream_count];
+            entries.retain(|entry| entry.generation == stream.generation);
+        }
+        takeover.entries.extend(entries);
+        takeover.stream_count += 1;
+        self.select_stream(state, index, takeover);
+    }
+
+    fn handle_gap(
+        &self,
+        state: &mut State,
+        index: usize,
+        takeover: &Takeover,
+        is_header_unchanged: bool,
+    ) {
+        let is_manifest_unchanged = state.manifest == takeover.manifest
+            || self.has_mutation(Mutation::ReportGapOfOutdatedManifest);
+        if is_header_unchanged && is_manifest_unchanged {
             state.observations.has_reported_corruption = true;
         } else {
             self.read_manifest(state, index, takeover.is_delete);
         }
-        Some(())
     }
 
-    fn write_manifest(&self, state: &mut State, index: usize, takeover: Takeover) -> Option<()> {
-        let Takeover { is_delete, manifest, step: Step::WriteManifest { replayed } } = takeover
+    /// Returns the stored manifest with process `index` as the owner of the next generation.
+    fn inherit_logs(&self, state: &State, index: usize) -> Manifest {
+        let (manifest, log) = (state.manifest.clone(), state.processes[index].log_owner.log);
+        let mut inherited_logs = manifest.list_log_streams();
+        if self.has_mutation(Mutation::DropInheritedLogs) {
+            inherited_logs.retain(|stream| stream.generation == manifest.generation);
+        }
+        if self.has_mutation(Mutation::OmitOwnLog) {
+            inherited_logs.retain(|stream| stream.log != log);
+        }
+        let (generation, ownership) = (manifest.generation + 1, Ownership::Owned { log });
+        Manifest { generation, ownership, inherited_logs, ..manifest }
+    }
+
+    fn write_manifest(
+        &self,
+        state: &mut State,
+        index: usize,
+        takeover: Takeover,
+        has_upload: bool,
+    ) -> Option<()> {
+        let Takeover {
+            is_delete,
+            manifest,
+            is_claimed,
+            entries,
+            step: Step::WriteManifest { replayed },
+            ..
+        } = takeover
         else {
             return None;
         };
         let ignores_conflict = is_delete && self.has_mutation(Mutation::DeleteWithoutRestart);
-        let process = &mut state.processes[index];
-        if state.manifest != manifest && !ignores_conflict {
+        let manifest = if is_claimed && !has_upload {
+            manifest
+        } else if state.manifest != manifest && !ignores_conflict {
             self.read_manifest(state, index, is_delete);
+            return Some(());
         } else if is_delete {
             state.manifest.ownership = Ownership::Deleted;
             state.observations.is_deleted = true;
+            return Some(());
         } else {
-            let ownership = Ownership::Owned { log: process.log_owner.log };
-            state.manifest =
-                Manifest { generation: manifest.generation + 1, ownership, ..replayed };
-            self.mark_covered(&mut process.log_owner, &state.manifest);
-            let attachment = process.attachment.insert(Attachment::new(state.manifest.clone()));
-            state.observations.record_durable_state(&attachment.history, attachment.writer_epoch);
-        }
+            let mut next =
+                if is_claimed { manifest.clone() } else { self.inherit_logs(state, index) };
+            if has_upload || entries.iter().all(|&entry| manifest.is_covering(entry)) {
+                next.inherited_logs.clear();
+                (next.layers, next.writer_epoch) = (replayed.layers.clone(), replayed.writer_epoch);
+            }
+            state.manifest = next.clone();
+            next
+        };
+        let process = &mut state.processes[index];
+        self.mark_covered(&mut process.log_owner, &manifest);
+        let attachment = process.attachment.insert(Attachment::new(manifest, &replayed));
+        state.observations.record_durable_state(&attachment.history, attachment.writer_epoch);
         Some(())
     }
 }

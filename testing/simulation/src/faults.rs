@@ -37,6 +37,7 @@ const CONTROLLER_FAILPOINTS: &[&str] = &[
 ];
 
 const SERVER_FAILPOINTS: &[&str] = &[
+    "attach.after_claim",
     "attach.before_manifest",
     "compaction.before_manifest",
     "compaction.before_upload",

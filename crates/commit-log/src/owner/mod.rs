@@ -31,6 +31,7 @@ use std::{
 };
 
 use pagestore_bucket::Bucket;
+use pagestore_manifest::Manifest;
 use pagestore_platform::Environment;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
 use parking_lot::Mutex;
@@ -182,6 +183,20 @@ impl CommitLog {
             shared.update_batcher(|batcher| batcher.mark_covered(stream));
         }
         shared.ledger.lock().remove_covered_runs(stream, coverage);
+    }
+
+    /// Allows the entries to be trimmed that `manifest`, which has been committed, does not need.
+    pub fn mark_covered_by(&self, manifest: &Manifest) {
+        let mut streams = manifest.list_log_streams();
+        streams.retain(|stream| stream.log_id == self.get_id());
+        let ended_generation = (streams.first()).map_or(manifest.generation, |stream| {
+            Generation(stream.generation.0.saturating_sub(1))
+        });
+        for generation in streams.iter().map(|stream| stream.generation).chain([ended_generation]) {
+            if let Some(coverage) = Coverage::from_manifest(manifest, generation) {
+                self.mark_covered(manifest.database_id, generation, coverage);
+            }
+        }
     }
 
     /// Waits until the appended entries of a generation are durable, and then is like

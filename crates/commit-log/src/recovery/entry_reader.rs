@@ -42,12 +42,23 @@ impl EntryReader {
         runs: impl IntoIterator<Item = &'a Run>,
         above_lsn: Lsn,
     ) -> Self {
-        let coverage =
-            Coverage::Through { flushed_lsn: above_lsn, writer_epoch: WriterEpoch::ZERO };
-        let runs: Vec<_> =
-            runs.into_iter().filter(|run| !run.bounds.is_covered_by(coverage)).cloned().collect();
-        let is_windowed = count_bytes(&runs) <= MAX_WINDOWED_STREAM_BYTES;
-        Self { downloader: Downloader { recovery, log_id, source, is_windowed }, runs, above_lsn }
+        let downloader = Downloader { recovery, log_id, source, is_windowed: false };
+        let mut reader = Self { downloader, runs: runs.into_iter().cloned().collect(), above_lsn };
+        reader.skip_through(above_lsn);
+        reader
+    }
+
+    /// Omits the commits through `lsn`, but no writer epoch.
+    pub fn skip_through(&mut self, lsn: Lsn) {
+        self.above_lsn = self.above_lsn.max(lsn);
+        let coverage = Coverage::Through { flushed_lsn: lsn, writer_epoch: WriterEpoch::ZERO };
+        self.runs.retain(|run| !run.bounds.is_covered_by(coverage));
+        self.downloader.is_windowed = self.get_byte_count() <= MAX_WINDOWED_STREAM_BYTES;
+    }
+
+    /// Returns the LSN of the last commit, which may be incomplete.
+    pub fn get_max_lsn(&self) -> Lsn {
+        self.runs.iter().map(|run| run.bounds.max_lsn).max().unwrap_or_default()
     }
 
     pub fn get_byte_count(&self) -> u64 {

@@ -12,13 +12,17 @@ mod sealed_log;
 mod stored_segments;
 mod window_cache;
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream};
 use pagestore_bucket::{Bucket, LOG_PREFIX};
 use pagestore_platform::Environment;
 use pagestore_protocol::SharedSecret;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn};
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
 pub use self::{
     entry_reader::EntryReader,
@@ -41,6 +45,10 @@ use crate::{
 
 /// Bounds the memory of seals when many servers fail at once. A copy takes up to 48 MiB.
 const MAX_CONCURRENT_TAIL_COPIES: usize = 8;
+/// The reads of a header that is about to be sealed overlap, so that a slow one delays no failover.
+const SEAL_POLL_INTERVAL: Duration = Duration::from_millis(15);
+const MAX_CONCURRENT_SEAL_POLLS: usize = 4;
+const SEAL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Access to the logs of other processes. A process needs one; all the databases that it recovers
 /// from a log then share one seal and one scan.
@@ -51,6 +59,7 @@ pub struct LogRecovery {
     token: Option<SharedSecret>,
     fetcher: RunFetcher,
     seals: Arc<RequestCache<()>>,
+    seal_waits: Arc<RequestCache<StoredHeader>>,
     scans: Arc<RequestCache<Arc<SealedLog>>>,
     window_permits: Arc<Semaphore>,
     segment_budget: Arc<Semaphore>,
@@ -65,6 +74,7 @@ impl LogRecovery {
             environment,
             token: None,
             seals: Arc::new(RequestCache::new()),
+            seal_waits: Arc::new(RequestCache::new()),
             scans: Arc::new(RequestCache::new()),
             window_permits: Arc::new(Semaphore::new(MAX_WINDOW_COUNT)),
             segment_budget: Arc::new(Semaphore::new(MAX_CACHED_SEGMENT_BYTES)),
@@ -102,10 +112,33 @@ impl LogRecovery {
         self.seals.get_or_run(log_id, seal).await
     }
 
+    /// Waits for the seal that another process has begun, and reads the index of the log. Fails with
+    /// [`LogError::NotSealed`] after `SEAL_TIMEOUT`.
+    pub async fn wait_for_seal(&self, log_id: LogId) -> Result<(), LogError> {
+        let bucket = self.bucket.clone();
+        let poll_header = async move {
+            let ticks = stream::repeat(()).then(|()| sleep(SEAL_POLL_INTERVAL));
+            let reads =
+                stream::iter([()]).chain(ticks).map(|()| StoredHeader::read(&bucket, log_id));
+            let mut reads = pin!(reads.buffer_unordered(MAX_CONCURRENT_SEAL_POLLS));
+            loop {
+                let stored = reads.next().await.expect("the ticks never end")?;
+                if stored.header.is_sealed() {
+                    return Ok(stored);
+                }
+            }
+        };
+        let wait = async move {
+            timeout(SEAL_TIMEOUT, poll_header).await.unwrap_or(Err(LogError::NotSealed(log_id)))
+        };
+        let header = self.seal_waits.get_or_run(log_id, wait).await?;
+        self.scan_log(log_id, Some(header)).await.map(drop)
+    }
+
     /// Locates the writer epochs of one generation, and its commits above `above_lsn`.
     ///
     /// Entries that a manifest has covered may be absent. The result is therefore complete only if
-    /// `above_lsn` is the `flushed_lsn` of a manifest that the caller then replaces by CAS.
+    /// `above_lsn` is the `flushed_lsn` of a manifest that the caller replaces by CAS, before or afterwards.
     pub async fn find_entries(
         &self,
         log_id: LogId,
@@ -158,18 +191,23 @@ impl LogRecovery {
         Ok(true)
     }
 
-    async fn get_sealed_log(&self, log_id: LogId) -> Result<Arc<SealedLog>, LogError> {
-        let scan_log = || {
-            let (bucket, budget) = (self.bucket.clone(), self.segment_budget.clone());
-            let windows = WindowCache::new(self.window_permits.clone());
-            let scan = async move {
-                SealedLog::scan(&bucket, log_id, windows, budget).await.map(Arc::new)
-            };
-            self.scans.get_or_run(log_id, scan)
+    async fn scan_log(
+        &self,
+        log_id: LogId,
+        known_header: Option<StoredHeader>,
+    ) -> Result<Arc<SealedLog>, LogError> {
+        let (bucket, budget) = (self.bucket.clone(), self.segment_budget.clone());
+        let windows = WindowCache::new(self.window_permits.clone());
+        let scan = async move {
+            SealedLog::scan(&bucket, log_id, known_header, windows, budget).await.map(Arc::new)
         };
-        match scan_log().await {
+        self.scans.get_or_run(log_id, scan).await
+    }
+
+    async fn get_sealed_log(&self, log_id: LogId) -> Result<Arc<SealedLog>, LogError> {
+        match self.scan_log(log_id, None).await {
             // The shared scan may have read the header before this call; the next one cannot have.
-            Err(LogError::NotSealed(_)) => scan_log().await,
+            Err(LogError::NotSealed(_)) => self.scan_log(log_id, None).await,
             result => result,
         }
     }

@@ -22,7 +22,7 @@ use super::{
     listing::LogListing,
     replicas::FencedReplicas,
     seal::fence_store_writes,
-    sealed_log::{get_coverage, read_container},
+    sealed_log::read_container,
     stored_segments::get_seal_size,
 };
 use crate::{
@@ -183,12 +183,15 @@ impl DamagedLog {
     /// Keeps, for each database, the commits that continue its manifest without a gap, and discards
     /// the others. Those of `unproven_ids` have no usable manifest, so they keep every intact commit.
     ///
+    /// A stream that follows inherited ones continues its entry of `start_lsns` instead of the manifest.
+    ///
     /// Each of `owned_streams` ends with a new writer epoch, because the one that has fenced its last
     /// known writer may be lost. Nothing is discarded unless `before_seal` succeeds.
     pub async fn salvage_entries<E: From<LogError>>(
         &self,
         unproven_ids: &BTreeSet<DatabaseId>,
         owned_streams: &BTreeSet<(DatabaseId, Generation)>,
+        start_lsns: &BTreeMap<(DatabaseId, Generation), Lsn>,
         before_seal: impl AsyncFnOnce(&SalvageReport) -> Result<(), E>,
     ) -> Result<SalvageReport, E> {
         let (recovery, log_id) = (&self.recovery, self.current.header.log_id);
@@ -205,6 +208,9 @@ impl DamagedLog {
                 false => recovery.start_chain(stream, &mut damage).await?,
             };
             let Some(mut chain) = chain else { continue };
+            if let Some(&start_lsn) = start_lsns.get(&(database_id, generation)) {
+                chain.end_lsn = start_lsn;
+            }
             // The first pass finds the last whole commit, because no epoch can follow a part of one.
             let (mut whole_chain, mut highest_seen_lsn) = (chain.clone(), chain.end_lsn);
             for run in self.candidates.iter_stream_runs(stream) {
@@ -274,7 +280,9 @@ impl LogRecovery {
             return Ok(None);
         }
         let log = self.open_damaged_log(log_id, server_id, true).await?;
-        log.salvage_entries(&BTreeSet::new(), &BTreeSet::new(), async |_| Ok(())).await.map(Some)
+        log.salvage_entries(&BTreeSet::new(), &BTreeSet::new(), &BTreeMap::new(), async |_| Ok(()))
+            .await
+            .map(Some)
     }
 
     /// Fences the owner of a log, and indexes what is left of it. It discards nothing.
@@ -399,7 +407,7 @@ impl LogRecovery {
         let stored = read_manifest(&self.bucket, stream.database_id).await.map_err(LogError::from);
         let stored = damage.record_corruption(stored)?.flatten();
         let (end_lsn, writer_epoch) = match stored
-            .and_then(|stored| get_coverage(&stored.manifest, stream.generation))
+            .and_then(|stored| Coverage::from_manifest(&stored.manifest, stream.generation))
         {
             Some(Coverage::All) => return Ok(None),
             Some(Coverage::Through { flushed_lsn, writer_epoch }) => (flushed_lsn, writer_epoch),

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
-use pagestore_manifest::{Manifest, Ownership, read_manifest};
-use pagestore_types::{DatabaseId, Generation, LogId};
+use pagestore_manifest::read_manifest;
+use pagestore_types::{DatabaseId, LogId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::WindowCache;
@@ -31,16 +31,20 @@ pub(crate) struct SealedLog {
 }
 
 impl SealedLog {
-    /// Reads the checkpoint and the segments after it. It reads no pack.
+    /// Reads the checkpoint and the segments after it. It reads no pack. `known_header` saves a request.
     pub async fn scan(
         bucket: &Bucket,
         log_id: LogId,
+        mut known_header: Option<StoredHeader>,
         windows: WindowCache,
         segment_budget: Arc<Semaphore>,
     ) -> Result<Self, LogError> {
         let hedge = &Hedge::for_reads();
         loop {
-            let stored = StoredHeader::read(bucket, log_id).await?;
+            let stored = match known_header.take() {
+                Some(stored) => stored,
+                None => StoredHeader::read(bucket, log_id).await?,
+            };
             let header = &stored.header;
             let segments = (header.trim_position..header.get_end()?).map(ObjectName::Segment);
             let names = header.checkpoint.map(ObjectName::Checkpoint).into_iter().chain(segments);
@@ -104,7 +108,7 @@ pub(super) async fn read_coverage(
         Err(LogError::Corrupt { .. }) => None,
         result => result?,
     };
-    Ok(stored.and_then(|stored| get_coverage(&stored.manifest, stream.generation)))
+    Ok(stored.and_then(|stored| Coverage::from_manifest(&stored.manifest, stream.generation)))
 }
 
 pub(super) async fn read_container(
@@ -165,16 +169,6 @@ fn charge_or_drop_content(
         runs.iter_mut().for_each(|run| run.content = None);
     }
     permit.ok()
-}
-
-/// Returns what `manifest` covers of the entries of `generation`.
-pub(super) fn get_coverage(manifest: &Manifest, generation: Generation) -> Option<Coverage> {
-    if manifest.is_owned_in(generation) {
-        let (flushed_lsn, writer_epoch) = (manifest.flushed.lsn, manifest.get_writer_epoch());
-        return Some(Coverage::Through { flushed_lsn, writer_epoch });
-    }
-    (manifest.generation >= generation || manifest.ownership == Ownership::Deleted)
-        .then_some(Coverage::All)
 }
 
 /// A missing or unexpected object is corruption only if the header is unchanged.

@@ -115,7 +115,9 @@ async fn header_that_is_put_back_after_an_interrupted_salvage_is_accepted() {
                 recovery.open_damaged_log(fixture.log.get_id(), server_id, true).await.unwrap();
             let owned_streams = BTreeSet::from([(FIRST, GENERATION)]);
             let before_seal = async |_: &SalvageReport| Ok::<_, LogError>(());
-            log.salvage_entries(&BTreeSet::new(), &owned_streams, before_seal).await.unwrap_err();
+            log.salvage_entries(&BTreeSet::new(), &owned_streams, &Default::default(), before_seal)
+                .await
+                .unwrap_err();
         }
         assert_eq!(fixture.list_keys(".checkpoint").len(), 1 + attempt_count);
         drop(failure);

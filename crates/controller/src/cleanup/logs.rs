@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagestore_commit_log::LogError;
-use pagestore_manifest::{Manifest, Ownership};
+use pagestore_manifest::{INHERITED_FLUSH_DELAY, Manifest};
 use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, DatabaseId, LogId};
 use tokio::{
@@ -64,7 +64,7 @@ impl LogCleaner {
         }
     }
 
-    /// Gets every database that has entries in the log attached, which covers them, and trims the log.
+    /// Gets every database that has entries in the log attached, and trims the log once they are flushed.
     async fn attempt_log_recovery(
         &self,
         log_id: LogId,
@@ -90,6 +90,8 @@ impl LogCleaner {
             let scan = self.run_scan(ids.len(), recovery.list_uncovered_databases(log_id));
             let uncovered_ids = scan.await?;
             self.attach_databases(uncovered_ids.clone()).await;
+            // Each attempt reads every manifest, so it leaves the new owners time for their flushes.
+            sleep(INHERITED_FLUSH_DELAY / 2).await;
             if Instant::now() >= erasure.due_time
                 && erasure.uncovered_ids.as_ref() != Some(&uncovered_ids)
             {
@@ -143,9 +145,9 @@ impl LogCleaner {
     }
 
     async fn attach_databases(&self, ids: Vec<DatabaseId>) {
-        let has_ended_owner = |manifest: &Manifest| match manifest.ownership {
-            Ownership::Owned { log_id, .. } => self.term.catalog.get_state().has_log_ended(log_id),
-            _ => false,
+        let has_ended_owner = |manifest: &Manifest| {
+            let state = self.term.catalog.get_state();
+            manifest.list_log_streams().iter().any(|stream| state.has_log_ended(stream.log_id))
         };
         let attach_database = async |id| {
             self.budget.acquire_permits(WorkKind::Cleanup, 1).await;

@@ -169,7 +169,12 @@ impl Fleet {
             let catalog = &self.term.catalog;
             let (is_move, is_setting) = match &request {
                 Request::Server { request, .. } => (
-                    matches!(**request, ServerRequest::Release { .. } | ServerRequest::Attach),
+                    matches!(
+                        **request,
+                        ServerRequest::Release { .. }
+                            | ServerRequest::Attach
+                            | ServerRequest::Claim { .. }
+                    ),
                     matches!(
                         **request,
                         ServerRequest::SetRetention { .. }

@@ -30,6 +30,8 @@ pub(crate) struct Attempt {
     pub failure_count: u32,
     /// Set once a move needs nothing more from its source.
     pub is_released: Arc<AtomicBool>,
+    /// Set once lookups may name the destination of a move.
+    pub is_routable: Arc<AtomicBool>,
     /// Set if a move cannot seal the log of its source.
     pub has_seal_failed: Arc<AtomicBool>,
     /// A deletion has sealed the log and waits for its followers, so earlier damage no longer blocks it.

@@ -3,11 +3,12 @@
 //! Every attempt first decides whether the move is still needed and its destination still fit, so
 //! an obsolete move costs one read of the manifest.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{pin::pin, sync::atomic::Ordering::Relaxed};
 
+use futures::FutureExt;
 use pagestore_manifest::{MAX_READ_PERIOD, Ownership};
 use pagestore_protocol::control::ServerRequest;
-use pagestore_types::{ApiError, ErrorCode, ServerAddress, ServerId};
+use pagestore_types::{ApiError, ErrorCode, LogId, ServerAddress, ServerId};
 use tokio::time::timeout;
 
 use super::{Attempt, begin_delete_of_tombstone, begin_move, warm_up::HotSet};
@@ -67,7 +68,7 @@ impl Attempt {
                     hot_set = self.hand_over(&source, &destination, reason).await?;
                 }
                 Some((None, log_id)) => {
-                    if let Err(error) = term.ensure_log_sealed(log_id).await {
+                    if let Err(error) = self.seal_and_claim(log_id, &destination).await {
                         self.has_seal_failed.store(true, Relaxed);
                         if error.code == ErrorCode::DataCorrupt && reason == MoveReason::Recovery {
                             // It finds the same damage, which the destination then reports to clients.
@@ -92,6 +93,7 @@ impl Attempt {
                 self.fleet.record_attach_failure(&destination.id);
             }
             attach?;
+            self.is_routable.store(true, Relaxed);
             self.finish_warm_up(&destination, hot_set).await;
             Ok::<_, ApiError>(())
         };
@@ -112,6 +114,35 @@ impl Attempt {
         self.finish_move(destination.id).await
     }
 
+    /// Seals the log of a failed owner. Meanwhile, `destination` replaces the manifest.
+    async fn seal_and_claim(
+        &self,
+        log_id: LogId,
+        destination: &ServerRecord,
+    ) -> Result<(), ApiError> {
+        let Self { term, fleet, record, .. } = self;
+        let mut seal = pin!(term.ensure_log_sealed(log_id));
+        if let Some(result) = seal.as_mut().now_or_never() {
+            return result;
+        }
+        let may_claim = self.failure_count == 0
+            && self.attach_budget.is_none()
+            && term.bucket.get_format_level().is_finalized()
+            && term.catalog.get_state().has_log_ended(log_id);
+        let claim = async {
+            if may_claim {
+                // The attach that follows repeats a claim that has failed.
+                _ = fleet
+                    .call_server::<()>(destination, record.id, ServerRequest::Claim { log_id })
+                    .await;
+            }
+            Ok(())
+        };
+        tokio::try_join!(biased; seal, claim)?;
+        self.is_routable.store(may_claim, Relaxed);
+        Ok(())
+    }
+
     async fn find_ownership(&self) -> Result<Ownership, ApiError> {
         let state = self.term.catalog.get_state();
         let source = state.servers.get(&self.record.server).filter(|source| source.is_down());
@@ -124,7 +155,19 @@ impl Attempt {
             return Ok(ownership);
         }
         match self.term.read_manifest(self.record.id).await {
-            Ok(manifest) => Ok(manifest.ownership),
+            Ok(manifest) => {
+                // The owner that a claim has stored serves nothing until the seal. It reports damage itself.
+                for stream in &manifest.inherited_logs {
+                    if assumed_ownership.is_some()
+                        && let Err(error) = self.term.ensure_log_sealed(stream.log_id).await
+                        && error.code != ErrorCode::DataCorrupt
+                    {
+                        self.has_seal_failed.store(true, Relaxed);
+                        return Err(error);
+                    }
+                }
+                Ok(manifest.ownership)
+            }
             Err(error) if error.code == ErrorCode::DataCorrupt => assumed_ownership.ok_or(error),
             Err(error) => Err(error),
         }

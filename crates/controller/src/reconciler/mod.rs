@@ -20,7 +20,13 @@ mod migration;
 mod operation_table;
 mod recovery;
 
-use std::{collections::BTreeSet, panic::AssertUnwindSafe, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    panic::AssertUnwindSafe,
+    pin::pin,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use futures::FutureExt;
 use imbl::ordmap::DiffItem;
@@ -103,6 +109,11 @@ impl Reconciler {
     pub fn are_released(&self, mut ids: impl Iterator<Item = DatabaseId>) -> bool {
         let table = self.table.lock();
         ids.all(|id| table.is_released(id))
+    }
+
+    /// Returns the destination of a pending move, once clients can use it.
+    pub fn find_routable_destination(&self, id: DatabaseId) -> Option<ServerId> {
+        self.table.lock().find_routable_destination(id)
     }
 
     /// Waits for `outcome`, unless the operation of the database needs an object that is damaged.
@@ -267,15 +278,18 @@ impl Reconciler {
             record: entry.record.clone(),
             failure_count: entry.failure_count,
             is_released: entry.is_released.clone(),
+            is_routable: entry.is_routable.clone(),
             has_seal_failed: entry.has_seal_failed.clone(),
             awaits_leases: entry.awaits_leases.clone(),
             attach_budget: is_attach_paced.then(|| self.budget.clone()),
         };
+        let is_routable = entry.is_routable.clone();
         async move {
             let result = AssertUnwindSafe(attempt.run_operation()).catch_unwind().await;
             let result =
                 result.unwrap_or_else(|_| Err(ApiError::unavailable("the attempt panicked")));
             if let Err(error) = &result {
+                is_routable.store(false, Relaxed);
                 tracing::debug!(%id, kind, %error, "an operation will be retried");
                 term.metrics.count_operation_retry(kind);
             }

@@ -35,6 +35,8 @@ pub(super) struct Entry {
     /// The failed attempts since `operation` last changed.
     pub failure_count: u32,
     pub is_released: Arc<AtomicBool>,
+    /// The destination of the current attempt serves the database, or makes requests wait until it does.
+    pub is_routable: Arc<AtomicBool>,
     pub has_seal_failed: Arc<AtomicBool>,
     queue_id: QueueId,
     status: Status,
@@ -140,6 +142,7 @@ impl OperationTable {
             start_time: previous.as_ref().map_or(now, |previous| previous.start_time),
             failure_count: 0,
             is_released: Arc::default(),
+            is_routable: Arc::default(),
             status: Status::Queued(now),
             retry_delay: previous.as_ref().map_or(MIN_RETRY_DELAY, |previous| previous.retry_delay),
             awaits_leases: Arc::default(),
@@ -235,6 +238,13 @@ impl OperationTable {
     }
 
     /// Returns whether the database has a move that waits only for its destination.
+    pub fn find_routable_destination(&self, id: DatabaseId) -> Option<ServerId> {
+        match self.entries.get(&id).filter(|entry| entry.is_routable.load(Relaxed))?.operation {
+            Operation::Move { ref destination, .. } => Some(destination.clone()),
+            _ => None,
+        }
+    }
+
     pub fn is_released(&self, id: DatabaseId) -> bool {
         self.entries.get(&id).is_some_and(|entry| entry.is_released.load(Relaxed))
     }

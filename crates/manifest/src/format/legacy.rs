@@ -128,6 +128,7 @@ impl LegacyFormat for Manifest {
             max_rewind_lsn: _,
             may_have_followers: _,
             format_level: _,
+            inherited_logs: _,
         } = self.clone();
         if has_restored_settings && flushed.lsn == Lsn::ZERO {
             writer_epochs.insert(0, create_restore_marker(database_id));

@@ -2,9 +2,9 @@
 
 use pagestore_platform::FailpointAction;
 use pagestore_types::{
-    ChangeSet, CommitHeader, DatabaseId, FollowerCandidate, LimitsUpdate, Lsn, ReservationOutcome,
-    RetentionCondition, ServerAddress, StreamId, StreamState, VersionQuery, WriterEpoch,
-    WriterToken,
+    ChangeSet, CommitHeader, DatabaseId, FollowerCandidate, LimitsUpdate, LogId, Lsn,
+    ReservationOutcome, RetentionCondition, ServerAddress, StreamId, StreamState, VersionQuery,
+    WriterEpoch, WriterToken,
 };
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -16,6 +16,11 @@ use crate::{Access, DatabaseGrant, Permission};
 pub enum ServerRequest {
     /// Makes this server the owner.
     Attach,
+    /// Starts an `Attach` while the controller seals `log_id`, the log of the failed owner. It returns
+    /// when only the seal is missing. It needs format level 4.
+    Claim {
+        log_id: LogId,
+    },
     /// Downloads what `PrepareMove` reported, before a move to this server.
     Prefetch {
         hot_set: serde_json::Value,
@@ -290,6 +295,7 @@ impl ServerRequest {
     pub fn get_name(&self) -> &'static str {
         match self {
             Self::Attach => "attach",
+            Self::Claim { .. } => "claim",
             Self::Prefetch { .. } => "prefetch",
             Self::WarmFollower { .. } => "warm_follower",
             Self::PrepareMove => "prepare_move",

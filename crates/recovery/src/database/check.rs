@@ -1,7 +1,7 @@
 //! Looks for evidence that a manifest is damaged or outdated. It changes nothing.
 
 use pagestore_manifest::{
-    Manifest, Ownership, RESTORED_GENERATION, StoredManifest, get_copy_key, read_manifest,
+    Manifest, RESTORED_GENERATION, StoredManifest, get_copy_key, read_manifest,
 };
 use pagestore_types::Lsn;
 
@@ -65,8 +65,9 @@ impl DatabaseRecovery<'_> {
         {
             return Ok(Some(key));
         }
-        let later_stream = self.logs.get_stream(id).filter(|it| it.0 > manifest.generation);
-        Ok(later_stream.map(|(_, log_id)| format!("the entries in log {log_id}")))
+        let later_stream =
+            self.logs.list_streams(id).pop().filter(|it| it.generation > manifest.generation);
+        Ok(later_stream.map(|stream| format!("the entries in log {}", stream.log_id)))
     }
 
     /// Describes a commit that neither the layers of `manifest` nor its log reach. Fails if a layer is missing.
@@ -74,13 +75,13 @@ impl DatabaseRecovery<'_> {
         let mut unlisted = self.list_unlisted_objects(manifest).await?;
         unlisted.retain(|key, _| !is_superseded(key, manifest));
         let (last_lsn, has_gap) = self.find_last_logged_lsn(manifest).await?;
-        match manifest.ownership {
-            // The commits of a flush that did not finish may be lost with it. Its salvage reports that.
-            Ownership::Owned { log_id, .. } if !self.logs.is_intact(log_id) => return Ok(None),
-            Ownership::Owned { log_id, .. } if has_gap => {
-                return Ok(Some(format!("the entries in log {log_id}")));
-            }
-            _ => {}
+        let streams = manifest.list_log_streams();
+        // The commits of a flush that did not finish may be lost with a log. Its salvage reports that.
+        if !self.logs.are_intact(&streams) {
+            return Ok(None);
+        }
+        if let Some(stream) = streams.last().filter(|_| has_gap) {
+            return Ok(Some(format!("the entries in log {}", stream.log_id)));
         }
         let deltas = self.read_intact_deltas(unlisted, manifest.page_size).await?;
         Ok(deltas.into_iter().rfind(|(_, it)| it.descriptor.end_lsn > last_lsn).map(|(key, _)| key))
@@ -92,12 +93,7 @@ impl DatabaseRecovery<'_> {
         manifest: &Manifest,
     ) -> Result<(Lsn, bool), Failure> {
         let flushed_lsn = manifest.flushed.lsn;
-        if !self.logs.get_stream(self.id).is_some_and(|it| manifest.is_owned_in(it.0)) {
-            return Ok((flushed_lsn, false));
-        }
-        let ranges = self.logs.list_commit_ranges(self.cluster, self.id, flushed_lsn).await?;
-        let continuation = ranges.first().filter(|range| *range.start() <= flushed_lsn);
-        let last_lsn = continuation.map_or(flushed_lsn, |range| *range.end());
-        Ok((last_lsn, ranges.last().is_some_and(|range| *range.end() > last_lsn)))
+        let chain = self.read_log_chain(&manifest.list_log_streams(), flushed_lsn).await?;
+        Ok(chain.find_last_lsn(flushed_lsn))
     }
 }

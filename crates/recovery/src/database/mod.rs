@@ -1,6 +1,7 @@
 //! Checks one database's manifest against its objects and the logs, and rebuilds it if it can.
 
 mod check;
+mod log_chain;
 mod rebuild;
 mod tombstone;
 mod unfinished_flushes;
@@ -115,7 +116,7 @@ impl DatabaseRecovery<'_> {
         let problem = match (check.problem, &check.stored) {
             (None, Some(stored)) => {
                 self.store_restored_copy(&stored.manifest).await?;
-                return self.complete_manifest(stored.clone()).await;
+                return self.complete_manifest(stored.clone(), counters).await;
             }
             (problem, _) => problem.unwrap_or_default(),
         };
@@ -202,6 +203,7 @@ impl DatabaseRecovery<'_> {
     async fn complete_manifest(
         &self,
         stored: StoredManifest,
+        counters: &LostCounters,
     ) -> Result<DatabaseRepair, RecoveryError> {
         let mut manifest = self.append_unlogged_flushes(stored.manifest.clone()).await?;
         let missing_ids = self.branches.list_omitted_branch_ids(&manifest);
@@ -212,6 +214,7 @@ impl DatabaseRecovery<'_> {
                 .with_database(self.id, None)
         });
         manifest.branch_ids.extend(missing_ids);
+        let finding = self.truncate_inherited_logs(&mut manifest, counters).await?.or(finding);
         if manifest == stored.manifest {
             return Ok(DatabaseRepair { manifest: Some(manifest), ..DatabaseRepair::default() });
         }

@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use pagestore_manifest::{
-    LayerCatalog, Manifest, ObjectName, Ownership, RESTORED_GENERATION, compute_epoch_bound,
-    may_precede_restore, read_manifest_copy,
+    LayerCatalog, LogStream, Manifest, ObjectName, Ownership, RESTORED_GENERATION,
+    compute_epoch_bound, may_precede_restore, read_manifest_copy,
 };
 use pagestore_types::{Generation, Lsn, PageSize, ServerAddress, WriterEpoch};
 
 use super::{
     DatabaseRecovery, Failure, find_copy_version, is_provisional, is_restored, is_superseded,
+    log_chain::skip_generations,
 };
 use crate::{
     RecoveryError,
@@ -70,17 +71,16 @@ impl DatabaseRecovery<'_> {
         if self.logs.has_damage() {
             self.cluster.bucket.put(&self.get_log_damage_key(), "damaged").await?;
         }
-        // The layers of a later generation have all commits of an earlier one that are part of the history.
-        let min_generation = copy.as_ref().map_or(Generation::ZERO, |copy| copy.generation);
-        let stream = self.logs.get_stream(self.id).filter(|it| it.0 >= min_generation);
+        let streams = self.infer_log_streams(copy.as_ref());
         let empty = Manifest {
             origin_id: branches.get_origin_id(self.id),
             ..Manifest::new(self.id, page_size, None, None)
         };
-        let mut ranges = self.logs.list_commit_ranges(self.cluster, self.id, Lsn::ZERO).await?;
-        ranges.retain(|_| stream.is_some());
+        let chain = self.read_log_chain(&streams, Lsn::ZERO).await?;
+        let mut ranges = chain.list_ranges();
         // In an intact log, only the commits after the last gap can continue the layers.
-        let is_log_damaged = stream.is_some_and(|(_, log_id)| !self.logs.is_intact(log_id));
+        let is_log_damaged = !self.logs.are_intact(&streams)
+            || copy.as_ref().is_some_and(|copy| !self.logs.are_intact(&copy.inherited_logs));
         let (mut manifest, last_lsn) = loop {
             let logged_lsns = ranges.pop();
             match self.rebuild_layers(latest, copy.as_ref(), &empty, logged_lsns.clone()).await {
@@ -120,13 +120,20 @@ impl DatabaseRecovery<'_> {
         let last_version = copy_version.max(current.map(|manifest| manifest.version));
         manifest.version = last_version.map_or(0, |version| version + 1);
         manifest.may_have_orphans = true;
-        if let Some((generation, log_id)) = stream
+        let last_generation = streams.last().map(|stream| stream.generation);
+        let mut needed_streams = chain.select_streams(manifest.flushed.lsn, last_lsn);
+        if let Some(&LogStream { generation, log_id }) = needed_streams.last()
             && last_lsn > manifest.flushed.lsn
         {
             let id = self.cluster.logs.get_header(log_id).await?.server_id;
             let server = ServerAddress { id, address: String::new() };
-            (manifest.generation, manifest.ownership) =
-                (generation, Ownership::Owned { server, log_id });
+            manifest.ownership = Ownership::Owned { server, log_id };
+            manifest.generation = manifest.generation.max(last_generation.unwrap_or(generation));
+            if needed_streams != chain.select_streams(manifest.flushed.lsn, Lsn::MAX) {
+                manifest.generation = skip_generations(manifest.generation);
+            }
+            needed_streams.retain(|stream| stream.generation < manifest.generation);
+            manifest.inherited_logs = needed_streams;
         } else {
             // A restore takes its generation for proof that it has finished.
             let keys = objects.keys().filter(|key| !is_restored(key));
@@ -134,7 +141,7 @@ impl DatabaseRecovery<'_> {
             let names = names
                 .chain(manifest.layers.iter().filter(|it| it.origin.is_none()).map(|it| it.name));
             manifest.generation = (names.map(|name| name.generation))
-                .chain(stream.map(|(generation, _)| generation))
+                .chain(last_generation)
                 .chain(current.map(|manifest| manifest.generation))
                 .fold(manifest.generation, Generation::max);
         }
@@ -178,6 +185,7 @@ impl DatabaseRecovery<'_> {
         // An outdated epoch could admit a fenced writer.
         let base = Manifest {
             ownership: Ownership::Released { successor: None },
+            inherited_logs: Vec::new(),
             writer_epochs: Vec::new(),
             commit_digests: Vec::new(),
             ..copy.unwrap_or(empty).clone()
@@ -279,10 +287,11 @@ impl DatabaseRecovery<'_> {
         page_size: PageSize,
     ) -> Result<Vec<StoredLayer>, Failure> {
         let mut layers = self.read_layers(objects, page_size).await?;
-        let Some((generation, _)) = self.logs.get_stream(self.id) else { return Ok(layers) };
-        let is_earlier = |layer: &StoredLayer| layer.descriptor.name.generation < generation;
+        let Some(stream) = self.logs.list_streams(self.id).pop() else { return Ok(layers) };
+        let is_earlier = |layer: &StoredLayer| layer.descriptor.name.generation < stream.generation;
         if layers.iter().any(is_earlier) {
-            let ranges = self.logs.list_commit_ranges(self.cluster, self.id, Lsn::ZERO).await?;
+            let ranges =
+                self.logs.list_commit_ranges(self.cluster, self.id, stream, Lsn::ZERO).await?;
             let start_lsn = ranges.first().map_or(Lsn::MAX, |range| *range.start());
             layers.retain(|layer| !is_earlier(layer) || layer.descriptor.end_lsn <= start_lsn);
         }

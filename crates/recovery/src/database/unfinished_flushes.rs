@@ -1,6 +1,6 @@
 //! Handles the flushes that a manifest does not list, and whose commits a damaged log may have lost.
 
-use pagestore_manifest::{LayerCatalog, Manifest, Ownership, read_manifest};
+use pagestore_manifest::{LayerCatalog, Manifest, read_manifest};
 
 use super::{DatabaseRecovery, Failure};
 use crate::{RecoveryError, flush_chain::append_complete_flushes};
@@ -11,15 +11,17 @@ impl DatabaseRecovery<'_> {
         &self,
         manifest: Manifest,
     ) -> Result<Manifest, RecoveryError> {
-        let Ownership::Owned { log_id, .. } = manifest.ownership else { return Ok(manifest) };
-        if self.logs.is_intact(log_id) {
+        let streams = manifest.list_log_streams();
+        if self.logs.are_intact(&streams) {
             return Ok(manifest);
         }
         let extension = async {
             let unlisted = self.list_unlisted_objects(&manifest).await?;
             let deltas = self.read_intact_deltas(unlisted, manifest.page_size).await?;
             let mut layers = Vec::from_iter(deltas.into_values());
-            layers.retain(|layer| layer.descriptor.name.generation == manifest.generation);
+            layers.retain(|layer| {
+                streams.iter().any(|it| it.generation == layer.descriptor.name.generation)
+            });
             let extended =
                 append_complete_flushes(manifest.clone(), &layers).map_err(Failure::Damage)?;
             self.list_unlisted_objects(&extended).await?;

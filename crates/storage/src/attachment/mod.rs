@@ -72,7 +72,7 @@ pub struct Attachment {
     pub(crate) pending_holds: Arc<PendingHolds>,
     services: Arc<AttachmentServices>,
     tasks: Arc<TaskSupervisor>,
-    queue: Arc<IngestQueue>,
+    pub(crate) queue: Arc<IngestQueue>,
     start_time: tokio::time::Instant,
     /// Set when shutdown begins.
     shutdown: OnceLock<Shutdown>,

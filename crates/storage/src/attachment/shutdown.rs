@@ -187,7 +187,7 @@ impl Attachment {
     /// Steps 1 to 4. Returns whether the local files are likely to be needed again.
     async fn end_ownership(self: &Arc<Self>) -> bool {
         let Shutdown { mode, progress, .. } = self.get_shutdown();
-        let (store, database_id) = (&self.store, self.get_id());
+        let database_id = self.get_id();
         self.view.get_request_scope().cancel();
         self.tasks.scopes.maintenance.cancel();
         let frozen = self.queue.close_ingest(matches!(mode, ShutdownMode::Release { .. })).await;
@@ -213,13 +213,10 @@ impl Attachment {
             Ok(Err(_)) => Err(create_error("panicked")),
             Err(_) => Err(create_error("timed out")),
         };
-        match &handover {
-            Ok(()) => self.services.log.mark_covered(database_id, store.generation, Coverage::All),
-            Err(error) => {
-                tracing::warn!(%database_id, %error, "shutting down without a handover");
-                let version = self.manifest.peek_committed().stored.manifest.version;
-                self.services.failures.manifest_versions.lock().insert(database_id, version);
-            }
+        if let Err(error) = &handover {
+            tracing::warn!(%database_id, %error, "shutting down without a handover");
+            let version = self.manifest.peek_committed().stored.manifest.version;
+            self.services.failures.manifest_versions.lock().insert(database_id, version);
         }
         // After a failed handover, the database is likely to be attached here again.
         let keeps_local_files = handover.is_err()
@@ -342,6 +339,7 @@ impl Attachment {
             };
             let mut manifest = current.manifest.clone();
             manifest.ownership = Ownership::Released { successor: successor.clone() };
+            manifest.inherited_logs.clear();
             if has_refused_commit {
                 // Until this CAS lands, an attach can replay that commit into layers of the next
                 // generation. Only layers of an earlier generation prove no manifest out of date.
@@ -365,26 +363,29 @@ impl Attachment {
             }
             store.reach_failpoint("shutdown.before_release").await?;
             let (bucket, _guard) = store.enter_bucket(options.priority, "release manifest")?;
-            match replace_manifest(bucket, &current, manifest).await? {
-                CasOutcome::Written(_) => return Ok(()),
-                CasOutcome::Conflict(stored) => current = stored,
-            }
+            let (CasOutcome::Written(stored) | CasOutcome::Conflict(stored)) =
+                replace_manifest(bucket, &current, manifest).await?;
+            current = stored;
             may_have_orphans = true;
             flushed = Some((start_lsn, layers));
         }
-        // Either an earlier attempt landed and the successor has attached, or the log is sealed
-        // and was replayed. In both cases this generation is over and nothing is lost.
+        // Either a release has landed, or a failover has begun. That may still need this log's entries.
+        self.services.log.mark_covered_by(&current.manifest);
         Ok(())
     }
 
     async fn write_tombstone(&self) -> Result<()> {
-        let own_log_id = self.services.log.get_id();
+        // The attach has sealed the inherited logs.
+        let streams = self.manifest.peek_committed().stored.manifest.list_log_streams();
         let ensure_owner_stopped = |owner: ServerAddress, log_id| {
             let refusal = || self.store.create_refusal().with_owner(Some(owner));
-            std::future::ready(if log_id == own_log_id { Ok(()) } else { Err(refusal()) })
+            let is_stopped = streams.iter().any(|stream| stream.log_id == log_id);
+            std::future::ready(if is_stopped { Ok(()) } else { Err(refusal()) })
         };
         self.store.reach_failpoint("shutdown.before_tombstone").await?;
         let (bucket, _guard) = self.store.enter_bucket(Priority::Foreground, "write tombstone")?;
-        write_tombstone(bucket, self.get_id(), ensure_owner_stopped).await
+        write_tombstone(bucket, self.get_id(), ensure_owner_stopped).await?;
+        self.services.log.mark_covered(self.get_id(), self.store.generation, Coverage::All);
+        Ok(())
     }
 }

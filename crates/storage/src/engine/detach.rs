@@ -43,7 +43,9 @@ impl StorageEngine {
             let attachment = match slot.get_settled_attachment().await {
                 Some(attachment) => attachment,
                 None if engine.release_unattached(database_id, &successor).await? => return Ok(()),
-                None => engine.attach_locked(database_id, &slot, AttachMode::OnDemand).await?,
+                None => {
+                    engine.attach_locked(database_id, &slot, AttachMode::OnDemand, None).await?
+                }
             };
             let keeps_local_files = engine.restart_warm_up_deadline.get().is_some();
             let destination = successor.clone().filter(|_| has_read_period);

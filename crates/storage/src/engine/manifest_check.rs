@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, BucketError, ListedObject};
-use pagestore_layer_store::FileMap;
 use pagestore_layers::{LayerIdentity, find_last_commit_lsn};
 use pagestore_manifest::{
     Manifest, ObjectName, RESTORED_GENERATION, get_manifest_key, parse_copy_version,
@@ -17,19 +16,20 @@ use pagestore_manifest::{
 use pagestore_types::ApiError;
 
 use super::attempt_error::AttemptError;
+use crate::view::DatabaseView;
 
 /// Enough for the summary and the last commit block of a layer of the target size.
 const TAIL_BYTES: u64 = 1 << 20;
 const MAX_CONCURRENT_READS: usize = 16;
 
-/// Fails if one of `objects` has a commit above those of `map`, which was built from `manifest`.
+/// Fails if one of `objects` has a commit above those of `view`, which was built from `manifest`.
 pub(super) async fn check_manifest_is_current(
     bucket: &Bucket,
     manifest: &Manifest,
-    map: &FileMap,
+    view: &DatabaseView,
     objects: Vec<ListedObject>,
 ) -> Result<(), AttemptError> {
-    let (&Manifest { database_id, page_size, .. }, end_lsn) = (manifest, map.flushed.lsn);
+    let (&Manifest { database_id, page_size, .. }, end_lsn) = (manifest, view.get_durable_lsn());
     let is_later_copy =
         |object: &&ListedObject| parse_copy_version(&object.key) > Some(manifest.version);
     if let Some(ListedObject { key, .. }) = objects.iter().find(is_later_copy) {
@@ -39,7 +39,8 @@ pub(super) async fn check_manifest_is_current(
             manifest.version
         )));
     }
-    let listed_names: BTreeSet<_> = map.iter_files().map(|layer| layer.descriptor.name).collect();
+    let listed_names: BTreeSet<_> =
+        view.load_map()?.iter_files().map(|layer| layer.descriptor.name).collect();
     let mut candidates: Vec<_> = (objects.into_iter())
         .filter(|object| object.key.ends_with(".delta") || object.key.ends_with(".image"))
         .filter_map(|object| Some((ObjectName::parse(&object.key)?, object)))

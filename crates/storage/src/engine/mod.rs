@@ -36,11 +36,11 @@ use pagestore_layer_store::{FileServices, Priority, Process};
 use pagestore_lifecycle::{Gate, TaskScope};
 use pagestore_platform::{Disk, Environment, Executor};
 use pagestore_scheduler::{Consumer, Resource, Scheduler, WorkClass};
-use pagestore_types::{ApiError, DatabaseId, DatabaseLimits, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, DatabaseLimits, LogId, ServerAddress};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, oneshot, watch},
     task::coop::consume_budget,
     time::{Instant, timeout},
 };
@@ -50,7 +50,7 @@ use self::{
     housekeeping::run_housekeeping,
     moves::Redirects,
     registry::Registry,
-    takeover::{Takeover, create_not_found_error, create_not_owner_error},
+    takeover::{Claim, Takeover, create_not_found_error, create_not_owner_error},
 };
 use crate::{
     Attachment, EngineStatistics, MemoryReservation, Result, StorageConfig,
@@ -314,6 +314,22 @@ impl StorageEngine {
         Ok(attachment)
     }
 
+    /// Starts to attach a database whose owner's log, `log_id`, the controller is sealing. Returns once the
+    /// attach waits only for that seal, or has ended. [`Self::attach`] then joins or repeats it.
+    pub async fn claim(self: &Arc<Self>, database_id: DatabaseId, log_id: LogId) {
+        let (_completion, completion) = oneshot::channel();
+        let claim = Some(Claim { log_id, permit: None, _completion });
+        let attach = self.run_operation(database_id, "attach", |engine, slot| async move {
+            let _operation = slot.operation_lock.lock().await;
+            engine.attach_locked(database_id, &slot, AttachMode::Ordered, claim).await
+        });
+        tokio::select! {
+            biased;
+            _ = attach => {}
+            _ = completion => {}
+        }
+    }
+
     async fn ensure_attached(
         self: &Arc<Self>,
         database_id: DatabaseId,
@@ -355,7 +371,7 @@ impl StorageEngine {
                 return Err(error.clone());
             }
             let number = slot.attempt_count.fetch_add(1, Ordering::SeqCst) + 1;
-            let outcome = engine.attach_locked(database_id, &slot, mode).await;
+            let outcome = engine.attach_locked(database_id, &slot, mode, None).await;
             *last_failure = outcome.as_ref().err().map(|error| (number, error.clone()));
             outcome
         })
@@ -381,6 +397,7 @@ impl StorageEngine {
         database_id: DatabaseId,
         slot: &Slot,
         mode: AttachMode,
+        mut claim: Option<Claim>,
     ) -> Result<Arc<Attachment>> {
         if let Some(attachment) = slot.get_settled_attachment().await {
             return Ok(attachment);
@@ -389,10 +406,14 @@ impl StorageEngine {
         let memory = self.acquire_attachment_memory(database_id, mode).await?;
         // A database with a waiting request goes before the rest of a failover.
         let class = if mode != AttachMode::Ordered { WorkClass::Read } else { WorkClass::Prefetch };
-        let _permit = self.attaches.acquire(Consumer::new(class, database_id), 1).await;
+        let mut permit = Some(self.attaches.acquire(Consumer::new(class, database_id), 1).await);
+        if let Some(claim) = &mut claim {
+            claim.permit = permit.take();
+        }
         let (priority, _foreground_permit) = self.attachments.select_handover_priority(database_id);
         let engine = self.clone();
-        let attach = async move { engine.takeover.attach(database_id, mode, priority).await };
+        let attach =
+            async move { engine.takeover.attach(database_id, mode, priority, claim).await };
         let attachment = self.run_task(priority, database_id, "takeover", attach).await?;
         let followers = &self.attachments.followers;
         let promotion = followers.promote_follower(&attachment.store, &attachment.view).await;

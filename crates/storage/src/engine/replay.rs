@@ -1,17 +1,20 @@
-//! Turns the log entries that a manifest lacks into layers, for an attach.
+//! Applies the log entries that a manifest lacks, for an attach.
 //!
-//! The entries become runs of layers, which are uploaded while later entries are downloaded. The
-//! time is therefore that of the slower transfer. The memory depends only on this server's layer
-//! size, and not on the size of the log or of any commit in it (I10).
+//! They normally stay in the open memory layer, and the new manifest inherits their logs. If the memory for
+//! unflushed commits is short, or the format level has no inherited logs, they become runs of layers,
+//! which are uploaded while later entries are downloaded. The memory then depends only on this server's
+//! layer size, and not on the size of the log or of any commit in it (I10).
 
 use std::{collections::VecDeque, pin::pin, sync::Arc};
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_commit_log::{CommitPart, EntryReader, RecoveredEntry};
 use pagestore_layer_store::{
     LargeCommit, Layer, LayerStore, OutputOptions, Priority, RunWriter, Uploader,
 };
 use pagestore_layers::MemoryLayer;
+use pagestore_manifest::Manifest;
+use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::{Commit, CommitHasher, CommitInfo, RecordBatch, Timestamp};
 
 use super::attempt_error::AttemptError;
@@ -26,6 +29,8 @@ use crate::{
 /// Each run adds a layer that reads must search until the next compaction, so a log is divided
 /// into no more runs than this unless they would be too large.
 const PREFERRED_RUN_COUNT: u64 = 6;
+/// Covers the fixed size of a memory layer.
+const MIN_RESERVED_BYTES: u64 = 4 << 10;
 
 type Result<T> = std::result::Result<T, AttemptError>;
 
@@ -35,29 +40,90 @@ pub(crate) struct Replay {
     pub digests: CommitDigests,
     /// The files of the view that no manifest lists yet.
     pub new_layers: Vec<Arc<Layer>>,
+    /// The memory of the open layer. It is `None` if every commit has been uploaded.
+    pub unflushed_memory: Option<Permit>,
+}
+
+/// Reserves unflushed memory for `log_bytes` of entries, unless that would throttle new commits.
+fn reserve_unflushed_memory(store: &LayerStore, log_bytes: u64) -> Option<Permit> {
+    let (pool, byte_count) = (&store.memory.unflushed, 2 * log_bytes + MIN_RESERVED_BYTES);
+    let has_room = byte_count <= store.config.get_max_unflushed_bytes_per_database()
+        && pool.get_usage() + byte_count <= pool.get_capacity() / 4 * 3;
+    let consumer = Consumer::new(WorkClass::Commit, store.database_id);
+    has_room.then(|| pool.try_acquire(consumer, byte_count))?
 }
 
 impl Replay {
-    /// Applies the entries of `reader` and uploads their layers.
+    /// `applier` has the layers of `manifest`.
+    pub fn new(applier: LogApplier, manifest: &Manifest) -> Self {
+        Self {
+            applier,
+            digests: CommitDigests::new(manifest),
+            new_layers: Vec::new(),
+            unflushed_memory: None,
+        }
+    }
+
+    /// Applies as many of the first durable `commits` as unflushed memory allows. They have `byte_count` bytes.
+    pub async fn apply_commits(
+        mut self,
+        store: &LayerStore,
+        commits: Vec<(Arc<Commit>, Timestamp)>,
+        byte_count: u64,
+    ) -> Result<Self> {
+        let Some(mut memory) = reserve_unflushed_memory(store, byte_count) else { return Ok(self) };
+        let mut open_bytes = 0;
+        for (commit, time) in commits {
+            commit
+                .validate(store.page_size)
+                .map_err(|error| AttemptError::Suspect(error.message))?;
+            let outcome =
+                self.applier.apply_entry(DurableEntry::Commit { commit: &commit, time })?;
+            self.digests.record_digest(commit.previous_lsn, commit.compute_digest());
+            open_bytes = outcome.map_or(0, |outcome| outcome.memory_bytes);
+            if open_bytes >= memory.get_cost() {
+                break;
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        memory.set_cost(open_bytes);
+        self.unflushed_memory = Some(memory);
+        self.applier.publish_entries();
+        Ok(self)
+    }
+
+    /// Applies the entries of `readers` in order. It uploads them all unless `may_inherit` is set.
     pub async fn apply_entries(
-        self,
+        mut self,
         store: &Arc<LayerStore>,
         priority: Priority,
-        reader: EntryReader,
+        readers: Vec<EntryReader>,
+        may_inherit: bool,
     ) -> Result<Self> {
-        let (log_bytes, max_run_bytes) =
-            (reader.get_byte_count(), store.config.compaction.target_layer_bytes);
+        let log_bytes: u64 = readers.iter().map(EntryReader::get_byte_count).sum();
+        let max_run_bytes = store.config.compaction.target_layer_bytes;
         let batch_bytes = max_run_bytes / 4;
         let run_bytes = log_bytes.div_ceil(PREFERRED_RUN_COUNT).clamp(batch_bytes, max_run_bytes);
         // One run is indexed, one commit is incomplete, and the others are being uploaded.
         let run_count = store.config.get_max_buffered_file_count() as u64 + 2;
         let layer_bytes = (run_count * run_bytes).min(MemoryLayer::MAX_EXPANSION * log_bytes);
-        let memory_bytes = reader.estimate_buffer_bytes(batch_bytes) + layer_bytes;
+        let memory_bytes = readers
+            .iter()
+            .map(|reader| reader.estimate_buffer_bytes(batch_bytes))
+            .max()
+            .unwrap_or(0)
+            + layer_bytes;
         let _memory = store
             .memory
             .replays
             .acquire(store.get_consumer(Priority::Handover), memory_bytes)
             .await;
+        let open_bytes = self.unflushed_memory.as_ref().map_or(0, Permit::get_cost);
+        self.unflushed_memory =
+            may_inherit.then(|| reserve_unflushed_memory(store, log_bytes)).flatten();
+        if let Some(memory) = &mut self.unflushed_memory {
+            memory.set_cost(memory.get_cost() + open_bytes);
+        }
         store.memory.pressure.notify_one();
 
         let mut writer = ReplayWriter {
@@ -69,6 +135,7 @@ impl Replay {
                 is_cached: true,
             },
             run_bytes,
+            open_bytes,
             view: self.applier.get_view().clone(),
             replay: self,
             slice: (Vec::new(), 0),
@@ -76,7 +143,7 @@ impl Replay {
             hasher: None,
             uploaders: VecDeque::new(),
         };
-        let mut outcome = writer.write_entries(reader, batch_bytes).await;
+        let mut outcome = writer.write_entries(readers, batch_bytes).await;
         for uploader in writer.uploaders {
             outcome = outcome.and(uploader.finish().await.map(drop).map_err(Into::into));
         }
@@ -99,6 +166,8 @@ struct ReplayWriter<'a> {
     store: &'a Arc<LayerStore>,
     options: OutputOptions,
     run_bytes: u64,
+    /// The memory of the open layer.
+    open_bytes: u64,
     replay: Replay,
     view: Arc<DatabaseView>,
     /// The records of the incomplete commit that `large_commit` lacks, and their size in a layer.
@@ -110,9 +179,10 @@ struct ReplayWriter<'a> {
 }
 
 impl ReplayWriter<'_> {
-    async fn write_entries(&mut self, reader: EntryReader, batch_bytes: u64) -> Result<()> {
+    async fn write_entries(&mut self, readers: Vec<EntryReader>, batch_bytes: u64) -> Result<()> {
         let flushed_lsn = self.view.get_durable_lsn();
-        let mut batches = pin!(reader.read_parts(batch_bytes));
+        let mut batches =
+            pin!(stream::iter(readers).flat_map(|reader| reader.read_parts(batch_bytes)));
         while let Some(entries) = batches.try_next().await? {
             for entry in entries {
                 match entry {
@@ -125,7 +195,11 @@ impl ReplayWriter<'_> {
                 tokio::task::coop::consume_budget().await;
             }
         }
-        self.start_run().await
+        match &mut self.replay.unflushed_memory {
+            Some(memory) => memory.set_cost(self.open_bytes),
+            None => self.start_run().await?,
+        }
+        Ok(())
     }
 
     async fn write_part(
@@ -181,7 +255,9 @@ impl ReplayWriter<'_> {
         let commit = Commit { batches: std::mem::take(&mut self.slice).0, ..header };
         let outcome =
             self.replay.applier.apply_entry(DurableEntry::Commit { commit: &commit, time })?;
-        if outcome.is_some_and(|outcome| outcome.memory_bytes >= self.run_bytes) {
+        self.open_bytes = outcome.map_or(0, |outcome| outcome.memory_bytes);
+        let reserved_bytes = self.replay.unflushed_memory.as_ref().map_or(0, Permit::get_cost);
+        if self.open_bytes >= self.run_bytes.max(reserved_bytes) {
             self.start_run().await?;
         }
         Ok(())
@@ -189,6 +265,8 @@ impl ReplayWriter<'_> {
 
     /// Adds the files of the open layer to the map, and starts their uploads.
     async fn start_run(&mut self) -> Result<()> {
+        // The attach waits for an upload in any case, so the later entries are uploaded too.
+        self.replay.unflushed_memory = None;
         let Some(layer) = self.replay.applier.freeze_layer() else { return Ok(()) };
         if self.uploaders.len() == self.store.config.get_max_buffered_file_count() {
             self.uploaders.pop_front().expect("the queue is full").finish().await?;

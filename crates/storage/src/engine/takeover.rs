@@ -1,8 +1,17 @@
 //! The attach protocol: how this process becomes the owner of a database.
 //!
 //! Ownership changes in two ways only: the last owner released the manifest with everything
-//! flushed, or its whole commit log is sealed and is replayed here. The manifest CAS at the end
-//! decides between competing attaches, and any conflict starts the protocol again.
+//! flushed, or its whole commit log is sealed and is replayed here. The manifest CAS decides between
+//! competing attaches, and any conflict starts the protocol again.
+//!
+//! The CAS normally follows the replay, so that damage leaves the manifest as it is. In a failover it is
+//! a [`Claim`], which precedes the seal.
+//!
+//! Invariants, each of which has a mutation in the protocol model:
+//! - The new manifest inherits every log stream of the previous one that may have an unflushed entry.
+//! - Nothing is served before the CAS has landed, because a late release can still win.
+//! - Nothing is served before every inherited log is sealed, or is the log of this process.
+//! - A gap is corruption only if the manifest is unchanged afterwards.
 
 use std::{
     collections::BTreeMap,
@@ -14,18 +23,20 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, Shared, try_join_all},
 };
 use pagestore_bucket::ListedObject;
-use pagestore_commit_log::{Coverage, EntryReader, LogError, LogRecovery, LogState};
+use pagestore_commit_log::{EntryReader, LogError, LogPayload, LogRecovery, LogState};
 use pagestore_layer_store::{FileMap, FileServices, Layer, LayerStore, Priority};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
-    CasOutcome, LayerCatalog, LayerDescriptor, Manifest, Ownership, StoredManifest,
+    CasOutcome, LayerCatalog, LayerDescriptor, LogStream, Manifest, Ownership, StoredManifest,
     get_layer_prefix, read_existing_manifest, replace_manifest,
 };
+use pagestore_scheduler::Permit;
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, LogId, ServerAddress};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
 use super::{
     attempt_error::{AttemptError, create_log_error},
@@ -33,11 +44,8 @@ use super::{
     replay::Replay,
 };
 use crate::{
-    AttachMode, Attachment, Result,
-    history::retention::expire_whole_files,
-    ingest::commit_digests::CommitDigests,
-    metadata::manifest_update::{CommittedManifest, get_coverage},
-    services::AttachmentServices,
+    AttachMode, Attachment, Result, history::retention::expire_whole_files,
+    metadata::manifest_update::CommittedManifest, services::AttachmentServices,
     view::applier::LogApplier,
 };
 
@@ -47,6 +55,8 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 const MAX_PRELOADED_BYTES: u64 = 2 << 20;
 const MAX_PRELOADED_LAYER_COUNT: usize = 16;
 const MAX_FOREGROUND_REPLAY_BYTES: u64 = 1 << 20;
+/// If owners keep failing before their first flush, an attach uploads the replayed commits.
+const MAX_INHERITED_LOG_COUNT: usize = 4;
 
 pub(crate) fn create_not_found_error(database_id: DatabaseId) -> ApiError {
     ApiError::database_not_found(format!("database {database_id} does not exist"))
@@ -69,6 +79,23 @@ async fn run_beside_listing<T>(step: impl Future<Output = T>, listing: Listing<'
         result = step => result,
         never = listing.then(|_| std::future::pending()) => never,
     }
+}
+
+/// Returns `None` if there is nothing to replay.
+fn select_replay_priority(byte_count: u64, attach_priority: Priority) -> Option<Priority> {
+    match byte_count {
+        0 => None,
+        1..=MAX_FOREGROUND_REPLAY_BYTES => Some(attach_priority),
+        _ => Some(Priority::Handover),
+    }
+}
+
+/// The part of an attach that runs while the controller is sealing `log_id`.
+pub(crate) struct Claim {
+    pub log_id: LogId,
+    /// Both are released when the attach has nothing to do but wait for the seal.
+    pub permit: Option<Permit>,
+    pub _completion: oneshot::Sender<()>,
 }
 
 pub(crate) struct Takeover {
@@ -133,13 +160,7 @@ impl Takeover {
         }
         let manifest = &stored.manifest;
         // An earlier attachment here may have ended without knowing the outcome of its last CAS.
-        let log = &self.attachments.log;
-        match manifest.ownership {
-            Ownership::Owned { log_id, .. } if log_id == log.get_id() => {
-                log.mark_covered(database_id, manifest.generation, get_coverage(manifest));
-            }
-            _ => log.mark_covered(database_id, manifest.generation, Coverage::All),
-        }
+        self.attachments.log.mark_covered_by(manifest);
         match manifest.ownership {
             Ownership::Deleted => Err(create_not_found_error(database_id)),
             _ => Ok(stored),
@@ -165,7 +186,9 @@ impl Takeover {
         database_id: DatabaseId,
         mode: AttachMode,
         priority: Priority,
+        mut claim: Option<Claim>,
     ) -> Result<Arc<Attachment>> {
+        tracing::debug!(%database_id, "attach started");
         let mut suspect_version = None;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let bucket = self.files.get_bucket(priority);
@@ -177,12 +200,22 @@ impl Takeover {
                     .await?;
             let manifest = &stored.manifest;
             self.check_named_server(manifest, mode)?;
+            let owner_log_id = manifest.list_log_streams().last().map(|stream| stream.log_id);
+            if claim.as_ref().is_some_and(|claim| Some(claim.log_id) != owner_log_id) {
+                return Err(create_not_owner_error(database_id, None));
+            }
             let generation = manifest.generation.next();
             let store =
                 LayerStore::new(self.files.clone(), database_id, generation, manifest.page_size);
             let cancel_guard = store.cancel_on_drop();
-            let attempt =
-                Box::pin(self.try_attach(&store, &stored, listing.clone(), mode, priority));
+            let attempt = Box::pin(self.try_attach(
+                &store,
+                &stored,
+                listing.clone(),
+                mode,
+                priority,
+                &mut claim,
+            ));
             let outcome = run_beside_listing(attempt, listing).await;
             cancel_guard.disarm();
             let error = match outcome {
@@ -224,12 +257,18 @@ impl Takeover {
         listing: Listing<'_>,
         mode: AttachMode,
         priority: Priority,
+        claim: &mut Option<Claim>,
     ) -> Result<Arc<Attachment>, AttemptError> {
         let bucket = self.files.get_bucket(priority);
-        let previous = &current.manifest;
+        let (previous, database_id) = (&current.manifest, store.database_id);
         let load_catalog = async { Ok(LayerCatalog::load(bucket, previous).await?) };
-        let (catalog, reader) =
-            tokio::try_join!(biased; load_catalog, self.find_log_entries(previous, priority))?;
+        let find_entries = async {
+            match claim {
+                Some(_) => Ok(Vec::new()),
+                None => self.find_log_entries(previous, priority).await,
+            }
+        };
+        let (catalog, mut readers) = tokio::try_join!(biased; load_catalog, find_entries)?;
         validate_descriptors(previous, catalog.iter_layers(previous).map(Arc::as_ref))
             .map_err(|error| AttemptError::Suspect(error.to_string()))?;
         let layers: Vec<_> = catalog
@@ -257,33 +296,123 @@ impl Takeover {
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
         manifest.may_have_followers |= matches!(previous.ownership, Ownership::Owned { .. });
-        let Replay { applier, mut digests, new_layers } =
-            self.replay_log(store, previous, map, reader, priority).await?;
-        let (view, objects) = (applier.get_view(), listing.await?);
-        store.record_manifest_copies(&objects);
-        check_manifest_is_current(bucket, previous, &*view.load_map()?, objects).await?;
-        // The last owner may have stopped between the CAS of a streamed commit and its copy.
-        if layers
-            .iter()
-            .any(|it| it.descriptor.commits.is_some() && it.descriptor.name.is_provisional())
-        {
-            store.store_manifest_copy(priority, previous).await?;
-        }
-        let durable = view.get_durable_state();
-        (manifest.flushed, manifest.writer_epochs) =
-            (durable.commit, durable.writer_epochs.to_vec());
-        digests.store_digests(&mut manifest);
-        // Only a release stores the holds that were waiting for the store.
-        let may_have_lost_holds = matches!(previous.ownership, Ownership::Owned { .. });
-        if !may_have_lost_holds {
-            let now = store.process.environment.get_cluster_time().earliest;
-            view.update_map(|map| expire_whole_files(&mut manifest, map, now));
-        }
-        for layer in new_layers {
-            layer.set_listed(true);
-            manifest.layers.push(Arc::new(layer.descriptor.clone()));
+        let applier = LogApplier::new(store.clone(), map, previous.writer_epochs.clone());
+        let view = applier.get_view().clone();
+        let verify_manifest = async || {
+            let objects = listing.clone().await?;
+            store.record_manifest_copies(&objects);
+            check_manifest_is_current(bucket, previous, &view, objects).await?;
+            // The last owner may have stopped between the CAS of a streamed commit and its copy.
+            if layers
+                .iter()
+                .any(|it| it.descriptor.commits.is_some() && it.descriptor.name.is_provisional())
+            {
+                store.store_manifest_copy(priority, previous).await?;
+            }
+            Ok::<_, AttemptError>(())
+        };
+        let streams = previous.list_log_streams();
+        let may_inherit =
+            store.get_format_level().is_finalized() && streams.len() <= MAX_INHERITED_LOG_COUNT;
+
+        let mut replay = Replay::new(applier, previous);
+        if may_inherit && !streams.is_empty() {
+            replay = self.replay_followed_commits(store, replay, priority).await?;
         }
 
+        let mut claimed = None;
+        if let Some(&mut Claim { log_id, .. }) = claim.as_mut() {
+            // Only the log tells the layers of an unfinished flush from those of a later manifest.
+            if may_inherit && verify_manifest().await.is_ok() {
+                manifest.inherited_logs.clone_from(&streams);
+                claimed =
+                    Some(self.store_manifest(store, current, manifest.clone(), priority).await?);
+            }
+            *claim = None;
+            tracing::debug!(%database_id, is_claimed = claimed.is_some(), "attach awaits the seal");
+            store.reach_failpoint("attach.after_claim").await?;
+            // The search for the entries reports the cause of a failure.
+            _ = self.foreground_recovery.wait_for_seal(log_id).await;
+            readers = self.find_log_entries(previous, priority).await?;
+        }
+
+        let select_nonempty =
+            |(stream, reader): (_, &EntryReader)| (reader.get_byte_count() > 0).then_some(stream);
+        manifest.inherited_logs =
+            streams.into_iter().zip(&readers).filter_map(select_nonempty).collect();
+        tracing::debug!(%database_id, "attach reads the log");
+        let followed_lsn = view.get_durable_lsn();
+        if followed_lsn > previous.flushed.lsn
+            && readers.iter().all(|it| it.get_max_lsn() < followed_lsn)
+        {
+            return Err(AttemptError::Suspect(format!(
+                "its log ends below the durable lsn {followed_lsn}"
+            )));
+        }
+        readers.iter_mut().for_each(|reader| reader.skip_through(followed_lsn));
+        let Replay { applier, mut digests, new_layers, unflushed_memory } =
+            self.replay_logs(store, replay, readers, may_inherit, priority).await?;
+        let durable = view.get_durable_state();
+        let has_entries = !durable.is_covered_by(previous);
+        let unflushed_memory = unflushed_memory.filter(|_| has_entries);
+        // Only a release stores the holds that were waiting for the store.
+        let may_have_lost_holds = matches!(previous.ownership, Ownership::Owned { .. });
+        let stored = match claimed {
+            Some(stored) if !has_entries || unflushed_memory.is_some() => stored,
+            _ => {
+                if claimed.is_none() {
+                    verify_manifest().await?;
+                }
+                if unflushed_memory.is_none() {
+                    manifest.inherited_logs.clear();
+                    (manifest.flushed, manifest.writer_epochs) =
+                        (durable.commit, durable.writer_epochs.to_vec());
+                    digests.store_digests(&mut manifest);
+                }
+                if !may_have_lost_holds {
+                    let now = store.process.environment.get_cluster_time().earliest;
+                    view.update_map(|map| expire_whole_files(&mut manifest, map, now));
+                }
+                for layer in new_layers {
+                    layer.set_listed(true);
+                    manifest.layers.push(Arc::new(layer.descriptor.clone()));
+                }
+                self.store_manifest(store, claimed.as_ref().unwrap_or(current), manifest, priority)
+                    .await?
+            }
+        };
+        self.files.counters.attaches.add(1);
+        tracing::debug!(%database_id, inherits_log = unflushed_memory.is_some(), "attach finished");
+        if stored.manifest.may_have_orphans {
+            store.schedule_orphan_sweep();
+        }
+        let attachment = Attachment::new(
+            store.clone(),
+            self.attachments.clone(),
+            CommittedManifest { stored, catalog },
+            applier,
+            digests,
+        );
+        if let Some(memory) = unflushed_memory {
+            attachment.queue.adopt_inherited_entries(memory);
+        }
+        if may_have_lost_holds {
+            attachment.pending_holds.start_hold_resend_period();
+        }
+        attachment.pending_holds.load_resend_period();
+        attachment.manifest.start_generation_copy();
+        Ok(attachment)
+    }
+
+    /// Replaces `current` by `manifest`, whose further layers a replay has uploaded.
+    async fn store_manifest(
+        &self,
+        store: &LayerStore,
+        current: &StoredManifest,
+        manifest: Manifest,
+        priority: Priority,
+    ) -> Result<StoredManifest, AttemptError> {
+        let (bucket, previous) = (self.files.get_bucket(priority), &current.manifest);
         store.reach_failpoint("attach.before_manifest").await?;
         let replayed_layers = manifest.layers[previous.layers.len()..].to_vec();
         let stored = match replace_manifest(bucket, current, manifest).await? {
@@ -305,28 +434,12 @@ impl Takeover {
                 return Err(AttemptError::Conflict);
             }
         };
-        self.attachments.log.mark_covered(store.database_id, previous.generation, Coverage::All);
+        self.attachments.log.mark_covered_by(&stored.manifest);
         // Commits wait for this copy, and on log servers they must not wait for the store.
         if self.attachments.log.uses_log_servers() {
             store.store_manifest_copy(priority, &stored.manifest).await?;
         }
-        self.files.counters.attaches.add(1);
-        if stored.manifest.may_have_orphans {
-            store.schedule_orphan_sweep();
-        }
-        let attachment = Attachment::new(
-            store.clone(),
-            self.attachments.clone(),
-            CommittedManifest { stored, catalog },
-            applier,
-            digests,
-        );
-        if may_have_lost_holds {
-            attachment.pending_holds.start_hold_resend_period();
-        }
-        attachment.pending_holds.load_resend_period();
-        attachment.manifest.start_generation_copy();
-        Ok(attachment)
+        Ok(stored)
     }
 
     /// Seals `log_id` if it belongs to an earlier process of this server. Whether the log of
@@ -363,24 +476,32 @@ impl Takeover {
         Err(create_not_owner_error(database_id, Some(owner)))
     }
 
-    /// Locates the entries that the layers of `manifest` lack.
+    /// Locates the entries that the layers of `manifest` lack, in each of its log streams.
     async fn find_log_entries(
         &self,
         manifest: &Manifest,
         priority: Priority,
-    ) -> Result<Option<EntryReader>, AttemptError> {
-        let &Manifest { database_id, generation, flushed, .. } = manifest;
-        let (server, log_id) = match &manifest.ownership {
-            Ownership::Owned { server, log_id } if *log_id != self.attachments.log.get_id() => {
-                (server, *log_id)
-            }
-            Ownership::Owned { .. } => {
-                let reader =
-                    self.attachments.log.find_own_entries(database_id, generation, flushed.lsn);
-                return Ok(Some(reader.await?));
-            }
-            _ => return Ok(None),
-        };
+    ) -> Result<Vec<EntryReader>, AttemptError> {
+        let Ownership::Owned { server, .. } = &manifest.ownership else { return Ok(Vec::new()) };
+        let streams = manifest.list_log_streams().into_iter();
+        try_join_all(
+            streams.map(|stream| self.find_stream_entries(manifest, server, stream, priority)),
+        )
+        .await
+    }
+
+    /// `server` is the owner in `manifest`.
+    async fn find_stream_entries(
+        &self,
+        manifest: &Manifest,
+        server: &ServerAddress,
+        LogStream { generation, log_id }: LogStream,
+        priority: Priority,
+    ) -> Result<EntryReader, AttemptError> {
+        let (&Manifest { database_id, flushed, .. }, log) = (manifest, &self.attachments.log);
+        if log_id == log.get_id() {
+            return Ok(log.find_own_entries(database_id, generation, flushed.lsn).await?);
+        }
         let find_entries = async {
             self.seal_earlier_log(server, log_id, priority).await?;
             let recovery = self.get_recovery(priority);
@@ -388,7 +509,8 @@ impl Takeover {
             match find().await {
                 // The controller has begun this seal. If damage prevents it, clients get that error.
                 Err(LogError::NotSealed(_))
-                    if recovery.get_header(log_id).await?.state == LogState::Sealing =>
+                    if generation < manifest.generation
+                        || recovery.get_header(log_id).await?.state != LogState::Open =>
                 {
                     recovery.seal(log_id).await?;
                     find().await
@@ -396,7 +518,7 @@ impl Takeover {
                 result => result,
             }
         };
-        find_entries.await.map(Some).map_err(|error| match error {
+        find_entries.await.map_err(|error| match error {
             LogError::NotSealed { .. } => {
                 create_not_owner_error(database_id, Some(server.clone())).into()
             }
@@ -404,28 +526,47 @@ impl Takeover {
         })
     }
 
-    /// Uploads the commits that the layers of `manifest` lack. Returns a view of `map` and those commits.
-    async fn replay_log(
+    /// Applies the durable commits that this server has as a follower, which saves their download.
+    async fn replay_followed_commits(
         &self,
         store: &Arc<LayerStore>,
-        manifest: &Manifest,
-        map: FileMap,
-        reader: Option<EntryReader>,
+        replay: Replay,
         priority: Priority,
     ) -> Result<Replay, AttemptError> {
-        let replay = Replay {
-            applier: LogApplier::new(store.clone(), map, manifest.writer_epochs.clone()),
-            digests: CommitDigests::new(manifest),
-            new_layers: Vec::new(),
+        let flushed_lsn = replay.applier.get_view().get_durable_lsn();
+        let entries =
+            self.attachments.followers.list_confirmed_entries(store.database_id, flushed_lsn);
+        let commits = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
+            LogPayload::Commit { commit, time } => Some((commit, time)),
+            LogPayload::WriterEpoch(_) => None,
+        }));
+        let byte_count = commits.iter().map(|(commit, _)| commit.get_byte_count() as u64).sum();
+        let Some(priority) = select_replay_priority(byte_count, priority) else {
+            return Ok(replay);
         };
-        let Some(reader) = reader else { return Ok(replay) };
-        let priority = match reader.get_byte_count() {
-            ..=MAX_FOREGROUND_REPLAY_BYTES => priority,
-            _ => Priority::Handover,
-        };
-        let reader = reader.with_recovery(self.get_recovery(priority).clone());
         let task_store = store.clone();
-        let task = async move { Ok(replay.apply_entries(&task_store, priority, reader).await) };
+        let task = async move { Ok(replay.apply_commits(&task_store, commits, byte_count).await) };
+        store.run_task(&store.scope, priority, "promotion", task).await?
+    }
+
+    async fn replay_logs(
+        &self,
+        store: &Arc<LayerStore>,
+        replay: Replay,
+        readers: Vec<EntryReader>,
+        may_inherit: bool,
+        priority: Priority,
+    ) -> Result<Replay, AttemptError> {
+        let byte_count = readers.iter().map(EntryReader::get_byte_count).sum();
+        let Some(priority) = select_replay_priority(byte_count, priority) else {
+            return Ok(replay);
+        };
+        let recovery = self.get_recovery(priority);
+        let readers = readers.into_iter().map(|it| it.with_recovery(recovery.clone())).collect();
+        let task_store = store.clone();
+        let task = async move {
+            Ok(replay.apply_entries(&task_store, priority, readers, may_inherit).await)
+        };
         store.run_task(&store.scope, priority, "recovery flush", task).await?
     }
 }

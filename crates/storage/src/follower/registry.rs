@@ -76,7 +76,6 @@ impl FollowerRegistry {
 
     /// Returns log entries after `lsn` that are known to be durable. They have no gap, are in log order
     /// and end with a commit. The log may have later ones. Their records have not been validated here.
-    #[allow(dead_code, reason = "attaches read these entries from the log")]
     pub fn list_confirmed_entries(&self, database_id: DatabaseId, lsn: Lsn) -> Vec<LogPayload> {
         let follower = self.get_follower(database_id);
         follower.map_or_else(Vec::new, |it| it.state.lock().tail.list_confirmed_entries(lsn))

@@ -134,6 +134,11 @@ impl UnflushedMemory {
         Ok(())
     }
 
+    /// Takes over the memory of the commits that an attach has replayed.
+    pub fn adopt_permit(&mut self, permit: Permit) {
+        self.ordinary.merge(permit);
+    }
+
     /// Replaces the charge of a commit that has been applied by what it really uses.
     pub fn settle_commit(&mut self, charged_bytes: u64, used_bytes: u64) {
         self.queued_bytes -= charged_bytes;

@@ -11,7 +11,6 @@ use std::{sync::Arc, time::Duration};
 
 use arc_swap::{ArcSwap, Guard};
 use futures::future::join_all;
-use pagestore_commit_log::Coverage;
 use pagestore_layer_store::{FLUSH_TASK, Layer, LayerStore, Priority};
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerEdit, LayerList, Manifest, ManifestError, StoredManifest,
@@ -25,8 +24,12 @@ use super::{
     usage::UsageMeter,
 };
 use crate::{
-    Result, context::DatabaseContext, feed::FollowerFeed, services::AttachmentServices,
-    tasks::TaskSupervisor, view::DatabaseView,
+    Result,
+    context::DatabaseContext,
+    feed::FollowerFeed,
+    services::AttachmentServices,
+    tasks::TaskSupervisor,
+    view::{DatabaseView, durable_state::DurableState},
 };
 
 const MAX_CONCURRENT_LIST_UPLOADS: usize = 64;
@@ -37,14 +40,6 @@ pub(crate) struct CommittedManifest {
     pub catalog: LayerCatalog,
 }
 
-/// Returns the log entries that `manifest` makes redundant.
-pub(crate) fn get_coverage(manifest: &Manifest) -> Coverage {
-    Coverage::Through {
-        flushed_lsn: manifest.flushed.lsn,
-        writer_epoch: manifest.get_writer_epoch(),
-    }
-}
-
 /// The stored manifest of an owned database, and the only way to change it before shutdown.
 pub(crate) struct ManifestWriter {
     store: Arc<LayerStore>,
@@ -53,6 +48,8 @@ pub(crate) struct ManifestWriter {
     services: Arc<AttachmentServices>,
     feed: Arc<FollowerFeed>,
     committed: ArcSwap<CommittedManifest>,
+    /// The end of the inherited logs, if there were any at the attach.
+    inherited_state: Option<DurableState>,
     /// Held from the choice of the next manifest until its layer map is published.
     update_lock: tokio::sync::Mutex<()>,
     /// Every update stores it.
@@ -68,6 +65,8 @@ impl ManifestWriter {
             services: context.services.clone(),
             feed: context.feed.clone(),
             usage: UsageMeter::new(context.view.clone(), committed.stored.manifest.usage),
+            inherited_state: (!committed.stored.manifest.inherited_logs.is_empty())
+                .then(|| context.view.get_durable_state()),
             committed: ArcSwap::from_pointee(committed),
             update_lock: Default::default(),
         })
@@ -131,6 +130,9 @@ impl ManifestWriter {
             return Ok(());
         }
         self.usage.record_usage(&mut manifest);
+        if self.inherited_state.as_ref().is_some_and(|state| state.is_covered_by(&manifest)) {
+            manifest.inherited_logs.clear();
+        }
         // The success of this update clears the only trace of a cancelled one.
         if std::mem::replace(&mut store.objects.lock().has_unfinished_update, true) {
             store.schedule_orphan_sweep();
@@ -153,7 +155,7 @@ impl ManifestWriter {
         }
         self.feed.push_manifest(manifest, &added, &removed);
         let _ = store.reach_failpoint("manifest.after_publish").await;
-        self.services.log.mark_covered(store.database_id, store.generation, get_coverage(manifest));
+        self.services.log.mark_covered_by(manifest);
         let dropped_lists = (current.stored.manifest.layer_lists.iter())
             .filter(|name| !manifest.layer_lists.contains(name))
             .map(|&name| LayerList::get_key(store.database_id, name));

@@ -74,6 +74,8 @@ async fn a_read_of_many_copy_records_in_a_file_without_images_yields_its_thread(
             .flat_map(|addition| [addition, Record { page: 0, operation: operation.clone() }]),
     );
     database.commit(commit).await;
+    // With so little unflushed memory, the attach uploads the commit.
+    cluster.config.max_unflushed_bytes = 256 << 10;
     // The replay after a crash does not read the older delta, so it can add no image.
     cluster.config.is_page_cache_enabled = false;
     let restarted = cluster.crash_and_restart(&a, false).await;

@@ -17,6 +17,7 @@ mod erasure;
 mod finalization;
 mod flush_races;
 mod holds;
+mod inherited_logs;
 mod local_files;
 mod long_pages;
 mod memory;

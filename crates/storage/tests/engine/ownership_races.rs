@@ -12,6 +12,11 @@ use tokio::time::sleep;
 
 use crate::support::*;
 
+/// Leaves too little unflushed memory for an inherited log, so an attach uploads what it replays.
+fn create_replay_upload_config() -> StorageConfig {
+    StorageConfig { max_unflushed_bytes: 12 << 10, ..create_manual_config() }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_database_with_an_open_log_cannot_be_taken_or_deleted() {
     let (_cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
@@ -234,7 +239,7 @@ async fn a_cold_read_takes_at_most_five_round_trips() {
 
 #[tokio::test(start_paused = true)]
 async fn an_attach_that_loses_to_a_late_release_leaves_no_object() {
-    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    let (mut cluster, a, b, mut database) = start_cluster(create_replay_upload_config()).await;
     database.commit_additions(4).await;
     let late_release = a.pause_at("shutdown.before_release", &database);
     let release = a.start_release(&database, &b);
@@ -301,7 +306,7 @@ async fn only_a_deleted_database_is_purged() {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_release_is_not_contradicted_by_the_replay_of_a_commit_that_it_refused() {
-    let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    let (mut cluster, a, b, mut database) = start_cluster(create_replay_upload_config()).await;
     database.create_deltas(1).await;
     let ingest = a.pause_at("ingest.before_apply", &database);
     let (_, ticket) = database.submit_next();

@@ -199,6 +199,8 @@ async fn create_page_without_image(
     database.attachment.maintenance.evict().await.unwrap();
     let failpoint = server.pause_at("download.before_request", &database);
     database.commit(commit).await;
+    // With so little unflushed memory, the attach uploads the commit.
+    cluster.config.max_unflushed_bytes = 256 << 10;
     // The flush of a recovery has no image of the page, because it does not wait for the base.
     cluster.config.shared_memory_bytes = 0;
     let server = cluster.crash_and_restart(&server, false).await;

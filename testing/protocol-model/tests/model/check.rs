@@ -29,6 +29,7 @@ fn seal_races_the_owner_and_its_trim() {
         sealed_trim_count: 1,
         late_segment_count: 1,
         seal_ahead_count: 1,
+        upload_count: 1,
         ..get_base_bounds()
     };
     check_scenario(
@@ -49,8 +50,13 @@ fn seal_races_the_owner_and_its_trim() {
 
 #[test]
 fn two_processes_compete_to_attach() {
-    let bounds =
-        Bounds { process_count: 3, attach_count: 2, sealed_trim_count: 1, ..get_base_bounds() };
+    let bounds = Bounds {
+        process_count: 3,
+        attach_count: 2,
+        upload_count: 1,
+        sealed_trim_count: 1,
+        ..get_base_bounds()
+    };
     check_scenario(bounds, &[AttachWithoutSeal]);
 }
 
@@ -100,6 +106,61 @@ fn delete_races_attach() {
     let bounds =
         Bounds { process_count: 3, inline_commit_count: 1, delete_count: 1, ..get_base_bounds() };
     check_scenario(bounds, &[AttachDeletedDatabase, DeleteWithoutRestart]);
+}
+
+#[test]
+fn claim_races_the_previous_owner_and_the_trim() {
+    let bounds = Bounds {
+        claim_count: 1,
+        flush_count: 1,
+        checkpoint_count: 1,
+        sealed_trim_count: 1,
+        ..get_base_bounds()
+    };
+    check_scenario(
+        bounds,
+        &[CoverInheritedGenerations, CoverAfterLosingOwnership, ReportGapOfOutdatedManifest],
+    );
+}
+
+#[test]
+fn logs_are_inherited_through_a_chain_of_failovers() {
+    let bounds = Bounds {
+        process_count: 3,
+        inline_commit_count: 1,
+        attach_count: 2,
+        claim_count: 2,
+        upload_count: 1,
+        sealed_trim_count: 1,
+        ..get_base_bounds()
+    };
+    check_scenario(bounds, &[DropInheritedLogs, ReplayUnsealedInheritedLog]);
+}
+
+#[test]
+fn attach_races_a_late_release_and_inherits_its_own_log() {
+    let bounds = Bounds {
+        attach_count: 2,
+        release_count: 1,
+        manifest_timeout_count: 1,
+        ..get_base_bounds()
+    };
+    check_scenario(
+        bounds,
+        &[OmitOwnLog, ServeBeforeCas, ReplayBeforeOwnAppends, ReplayUnlistedGenerations],
+    );
+}
+
+#[test]
+fn delete_races_a_claim() {
+    let bounds = Bounds {
+        process_count: 3,
+        inline_commit_count: 1,
+        claim_count: 1,
+        delete_count: 1,
+        ..get_base_bounds()
+    };
+    check_scenario(bounds, &[DeleteWithUnsealedInheritedLog]);
 }
 
 #[test]

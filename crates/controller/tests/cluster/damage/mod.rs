@@ -6,6 +6,7 @@
 mod branches;
 mod catalog_records;
 mod concurrency;
+mod inherited_logs;
 mod large_database;
 mod manifest_copies;
 mod markers;

@@ -14,6 +14,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod commit_ticket;
+mod inherited_entries;
 
 use std::{sync::Arc, time::Duration};
 
