@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagestore_bucket::BucketConfig;
 use pagestore_node::SecurityConfig;
 
-const DEFAULT_FAILURE_TIMEOUT: &str = "2s";
+const DEFAULT_FAILURE_TIMEOUT: &str = "1s";
 const DEFAULT_DELETION_GRACE_PERIOD: &str = "24h";
 const DEFAULT_MAX_CONNECTIONS: usize = 16_384;
 /// Servers send four heartbeats a second, and half of the timeout without any is a fault.

@@ -19,7 +19,7 @@ const TAKEOVER_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// After a fault of the store, logs need this long to resume: a request timeout plus a retry.
 const STORE_RECOVERY_PERIOD: Duration = Duration::from_secs(10);
 /// A stall is a failure from this multiple of the failure timeout, or from `STORE_RECOVERY_PERIOD`.
-const STALL_TIMEOUT_RATIO: f64 = 1.75;
+const STALL_TIMEOUT_RATIO: f64 = 3.5;
 /// It must also be this multiple of the peers' recent stalls. A store that fails requests at random
 /// stalls every server now and then, but rarely most of them at once.
 const MIN_PEER_STALL_RATIO: u32 = 8;
@@ -32,7 +32,7 @@ const ISOLATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// timeout. It was most likely lost with the previous leader, whose own timeout has passed already.
 const LOST_ZONE_TIMEOUT_FRACTION: f64 = 0.6;
 /// Slowness is a failure from this multiple of the failure timeout.
-const SLOWNESS_TIMEOUT_RATIO: f64 = 1.25;
+const SLOWNESS_TIMEOUT_RATIO: f64 = 2.5;
 /// A server may be slow for this long after a takeover, and the next one would be no faster.
 const WARM_UP_PERIOD: Duration = Duration::from_secs(30);
 
@@ -213,10 +213,10 @@ impl Assessment<'_> {
             }
             // Its clients do not reach it either.
             Criterion::Reachability
-                if process.measure_lookup_series(now) >= failure_timeout
+                if process.measure_lookup_series(now) >= 2 * failure_timeout
                     && !process.has_traffic() =>
             {
-                Some(failure_timeout)
+                Some(2 * failure_timeout)
             }
             Criterion::Reachability => {
                 let is_idle =
@@ -274,7 +274,7 @@ impl Assessment<'_> {
     }
 
     fn has_recent_traffic(&self) -> bool {
-        self.now - self.process.traffic_time < self.failure_timeout
+        self.now - self.process.traffic_time < 2 * self.failure_timeout
     }
 
     fn is_recent(&self, time: Duration) -> bool {

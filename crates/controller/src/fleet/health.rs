@@ -353,12 +353,12 @@ impl HealthMonitor {
         self.observations.get(&log_id).is_some_and(|observation| {
             observation.is_refused(self.now)
                 && self.now - observation.heartbeat_time >= EXIT_TIMEOUT
-                && observation.is_dead(self.now, EXIT_TIMEOUT)
+                && observation.is_dead(self.now, EXIT_TIMEOUT / 2)
         })
     }
 
     pub fn is_any_server_in_contact(&self) -> bool {
-        self.observations.values().any(|it| self.now - it.heartbeat_time < self.failure_timeout)
+        self.observations.values().any(|it| self.now - it.heartbeat_time < 2 * self.failure_timeout)
     }
 
     pub fn invalidate_view(&mut self) {

@@ -16,7 +16,7 @@ const OVERDUE_SILENCE: Duration = Duration::from_millis(400);
 const REFUSAL_VALIDITY: Duration = Duration::from_millis(300);
 /// A process whose address refuses connections, but which has not closed its own, fails after this
 /// fraction of the failure timeout. One that is behind a firewall has stored a heartbeat by then.
-const REFUSED_TIMEOUT_FRACTION: f64 = 0.4;
+const REFUSED_TIMEOUT_FRACTION: f64 = 0.8;
 const MIN_STALL: Duration = Duration::from_secs(1);
 /// If a fault of the store is shared, every server reports the lower stall before any reports the higher.
 const MAX_HEALTHY_READ_STALL: Duration = Duration::from_millis(500);
@@ -257,12 +257,13 @@ impl Observation {
 
     /// Returns how long the process may go without any heartbeat, sent or stored.
     pub fn get_liveness_timeout(&self, now: Duration, failure_timeout: Duration) -> Duration {
-        match self.is_refused(now)
-            && self.has_sent_heartbeat()
-            && self.liveness_time == self.heartbeat_time
-        {
-            true => failure_timeout.mul_f64(REFUSED_TIMEOUT_FRACTION),
-            false => failure_timeout,
+        if !self.has_sent_heartbeat() || self.liveness_time > self.heartbeat_time {
+            // Stored heartbeats are rarer than sent ones, and the latency of the store delays them twice.
+            2 * failure_timeout
+        } else if self.is_refused(now) {
+            failure_timeout.mul_f64(REFUSED_TIMEOUT_FRACTION)
+        } else {
+            failure_timeout
         }
     }
 

@@ -12,7 +12,7 @@ use crate::harness::*;
 
 #[tokio::test(start_paused = true)]
 async fn a_crash_is_detected_at_once_and_silence_within_the_failure_timeout() {
-    for (is_silent, max_delay_ms) in [(false, 200), (true, 2100)] {
+    for (is_silent, max_delay_ms) in [(false, 200), (true, 1100)] {
         let mut cluster = Cluster::start(3).await;
         if is_silent {
             cluster.network.isolate_host("server-0");
