@@ -61,6 +61,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Followers](followers.md)
 - [Catalog layout](catalog.md)
 - [Failure detection and the order of recovery](failure-detection.md)
+- [Inherited logs and claims](inherited-logs.md)
 - [Exits and gray failures](gray-failures.md)
 - [Keeping the fleet stable under correlated failures](correlated-failures.md)
 - [What the first fleet runs changed](fleet-runs.md)
