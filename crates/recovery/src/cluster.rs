@@ -1,6 +1,9 @@
 //! The steps of a recovery: markers, manifests, logs, and last the catalog.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
@@ -30,8 +33,8 @@ pub(crate) struct ManifestIndex {
     summaries: BTreeMap<DatabaseId, ManifestSummary>,
     /// For each log, the databases that its process owns.
     pub owned_streams: BTreeMap<LogId, BTreeSet<(DatabaseId, Generation)>>,
-    /// Where each stream that follows an inherited one starts, if any log is damaged.
-    pub start_lsns: BTreeMap<(DatabaseId, Generation), Lsn>,
+    /// The LSNs that each stream of a damaged log continues, and may reach.
+    pub lsn_bounds: BTreeMap<(DatabaseId, Generation), RangeInclusive<Lsn>>,
     /// The databases whose manifest is unreadable or outdated, so that nothing shows which commits they need.
     pub unproven_ids: BTreeSet<DatabaseId>,
 }
@@ -250,13 +253,13 @@ impl ClusterRecovery {
             let repair = async |id| {
                 let database = DatabaseRecovery { cluster: self, logs, catalog, branches, id };
                 let repair = database.repair_manifest(counters).await?;
-                let start_lsns = database.list_start_lsns(repair.manifest.as_ref()).await?;
-                Ok::<_, RecoveryError>((id, repair, start_lsns))
+                let lsn_bounds = database.list_lsn_bounds(repair.manifest.as_ref()).await?;
+                Ok::<_, RecoveryError>((id, repair, lsn_bounds))
             };
             let mut results = stream::iter(selected_ids).map(repair).buffered(DATABASE_CONCURRENCY);
-            while let Some((id, mut repair, start_lsns)) = results.try_next().await? {
+            while let Some((id, mut repair, lsn_bounds)) = results.try_next().await? {
                 findings.extend(repair.finding.take());
-                index.start_lsns.extend(start_lsns);
+                index.lsn_bounds.extend(lsn_bounds);
                 index.insert(id, repair, catalog);
             }
         }

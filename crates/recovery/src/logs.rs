@@ -64,6 +64,31 @@ impl LogIndex {
         self.streams.keys().copied()
     }
 
+    /// Returns the LSN that the first remaining entry of `stream` continues.
+    pub async fn find_start_lsn(
+        &self,
+        cluster: &ClusterRecovery,
+        id: DatabaseId,
+        LogStream { generation, log_id }: LogStream,
+    ) -> Result<Option<Lsn>, LogError> {
+        if let Some(log) = self.damaged_logs.get(&log_id) {
+            return Ok(log.list_commit_ranges(id, generation).await?.first().map(|it| *it.start()));
+        }
+        let entries = cluster.logs.find_entries(log_id, id, generation, Lsn::ZERO).await?;
+        let batch = match pin!(entries.read_parts(LOG_BATCH_BYTES)).try_next().await {
+            Err(LogError::Corrupt { .. })
+                if cluster.logs.has_stream_ended(id, generation).await? =>
+            {
+                None
+            }
+            batch => batch?,
+        };
+        Ok(batch.unwrap_or_default().first().map(|entry| match entry {
+            RecoveredEntry::WriterEpoch(start) => start.start_lsn,
+            RecoveredEntry::CommitPart(part) => part.commit.previous_lsn,
+        }))
+    }
+
     /// Returns the LSNs from which, and to which, each sequence of consecutive commits of
     /// `stream` leads, if it ends above `above_lsn`.
     pub async fn list_commit_ranges(
@@ -215,7 +240,7 @@ impl ClusterRecovery {
             .salvage_entries(
                 &manifests.unproven_ids,
                 owned_streams,
-                &manifests.start_lsns,
+                &manifests.lsn_bounds,
                 store_findings,
             )
             .await?;

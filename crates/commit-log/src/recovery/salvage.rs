@@ -183,7 +183,8 @@ impl DamagedLog {
     /// Keeps, for each database, the commits that continue its manifest without a gap, and discards
     /// the others. Those of `unproven_ids` have no usable manifest, so they keep every intact commit.
     ///
-    /// A stream that follows inherited ones continues its entry of `start_lsns` instead of the manifest.
+    /// A stream with an entry in `lsn_bounds` continues its start instead of the manifest, and keeps no
+    /// commit above its end.
     ///
     /// Each of `owned_streams` ends with a new writer epoch, because the one that has fenced its last
     /// known writer may be lost. Nothing is discarded unless `before_seal` succeeds.
@@ -191,7 +192,7 @@ impl DamagedLog {
         &self,
         unproven_ids: &BTreeSet<DatabaseId>,
         owned_streams: &BTreeSet<(DatabaseId, Generation)>,
-        start_lsns: &BTreeMap<(DatabaseId, Generation), Lsn>,
+        lsn_bounds: &BTreeMap<(DatabaseId, Generation), RangeInclusive<Lsn>>,
         before_seal: impl AsyncFnOnce(&SalvageReport) -> Result<(), E>,
     ) -> Result<SalvageReport, E> {
         let (recovery, log_id) = (&self.recovery, self.current.header.log_id);
@@ -208,8 +209,8 @@ impl DamagedLog {
                 false => recovery.start_chain(stream, &mut damage).await?,
             };
             let Some(mut chain) = chain else { continue };
-            if let Some(&start_lsn) = start_lsns.get(&(database_id, generation)) {
-                chain.end_lsn = start_lsn;
+            if let Some(bounds) = lsn_bounds.get(&(database_id, generation)) {
+                (chain.end_lsn, chain.max_lsn) = (*bounds.start(), *bounds.end());
             }
             // The first pass finds the last whole commit, because no epoch can follow a part of one.
             let (mut whole_chain, mut highest_seen_lsn) = (chain.clone(), chain.end_lsn);

@@ -55,12 +55,32 @@ impl DatabaseRecovery<'_> {
     ) -> Result<LogChain, RecoveryError> {
         let mut chain = Vec::new();
         for &stream in streams {
-            chain.push((
-                stream,
-                self.logs.list_commit_ranges(self.cluster, self.id, stream, above_lsn).await?,
-            ));
+            let mut ranges =
+                self.logs.list_commit_ranges(self.cluster, self.id, stream, above_lsn).await?;
+            let max_lsn = self.find_max_lsn(stream).await?;
+            ranges.retain_mut(|range| {
+                *range = *range.start()..=max_lsn.min(*range.end());
+                *range.end() > above_lsn.max(*range.start())
+            });
+            chain.push((stream, ranges));
         }
         Ok(LogChain(chain))
+    }
+
+    /// Returns the LSN at which a later generation has continued `stream`, if the log of `stream` is damaged.
+    /// Its owner may have sent further commits after the seal, which are not part of the history.
+    async fn find_max_lsn(&self, stream: LogStream) -> Result<Lsn, RecoveryError> {
+        if self.logs.is_intact(stream.log_id) {
+            return Ok(Lsn::MAX);
+        }
+        for later in self.logs.list_streams(self.id) {
+            if later.generation > stream.generation
+                && let Some(lsn) = self.logs.find_start_lsn(self.cluster, self.id, later).await?
+            {
+                return Ok(lsn);
+            }
+        }
+        Ok(Lsn::MAX)
     }
 
     /// Returns the last streams whose commits are all part of the history, for a database without a usable
@@ -105,20 +125,28 @@ impl DatabaseRecovery<'_> {
         Ok(Some(finding.with_database(self.id, Some(last_lsn))))
     }
 
-    /// Returns the LSN that each stream of `manifest` but the first must continue in a salvage.
-    pub async fn list_start_lsns(
+    /// Returns the LSN that each damaged stream of `manifest` must continue in a salvage, and the highest
+    /// one that it may reach.
+    pub async fn list_lsn_bounds(
         &self,
         manifest: Option<&Manifest>,
-    ) -> Result<Vec<((DatabaseId, Generation), Lsn)>, RecoveryError> {
+    ) -> Result<Vec<((DatabaseId, Generation), RangeInclusive<Lsn>)>, RecoveryError> {
         let Some(manifest) = manifest else { return Ok(Vec::new()) };
         let (streams, flushed_lsn) = (manifest.list_log_streams(), manifest.flushed.lsn);
-        let mut start_lsns = Vec::new();
-        for (index, stream) in streams.iter().enumerate().skip(1) {
+        if manifest.inherited_logs.is_empty() || self.logs.are_intact(&streams) {
+            return Ok(Vec::new());
+        }
+        let chain = self.read_log_chain(&streams, flushed_lsn).await?;
+        let mut lsn_bounds = Vec::new();
+        for (index, stream) in streams.iter().enumerate() {
             if !self.logs.is_intact(stream.log_id) {
-                let chain = self.read_log_chain(&streams[..index], flushed_lsn).await?;
-                start_lsns.push(((self.id, stream.generation), chain.find_last_lsn(flushed_lsn).0));
+                let (start_lsn, _) = LogChain(chain.0[..index].to_vec()).find_last_lsn(flushed_lsn);
+                lsn_bounds.push((
+                    (self.id, stream.generation),
+                    start_lsn..=self.find_max_lsn(*stream).await?,
+                ));
             }
         }
-        Ok(start_lsns)
+        Ok(lsn_bounds)
     }
 }

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
+use pagestore_bucket::{Interception, RequestKind};
 use pagestore_commit_log::LogRecovery;
 use pagestore_platform::MemoryDisk;
+use pagestore_reference as reference;
 use pagestore_storage::StorageConfig;
 use pagestore_types::{LogId, WriterToken, envelope::FormatLevel};
 use tokio::time::sleep;
@@ -135,6 +137,39 @@ async fn commits_are_uploaded_at_format_level_3_and_if_unflushed_memory_is_short
         cluster.fail_over(&mut database, &a, &b).await;
         assert_eq!(list_inherited_logs(&cluster, &database).await, []);
         assert!(trim_log(&cluster, &a).await);
+        cluster.verify_after_crash(&b, &mut database).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_incomplete_commit_is_neither_replayed_nor_keeps_the_sealed_log() {
+    for (has_claim, is_flushed, has_later_commit) in
+        [(true, false, true), (true, true, true), (false, true, false), (true, true, false)]
+    {
+        let config = StorageConfig::new(1 << 30, 1 << 30);
+        let (mut cluster, a, b, mut database) = start_cluster(config).await;
+        database.commit_additions(4).await;
+        if is_flushed {
+            database.attachment.flusher.flush().await.unwrap();
+        }
+        let _stall = cluster.intercept(&a, RequestKind::Put, "2.pack", Interception::Stall);
+        let operation = reference::Operation::Image { data: vec![7; PAGE_BYTES] };
+        let records = vec![reference::Record { page: 0, operation }; (12 << 20) / PAGE_BYTES];
+        let commit = encode_commit(1, &reference::Commit { lsn: 2, page_count: 4, records });
+        let _ticket = database.attachment.writer.submit_commit(database.epoch, commit).unwrap();
+        sleep(Duration::from_millis(100)).await;
+        assert!((1..12 << 20).contains(&a.log.get_statistics().backlog_bytes));
+
+        if has_claim {
+            b.engine.claim(database.id, a.log.get_id()).await;
+        }
+        cluster.fail_over(&mut database, &a, &b).await;
+        if has_later_commit {
+            database.commit_additions(4).await;
+        } else {
+            wait_for_background_work().await;
+            assert!(trim_log(&cluster, &a).await, "has_claim: {has_claim}");
+        }
         cluster.verify_after_crash(&b, &mut database).await;
     }
 }

@@ -5,12 +5,18 @@ use std::time::Duration;
 use pagestore_manifest::{get_manifest_key, read_existing_manifest};
 use pagestore_types::{DatabaseId, LogId, WriterEpoch};
 
-use super::{CLEANUP_DURATION, Snapshot, mixed_cluster::read_version, run_paused};
+use super::{CLEANUP_DURATION, Snapshot, copy_objects, mixed_cluster::read_version, run_paused};
 use crate::branches::add_value;
 
-/// Returns a crashed cluster in which the log at index `i` has the commit with LSN `i + 1`.
-fn create_chain() -> (Snapshot, DatabaseId, Vec<LogId>, WriterEpoch) {
-    let (mut snapshot, mut database_id) = (Snapshot::default(), None);
+/// Returns a crashed cluster in which the log at index `i` has a writer epoch and, if `i` is below
+/// `commit_count`, the commit with LSN `i + 1`.
+///
+/// With `has_late_objects`, each fenced owner has stored a further commit in a segment above the seal.
+fn create_chain(
+    commit_count: u64,
+    has_late_objects: bool,
+) -> (Snapshot, DatabaseId, Vec<LogId>, WriterEpoch) {
+    let (mut snapshot, mut database_id, mut late_objects) = (Snapshot::default(), None, Vec::new());
     loop {
         let (id, streams, epoch) = run_paused(async {
             let mut cluster = snapshot.create_cluster();
@@ -21,13 +27,28 @@ fn create_chain() -> (Snapshot, DatabaseId, Vec<LogId>, WriterEpoch) {
                 None => cluster.create_counter("orders", 0).await.database,
                 Some(id) => {
                     let database = cluster.client.open_database(id).await.unwrap();
-                    add_value(&database, [0], 1, 1).await;
+                    if database.get_status().await.unwrap().durable_lsn.0 < commit_count {
+                        add_value(&database, [0], 1, 1).await;
+                    } else {
+                        database.open_writer().await.unwrap();
+                    }
                     database
                 }
             };
             let epoch = database.get_status().await.unwrap().writer_epoch;
             snapshot.capture_state(&cluster);
             let stored = read_existing_manifest(&cluster.bucket, database.get_id()).await.unwrap();
+            for (key, content) in late_objects.drain(..) {
+                snapshot.objects.entry(key).or_insert(content);
+            }
+            if has_late_objects {
+                add_value(&database, [0], 100, 1).await;
+                late_objects.extend(copy_objects(&cluster.store).into_iter().filter(|(key, _)| {
+                    (key.ends_with(".copy") || key.ends_with(".segment"))
+                        && !snapshot.objects.contains_key(key)
+                }));
+                assert!(!late_objects.is_empty());
+            }
             (database.get_id(), stored.manifest.list_log_streams(), epoch)
         });
         database_id = Some(id);
@@ -40,7 +61,28 @@ fn create_chain() -> (Snapshot, DatabaseId, Vec<LogId>, WriterEpoch) {
 
 #[test]
 fn recovery_keeps_the_commits_before_the_first_lost_log_and_fences_the_writer() {
-    let (intact, id, log_ids, last_epoch) = create_chain();
+    check_recovery_of_chain(false);
+}
+
+#[test]
+fn recovery_discards_the_commits_that_a_fenced_owner_has_sent_after_the_seal() {
+    check_recovery_of_chain(true);
+}
+
+#[test]
+fn recovery_adds_no_commit_of_a_writer_that_a_later_owner_has_fenced() {
+    let (mut snapshot, id, log_ids, _) = create_chain(1, true);
+    snapshot.objects.remove(&format!("logs/{}/header", log_ids[0])).unwrap();
+    run_paused(snapshot.run_recovery(false)).unwrap();
+    run_paused(async {
+        let mut cluster = snapshot.create_cluster();
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        assert_eq!(read_version(&cluster, id).await, Ok(1));
+    });
+}
+
+fn check_recovery_of_chain(has_late_objects: bool) {
+    let (intact, id, log_ids, last_epoch) = create_chain(3, has_late_objects);
     let mut cases = vec![(vec![get_manifest_key(id)], 3), (vec![format!("databases/{id}/")], 3)];
     for (index, log_id) in log_ids.iter().enumerate() {
         cases.push((vec![format!("logs/{log_id}/header")], 3));

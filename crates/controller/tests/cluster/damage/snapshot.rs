@@ -37,7 +37,7 @@ pub struct Snapshot {
     pub start_count: u64,
 }
 
-fn copy_objects(store: &MemoryStore) -> Objects {
+pub fn copy_objects(store: &MemoryStore) -> Objects {
     let get_entry = |key: String| (key.clone(), store.get_object(&key).unwrap());
     store.list_keys("").into_iter().map(get_entry).collect()
 }
