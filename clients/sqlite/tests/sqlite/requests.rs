@@ -35,6 +35,7 @@ pub struct Proxy {
     closes_next_connection: AtomicBool,
     drops_status_requests: AtomicBool,
     drops_lock_requests: AtomicBool,
+    drops_wait_requests: AtomicBool,
     pub drops_feed_requests: AtomicBool,
     /// Holds back a large frame, and with it the rest of its connection.
     delays_large_frames: AtomicBool,
@@ -134,6 +135,9 @@ impl Proxy {
                 stream.close_responses()?;
             }
             if payload.contains(r#""may_lag":true"#) && self.drops_feed_requests.load(SeqCst) {
+                continue;
+            }
+            if name == Some("wait") && self.drops_wait_requests.load(SeqCst) {
                 continue;
             }
             if name == Some("lock") && self.drops_lock_requests.load(SeqCst) {
@@ -238,13 +242,15 @@ fn writers_get_the_lock_in_their_order_of_arrival() {
 fn a_lock_request_that_is_repeated_after_a_history_change_keeps_its_grant() {
     let (cluster, proxy) = Proxy::start_cluster();
     let token = cluster.issue_token("items", Access::Write, 3600);
-    let uri = cluster.create_uri_with_token("items", &token, "");
+    let uri = cluster.create_uri_with_token("items", &token, "&timeout_ms=600000");
     let [writer, reader] = [(); 2].map(|()| Connection::open(&uri).unwrap());
     let database = cluster.open_database("items");
     let reserve_commit =
         |duration| cluster.runtime.block_on(database.reserve_commit(1, Lsn(1), duration)).unwrap();
     assert!(reserve_commit(Duration::from_secs(60)).is_granted);
     writer.busy_timeout(Duration::from_secs(3600)).unwrap();
+    // A request that reached the server could time out there, and its reply would update the epoch.
+    proxy.drops_wait_requests.store(true, SeqCst);
     let transaction = thread::spawn(move || writer.execute_batch("BEGIN IMMEDIATE; ROLLBACK"));
     wait_until("the writer waits", || proxy.take_requests().contains(&"wait"));
     // After a reconnection, the cache discards its history if the server no longer knows its epoch.
@@ -256,6 +262,8 @@ fn a_lock_request_that_is_repeated_after_a_history_change_keeps_its_grant() {
         tasks.into_iter().for_each(|task| cluster.runtime.block_on(task).unwrap());
         assert!(reserve_commit(Duration::from_secs(60)).is_granted);
     }
+    proxy.take_requests();
+    proxy.drops_wait_requests.store(false, SeqCst);
     proxy.closes_next_connection.store(true, SeqCst);
     assert_eq!(query_value::<i64>(&reader, "SELECT value FROM items"), 0);
     wait_until("the request is resent", || proxy.take_requests().contains(&"wait"));
