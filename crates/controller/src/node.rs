@@ -244,6 +244,7 @@ impl Node {
         let handle_request = |request| {
             if let Request::Controller(message) = &request
                 && let ControllerRequest::Heartbeat(heartbeat) = &**message
+                && principal == pagestore_protocol::Principal::Admin
             {
                 heartbeat_sender = Some(heartbeat.log_id);
             }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_protocol::{
-    CallHeader, CallKey, Fence, Principal, Request, Response,
+    CallHeader, CallKey, Fence, Permission, Principal, Request, Response,
     control::{
         ControllerRequest, DatabaseSelector, DeletionMode, LogServerRequest, PrefixTokenRequest,
     },
@@ -62,6 +62,8 @@ impl Node {
         if let ControllerRequest::InitializeCluster | ControllerRequest::AcceptStore { .. } =
             *request
         {
+            // `serve_requests` does not check the required permission for a prefix token.
+            principal.authorize(Permission::Admin, &self.environment)?;
             let mut record = RequestRecord::new(&self.metrics, principal, &request);
             let result = match *request {
                 ControllerRequest::AcceptStore { state_id } => {

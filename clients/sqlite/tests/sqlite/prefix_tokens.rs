@@ -61,6 +61,8 @@ fn a_prefix_token_has_only_its_names_and_rights() {
         assert_denied(client.issue_prefix_token(parse_name("app-"), ALL_RIGHTS, TTL).await);
         assert_denied(client.rename_database(name.clone(), parse_name("app-3")).await);
         assert_denied(client.list_servers().await);
+        assert_denied(client.initialize_cluster().await);
+        assert_denied(client.describe_store().await);
         assert_denied(read_client.create_database(parse_name("app-3"), Default::default()).await);
         assert_denied(read_client.issue_token(name.clone(), Access::Read, TTL).await);
         assert_denied(issuer.issue_token(name.clone(), Access::Write, TTL).await);
