@@ -118,11 +118,15 @@ async fn a_backup_is_complete_although_short_lived_databases_disappear_in_every_
             }
         }
     };
-    tokio::select! {
+    let mut report = tokio::select! {
         biased;
-        report = backups.create_backup(&cluster) => assert_eq!(list_names(&report), ["orders"]),
+        report = backups.create_backup(&cluster) => report,
         () = replace_repeatedly => unreachable!(),
-    }
+    };
+    // A request takes effect at a random time within its latency. The single read that copies a
+    // database without commits can therefore precede the purge.
+    report.databases.retain(|it| it.lsn.0 > 0 || !it.name.as_str().starts_with("temporary"));
+    assert_eq!(list_names(&report), ["orders"]);
 }
 
 #[tokio::test(start_paused = true)]
