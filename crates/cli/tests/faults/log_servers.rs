@@ -175,7 +175,9 @@ async fn small_commits_and_statuses_continue_through_a_store_outage_beside_a_bul
         assert_content(&database, lsn).await;
         sleep(Duration::from_millis(20)).await;
     }
-    assert_eq!(bulk_writer.get_durable_lsn(), Lsn(0));
+    // Three commits of 1 MiB use the log servers and fill the database's flush budget. The others
+    // must not use the memory that is reserved for small commits in an outage.
+    assert_eq!(bulk_writer.get_durable_lsn(), Lsn(3));
     list_log_servers(&cluster)[0].kill().await.unwrap();
     let lsn = append_commit(&database).await;
 
@@ -218,7 +220,9 @@ async fn small_commits_exceed_the_flush_budget_in_an_outage_although_bulk_sender
         small_writers.iter().for_each(|writer| submit_commit(writer, lsn, 8 << 10));
         wait_until_durable(small_writers, lsn).await;
     }
-    assert!(bulk_writers.iter().all(|writer| writer.get_durable_lsn() == Lsn(0)));
+    // Bulk commits use the log servers too, but only within the 9 MiB.
+    let bulk_count: u64 = bulk_writers.iter().map(|writer| writer.get_durable_lsn().0).sum();
+    assert!(bulk_count * (600 << 10) <= 9 << 20, "{bulk_count} bulk commits are durable");
     object_server.set_outage(false).await.unwrap();
     wait_until_durable(bulk_writers, 4).await;
 }
