@@ -29,6 +29,7 @@ pub const MAX_FILE_SIZE: u64 = 1 << 47;
 pub const MAX_NAME_LENGTH: usize = 255;
 
 pub const SUPERBLOCK_PAGE: u64 = 0;
+pub const INSTANCE_PAGE: u64 = 1;
 pub const ROOT_INODE: InodeNumber = 1;
 
 /// 0 means none, because extent 0 holds the superblock.
@@ -53,6 +54,21 @@ pub struct Superblock {
     pub first_free_inode: InodeNumber,
     pub first_reclaim_inode: InodeNumber,
     pub inode_table: ExtentMap,
+}
+
+/// The last instance that has started processes on the volume, or zeros.
+#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
+#[repr(C)]
+pub struct InstanceRecord {
+    /// Distinguishes the record that a branch has inherited.
+    pub database_hash: u64,
+    pub writer_epoch: u64,
+    /// A random number, or [`Self::ENDED`].
+    pub instance_id: u64,
+}
+
+impl InstanceRecord {
+    pub const ENDED: u64 = 0;
 }
 
 /// A radix tree from the extent indexes of a file to extent numbers.

@@ -8,7 +8,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{
     format::{
-        InodeNumber, PAYLOAD_SIZE, SUPERBLOCK_PAGE, Superblock, compute_checksum, decode_value,
+        INSTANCE_PAGE, InodeNumber, InstanceRecord, PAYLOAD_SIZE, SUPERBLOCK_PAGE, Superblock,
+        compute_checksum, decode_value,
     },
     page_cache::{PageCache, ZERO_PAGE},
 };
@@ -78,6 +79,11 @@ impl<'a> Transaction<'a> {
         self.superblock = self.read_value(SUPERBLOCK_PAGE, 0)?;
         self.original_superblock = self.superblock;
         Ok(())
+    }
+
+    pub fn write_instance_record(&mut self, record: InstanceRecord) -> Outcome<()> {
+        self.replace_page(INSTANCE_PAGE, ZERO_PAGE.clone(), PageKind::Data);
+        self.write_value(INSTANCE_PAGE, 0, record)
     }
 
     pub(super) fn has_changes(&self) -> bool {

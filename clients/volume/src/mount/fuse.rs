@@ -9,7 +9,7 @@ use std::{
     io::{self, IoSlice},
     os::unix::ffi::OsStrExt,
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering},
     time::Duration,
 };
 
@@ -21,7 +21,10 @@ use fuser::{
 };
 use nix::libc::{O_DIRECT, O_DSYNC, PATH_MAX};
 
-use super::attributes::{change_attributes, convert_inode, decode_file_type, describe_new_file};
+use super::{
+    attributes::{change_attributes, convert_inode, decode_file_type, describe_new_file},
+    sync_calls::SyncCoverage,
+};
 use crate::{
     file_system::{
         DirectoryEntry, FileContent, MAX_ALLOCATION_SIZE, Outcome, Transaction,
@@ -43,6 +46,7 @@ const GENERATION: Generation = Generation(0);
 pub struct FuseAdapter {
     /// Is set before the session starts.
     volume: Arc<OnceLock<Arc<Volume>>>,
+    sync_coverage: Arc<SyncCoverage>,
 }
 
 fn get_number(inode: INodeNo) -> InodeNumber {
@@ -77,8 +81,29 @@ fn send_attributes(reply: ReplyAttr, result: RequestResult<FileAttr>) {
 }
 
 impl FuseAdapter {
-    pub fn new(volume: Arc<OnceLock<Arc<Volume>>>) -> Self {
-        Self { volume }
+    pub fn new(volume: Arc<OnceLock<Arc<Volume>>>, sync_coverage: Arc<SyncCoverage>) -> Self {
+        Self { volume, sync_coverage }
+    }
+
+    /// Returns whether a change must be durable before its reply, because the caller's `sync` would not wait.
+    fn needs_sync(&self, request: &Request) -> bool {
+        !self.sync_coverage.includes_thread(request.pid())
+    }
+
+    /// If `needs_sync`, the returned function delays a successful reply until the request is durable.
+    fn wrap_reply<T: Send + 'static, Reply: Send + 'static, Sender>(
+        &self,
+        needs_sync: bool,
+        send_reply: Sender,
+    ) -> impl FnOnce(Reply, RequestResult<T>) + Send + use<T, Reply, Sender>
+    where
+        Sender: FnOnce(Reply, RequestResult<T>) + Send + 'static,
+    {
+        let volume = needs_sync.then(|| self.get_volume().clone());
+        move |reply, result| match volume.filter(|_| result.is_ok()) {
+            Some(volume) => volume.request_sync(|synced| send_reply(reply, synced.and(result))),
+            None => send_reply(reply, result),
+        }
     }
 
     fn get_volume(&self) -> &Arc<Volume> {
@@ -105,6 +130,7 @@ impl FuseAdapter {
     /// Executes a request that resolves `name` to an inode. The kernel also caches a result of `None`.
     fn resolve_name(
         &self,
+        needs_sync: bool,
         name: &OsStr,
         reply: ReplyEntry,
         request: impl Fn(&mut Transaction<'_>, &[u8]) -> Outcome<Option<InodeNumber>>
@@ -117,7 +143,7 @@ impl FuseAdapter {
             Ok(attributes) => reply.entry(&CACHE_TIMEOUT, &attributes, GENERATION),
             Err(errno) => reply.error(convert_errno(errno)),
         };
-        self.execute(reply, send_entry, move |transaction| {
+        self.execute(reply, self.wrap_reply(needs_sync, send_entry), move |transaction| {
             Ok(match request(transaction, name.as_bytes())? {
                 Some(number) => convert_inode(number, &transaction.reference_inode(number)?),
                 None => convert_inode(0, &Inode::default()),
@@ -125,9 +151,17 @@ impl FuseAdapter {
         });
     }
 
-    fn remove_file(&self, parent: INodeNo, name: &OsStr, is_directory: bool, reply: ReplyEmpty) {
+    fn remove_file(
+        &self,
+        request: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        is_directory: bool,
+        reply: ReplyEmpty,
+    ) {
         let name = name.to_owned();
-        self.execute(reply, send_empty, move |transaction| {
+        let send_reply = self.wrap_reply(self.needs_sync(request), send_empty);
+        self.execute(reply, send_reply, move |transaction| {
             transaction.remove_file(get_number(parent), name.as_bytes(), is_directory)
         });
     }
@@ -140,13 +174,17 @@ impl Filesystem for FuseAdapter {
             | InitFlags::FUSE_NO_OPEN_SUPPORT
             | InitFlags::FUSE_HAS_SYNCFS;
         config.add_capabilities(flags & config.capabilities()).expect("the kernel has the flags");
+        let has_syncfs = config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS);
+        self.sync_coverage.has_kernel_support.store(has_syncfs, Ordering::Relaxed);
         config.set_max_write(MAX_WRITE_SIZE).expect("the size is within the library's limits");
         config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).expect("the count is not 0");
         Ok(())
     }
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.resolve_name(name, reply, move |it, name| it.find_entry(get_number(parent), name));
+        self.resolve_name(false, name, reply, move |it, name| {
+            it.find_entry(get_number(parent), name)
+        });
     }
 
     fn forget(&self, _: &Request, inode: INodeNo, count: u64) {
@@ -162,7 +200,7 @@ impl Filesystem for FuseAdapter {
 
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         changes: SetAttr,
         _: Option<FileHandle>,
@@ -170,7 +208,8 @@ impl Filesystem for FuseAdapter {
         reply: ReplyAttr,
     ) {
         let number = get_number(inode);
-        self.execute(reply, send_attributes, move |transaction| {
+        let send_reply = self.wrap_reply(self.needs_sync(request), send_attributes);
+        self.execute(reply, send_reply, move |transaction| {
             Ok(convert_inode(number, &change_attributes(transaction, number, &changes)?))
         });
     }
@@ -182,7 +221,7 @@ impl Filesystem for FuseAdapter {
 
     fn mknod(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         file_type: FileType,
@@ -193,7 +232,7 @@ impl Filesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        self.resolve_name(name, reply, move |transaction, name| {
+        self.resolve_name(self.needs_sync(request), name, reply, move |transaction, name| {
             let file = describe_new_file(file_type, mode, owner)?;
             transaction.create_file(get_number(parent), name, file).map(Some)
         });
@@ -215,7 +254,7 @@ impl Filesystem for FuseAdapter {
 
     fn symlink(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         target: &Path,
@@ -224,31 +263,38 @@ impl Filesystem for FuseAdapter {
         reply: ReplyEntry,
     ) {
         let target = target.as_os_str().to_owned();
-        self.resolve_name(name, reply, move |transaction, name| {
+        self.resolve_name(self.needs_sync(request), name, reply, move |transaction, name| {
             let file = describe_new_file(FileType::Symlink, Mode::from_bits_retain(0o777), owner)?;
             let number = transaction.create_file(get_number(parent), name, file)?;
             transaction.write_file(number, 0, target.as_bytes()).map(|()| Some(number))
         });
     }
 
-    fn link(&self, _: &Request, inode: INodeNo, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn link(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        parent: INodeNo,
+        name: &OsStr,
+        reply: ReplyEntry,
+    ) {
         let number = get_number(inode);
-        self.resolve_name(name, reply, move |transaction, name| {
+        self.resolve_name(self.needs_sync(request), name, reply, move |transaction, name| {
             transaction.link_file(get_number(parent), name, number).map(|()| Some(number))
         });
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_file(parent, name, false, reply);
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_file(request, parent, name, false, reply);
     }
 
-    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        self.remove_file(parent, name, true, reply);
+    fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_file(request, parent, name, true, reply);
     }
 
     fn rename(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -261,7 +307,8 @@ impl Filesystem for FuseAdapter {
             return reply.error(Errno::EINVAL);
         }
         let (name, new_name) = (name.to_owned(), new_name.to_owned());
-        self.execute(reply, send_empty, move |transaction| {
+        let send_reply = self.wrap_reply(self.needs_sync(request), send_empty);
+        self.execute(reply, send_reply, move |transaction| {
             let source = (get_number(parent), name.as_bytes());
             let destination = (get_number(new_parent), new_name.as_bytes());
             transaction.rename_file(source, destination, flags.is_empty())
@@ -275,7 +322,7 @@ impl Filesystem for FuseAdapter {
 
     fn create(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -291,6 +338,7 @@ impl Filesystem for FuseAdapter {
             Ok(entry) => reply.created(&CACHE_TIMEOUT, &entry, GENERATION, FileHandle(0), flags),
             Err(errno) => reply.error(convert_errno(errno)),
         };
+        let send_entry = self.wrap_reply(self.needs_sync(request), send_entry);
         self.execute(reply, send_entry, move |transaction| {
             let file = describe_new_file(FileType::RegularFile, mode, owner)?;
             let number = transaction.create_file(get_number(parent), name.as_bytes(), file)?;
@@ -316,7 +364,7 @@ impl Filesystem for FuseAdapter {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -327,31 +375,25 @@ impl Filesystem for FuseAdapter {
         reply: ReplyWrite,
     ) {
         let (volume, number, size) = (self.get_volume(), get_number(inode), data.len() as u32);
-        let send_reply = move |result| match result {
+        let send_reply = move |reply: ReplyWrite, result| match result {
             Ok(()) => reply.written(size),
             Err(errno) => reply.error(convert_errno(errno)),
         };
         // The kernel sends its own sync after a buffered write, but not after every direct one.
         let needs_sync = flags.0 & (O_DIRECT | O_DSYNC) == O_DIRECT | O_DSYNC;
-        let complete_write = move |volume: &Volume, result| match result {
-            Ok(()) if needs_sync => volume.request_sync(send_reply),
-            result => send_reply(result),
-        };
+        let send_reply = self.wrap_reply(needs_sync || self.needs_sync(request), send_reply);
         if let Some(result) = volume.try_execute(|it| it.write_file(number, offset, data)) {
-            return complete_write(volume, result);
+            return send_reply(reply, result);
         }
         let (volume, data) = (volume.clone(), data.to_vec());
         self.spawn_task(async move {
-            complete_write(
-                &volume,
-                volume.execute(|it| it.write_file(number, offset, &data)).await,
-            );
+            send_reply(reply, volume.execute(|it| it.write_file(number, offset, &data)).await);
         });
     }
 
     fn fallocate(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -371,7 +413,8 @@ impl Filesystem for FuseAdapter {
             }
             Ok(())
         };
-        self.spawn_task(async move { send_empty(reply, allocate_range.await) });
+        let send_reply = self.wrap_reply(self.needs_sync(request), send_empty);
+        self.spawn_task(async move { send_reply(reply, allocate_range.await) });
     }
 
     fn fsync(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {

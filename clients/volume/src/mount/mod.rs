@@ -9,8 +9,11 @@ mod guard;
 mod lock_files;
 mod mount_point;
 mod process_tree;
+mod seccomp;
 mod signals;
 mod supervisor;
+mod sync_calls;
+mod watchdog;
 
 use std::{
     panic,
@@ -27,8 +30,8 @@ pub use self::guard::run_guard;
 use self::{fuse::FuseAdapter, signals::Signals};
 use crate::{
     Result, VolumeError, VolumeOptions,
-    file_system::format::ROOT_INODE,
-    storage::{Backend, Volume},
+    file_system::format::{InstanceRecord, ROOT_INODE},
+    storage::{Backend, Volume, create_instance_lock, remove_instance_lock},
 };
 
 /// Holds the pages of many concurrent requests.
@@ -60,26 +63,55 @@ pub async fn run_command(database: &Database, options: RunOptions) -> Result<u8>
     abort_on_panic();
     let user = options.user.as_deref().map(process_tree::find_user).transpose()?;
     // The mount comes first, so that a node which cannot mount fences nobody.
-    let volume_slot = Arc::default();
-    let adapter = FuseAdapter::new(Arc::clone(&volume_slot));
+    let (volume_slot, sync_coverage) = (Arc::default(), Arc::default());
+    let adapter = FuseAdapter::new(Arc::clone(&volume_slot), Arc::clone(&sync_coverage));
     let session = mount_point::mount_file_system(adapter, &options.mount_point)?;
     let mut signals = Signals::install_handlers()?;
     let open_volume = async {
         let backend = Backend::open(database, options.volume).await?;
         let volume = Volume::start(backend, cache_size_bytes).await?;
-        prepare_volume(&volume, user.as_ref()).await.map(|()| volume)
+        prepare_volume(&volume, user.as_ref()).await?;
+        let record = volume.backend.create_instance_record();
+        // Without the lock, a successor waits for the lease to expire.
+        let instance_lock = record.map(|record| create_instance_lock(record.instance_id));
+        if let Some(predecessor) = &volume.backend.predecessor {
+            predecessor.wait_for_end().await;
+        }
+        store_record(&volume, record).await.map(|()| (volume, record, instance_lock))
     };
-    let volume = signals.run_until_terminated("open the volume", open_volume).await?;
+    let (volume, record, _instance_lock) =
+        signals.run_until_terminated("open the volume", open_volume).await?;
     volume_slot.get_or_init(|| volume.clone());
     let session = session.spawn().map_err(VolumeError::wrap_io("start the FUSE threads"))?;
 
-    let result = supervisor::supervise_command(&volume, &mut signals, options.guard).await;
+    let result = supervisor::supervise_command(
+        &volume,
+        &mut signals,
+        options.guard,
+        options.mount_point,
+        sync_coverage,
+    )
+    .await;
     // The kernel writes the dirty pages of memory mappings during the unmount at the latest.
     block_in_place(|| drop(session));
-    let sync_result =
-        signals.run_until_terminated("sync the last changes", volume.sync_changes()).await;
+    let final_record = record.map(|it| InstanceRecord { instance_id: InstanceRecord::ENDED, ..it });
+    let sync_result = signals
+        .run_until_terminated("sync the last changes", store_record(&volume, final_record))
+        .await;
+    if let (Ok(()), Some(record)) = (&sync_result, record) {
+        remove_instance_lock(record.instance_id);
+    }
     volume.backend.release_hold().await;
     sync_result.and(result)
+}
+
+/// Makes `record` and all earlier changes durable.
+async fn store_record(volume: &Volume, record: Option<InstanceRecord>) -> Result<()> {
+    if let Some(record) = record {
+        let result = volume.execute(|it| it.write_instance_record(record)).await;
+        volume.describe_result("write the instance record", result)?;
+    }
+    volume.sync_changes().await
 }
 
 /// A panic could leave a transaction half applied, which no commit may then include.

@@ -85,7 +85,12 @@ pub fn signal_descendants(signal: Signal) {
     }
 }
 
-fn list_descendants() -> Vec<Pid> {
+pub fn is_descendant(thread_id: Pid) -> bool {
+    let get_parent_id = |id: &Pid| read_parent_id(id.as_raw());
+    std::iter::successors(get_parent_id(&thread_id), get_parent_id).any(|id| id == getpid())
+}
+
+pub fn list_descendants() -> Vec<Pid> {
     let mut children = FxHashMap::<Pid, Vec<Pid>>::default();
     for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
         if let Some(process_id) = entry.file_name().to_str().and_then(|name| name.parse().ok())

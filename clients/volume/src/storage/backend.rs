@@ -3,20 +3,21 @@
 use std::time::Duration;
 
 use pagestore_client::{
-    ApiError, Commit, Database, DatabaseStatus, ErrorCode, Lsn, VersionQuery, WriterEpoch,
+    ApiError, Commit, Database, DatabaseStatus, ErrorCode, Lsn, VersionQuery, WriterCondition,
+    WriterEpoch,
 };
 use pagestore_session::Page;
 use pagestore_transfer::HeldVersion;
 use parking_lot::Mutex;
-use tokio::{
-    task::block_in_place,
-    time::{Instant, sleep},
-};
+use tokio::{task::block_in_place, time::sleep};
 
-use super::overlay::Overlay;
+use super::{
+    lease::{LEASE_DURATION, Predecessor, create_instance_record, get_boot_time},
+    overlay::Overlay,
+};
 use crate::{
     Result, VolumeError,
-    file_system::format::{PAGE_SIZE, SUPERBLOCK_PAGE, check_format},
+    file_system::format::{InstanceRecord, PAGE_SIZE, SUPERBLOCK_PAGE, check_format},
 };
 
 /// The client has its own backoff within a request's timeout.
@@ -47,20 +48,21 @@ pub struct Backend {
     database: Database,
     destination: Destination,
     is_token_renewable: bool,
-    /// The start of the last request that has shown the writer epoch to be current.
-    confirmation_time: Mutex<Instant>,
+    /// The start of the last request that has shown the writer epoch to be current, since boot.
+    confirmation_time: Mutex<Duration>,
+    pub predecessor: Option<Predecessor>,
     pub start_lsn: Lsn,
     pub start_page_count: u64,
     pub start_size_limit: Option<u64>,
 }
 
 /// Fails unless the latest version of `database` is a volume in a known format. It changes nothing.
-pub async fn check_volume(database: &Database) -> Result<()> {
+pub async fn check_volume(database: &Database) -> Result<DatabaseStatus> {
     loop {
         let status = database.get_status().await?;
         match check_version(database, status.durable_lsn, status.page_count).await {
             Err(VolumeError::Api(error)) if error.code == ErrorCode::LsnExpired => {}
-            result => return result,
+            result => return result.map(|()| status),
         }
     }
 }
@@ -79,7 +81,8 @@ async fn check_version(database: &Database, lsn: Lsn, page_count: u64) -> Result
 impl Backend {
     /// Unless `options` selects a past version, this fences the former writer of a valid volume.
     pub async fn open(database: &Database, options: VolumeOptions) -> Result<Self> {
-        let (database, start_time) = (database.with_retry_budget(false), Instant::now());
+        let (database, start_time) = (database.with_retry_budget(false), get_boot_time());
+        let mut predecessor = None;
         let (destination, start_lsn, start_page_count, start_size_limit);
         if options.version.is_some() {
             let version = HeldVersion::acquire(&database, options.version).await?;
@@ -93,13 +96,21 @@ impl Backend {
             destination = Destination::Overlay { overlay, version };
             (start_lsn, start_page_count, start_size_limit) = (commit.lsn, commit.page_count, None);
         } else {
-            check_volume(&database).await?;
             let connection = database.with_bulk_connection();
-            let epoch = connection.open_writer().await?.get_epoch();
+            let (previous_epoch, epoch) = loop {
+                let previous_epoch = check_volume(&database).await?.writer_epoch;
+                let condition =
+                    WriterCondition { expected_epoch: Some(previous_epoch), expected_lsn: None };
+                match connection.open_writer_if(condition).await {
+                    Err(error) if error.code == ErrorCode::WriterFenced => {}
+                    writer => break (previous_epoch, writer?.get_epoch()),
+                }
+            };
             let status = database.get_status().await?;
             check_epoch(&status, epoch)?;
             // The former writer may have changed the format before it was fenced.
             check_version(&database, status.durable_lsn, status.page_count).await?;
+            predecessor = Predecessor::find_running(&database, &status, previous_epoch).await;
             destination = Destination::Database { connection, epoch };
             (start_lsn, start_page_count) = (status.durable_lsn, status.page_count);
             start_size_limit = status.limits.max_size_bytes;
@@ -109,6 +120,7 @@ impl Backend {
             destination,
             is_token_renewable: options.is_token_renewable,
             confirmation_time: Mutex::new(start_time),
+            predecessor,
             start_lsn,
             start_page_count,
             start_size_limit,
@@ -119,13 +131,19 @@ impl Backend {
         matches!(self.destination, Destination::Overlay { .. })
     }
 
-    /// Returns for how long another writer may have existed unnoticed.
-    pub fn get_unconfirmed_duration(&self) -> Duration {
+    /// Returns the time since boot until which no other instance can have started.
+    pub fn get_lease_deadline(&self) -> Duration {
         if self.is_past_version() {
-            Duration::ZERO
+            Duration::from_millis(u64::MAX)
         } else {
-            self.confirmation_time.lock().elapsed()
+            *self.confirmation_time.lock() + LEASE_DURATION
         }
+    }
+
+    /// Returns `None` for a past version.
+    pub fn create_instance_record(&self) -> Option<InstanceRecord> {
+        let Destination::Database { epoch, .. } = self.destination else { return None };
+        Some(create_instance_record(&self.database, epoch))
     }
 
     /// Returns no pages if the caller must repeat the read at a later LSN.
@@ -166,7 +184,7 @@ impl Backend {
                 return Ok(commit.page_count);
             }
         };
-        let start_time = Instant::now();
+        let start_time = get_boot_time();
         while let Err(error) = self.retry_request(|| connection.commit(epoch, commit.clone())).await
         {
             if error.code != ErrorCode::TooLarge || commit.page_count == previous_page_count {
@@ -180,7 +198,7 @@ impl Backend {
 
     /// Fails if this is a writer that has been fenced.
     pub async fn confirm_epoch(&self) -> Result<DatabaseStatus> {
-        let start_time = Instant::now();
+        let start_time = get_boot_time();
         let status = self.retry_request(|| self.database.get_status()).await?;
         if let Destination::Database { epoch, .. } = self.destination {
             check_epoch(&status, epoch)?;
@@ -195,7 +213,7 @@ impl Backend {
         }
     }
 
-    fn record_confirmation(&self, start_time: Instant) {
+    fn record_confirmation(&self, start_time: Duration) {
         let mut confirmation_time = self.confirmation_time.lock();
         *confirmation_time = start_time.max(*confirmation_time);
     }

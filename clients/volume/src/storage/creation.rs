@@ -53,7 +53,7 @@ pub async fn create_volume(
             // A concurrent call has opened a later epoch.
             Err(error) if error.code == ErrorCode::WriterFenced => {}
             Err(error) if error.code != ErrorCode::LsnConflict => return Err(error.into()),
-            _ => return check_volume(&database).await.map(|()| info),
+            _ => return check_volume(&database).await.map(|_| info),
         }
     }
 }

@@ -33,7 +33,9 @@ impl LogArguments {
                 ]
             });
             format_table(
-                [["LSN", "TIME", "PAGES", "SIZE"].map(String::from)].into_iter().chain(rows),
+                [["LSN", "TIME", "PAGE COUNT", "DATABASE SIZE"].map(String::from)]
+                    .into_iter()
+                    .chain(rows),
             )
         })
     }

@@ -58,38 +58,6 @@ async fn names_and_attributes_survive_a_remount() {
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
-async fn each_kind_of_sync_makes_all_earlier_writes_durable() {
-    let cluster = start_cluster().await;
-    let mut node = ComputeNode::new(&cluster);
-    let root = node.mount_point.clone();
-    let write_with_flags = |flags| {
-        let mut options = File::options();
-        options
-            .append(true)
-            .create(true)
-            .custom_flags(flags)
-            .open(root.join("log"))?
-            .write_all(b"a")
-    };
-    let syncs: [&dyn Fn() -> std::io::Result<()>; 5] = [
-        &|| write_with_flags(libc::O_DSYNC),
-        &|| write_with_flags(libc::O_SYNC | libc::O_DIRECT),
-        &|| File::open(root.join("log"))?.sync_all(),
-        &|| File::open(root.join("log"))?.sync_data(),
-        &|| File::open(&root)?.sync_all(),
-    ];
-    node.mount_volume("data").await;
-    for (index, sync_file) in syncs.iter().enumerate() {
-        fs::write(root.join("file"), index.to_string()).unwrap();
-        sync_file().unwrap();
-        node.stop_process(Signal::KILL).await;
-        node.mount_volume("data").await;
-        assert_eq!(fs::read_to_string(root.join("file")).unwrap(), index.to_string());
-    }
-}
-
-#[tokio::test]
-#[ignore = "needs root and /dev/fuse"]
 async fn concurrent_direct_io_beyond_the_cache_size_reads_its_writes() {
     const FILE_SIZE: usize = 8 << 20;
     let cluster = start_cluster().await;

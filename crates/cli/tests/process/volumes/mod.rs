@@ -2,6 +2,8 @@
 
 mod commands;
 mod files;
+mod leases;
 mod operations;
 mod postgresql;
 mod support;
+mod syncs;

@@ -1,0 +1,75 @@
+//! A kill directly after a sync loses nothing.
+
+use std::fs::{self, File};
+
+use rustix::process::Signal;
+
+use super::support::{ComputeNode, start_cluster};
+
+/// Writes its first argument to a file, executes the second, and kills the supervisor.
+const PROGRAM: &str = r#"
+import ctypes, mmap, os, signal, sys
+libc, content = ctypes.CDLL(None), sys.argv[1].encode()
+supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
+file = os.open("mount/file", os.O_RDWR | os.O_CREAT)
+open_log = lambda flags: os.open("mount/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT | flags)
+os.write(file, content)
+exec(sys.argv[2])
+os.kill(supervisor_id, signal.SIGKILL)
+signal.pause()
+"#;
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn each_kind_of_sync_makes_all_earlier_writes_durable() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    fs::write(node.directory.path().join("program.py"), PROGRAM).unwrap();
+    let statements = [
+        "os.write(open_log(os.O_DSYNC), content)",
+        "os.write(open_log(os.O_SYNC | os.O_DIRECT), content)",
+        "os.fsync(open_log(0))",
+        "os.fdatasync(open_log(0))",
+        "os.fsync(os.open(\"mount\", 0))",
+        "libc.syncfs(file)",
+        "libc.sync()",
+        "os.system(\"setsid sync --file-system mount\")",
+        "os.pwrite(file, bytes(1), 0); view = mmap.mmap(file, 1); view[:] = content; libc.syncfs(file)",
+    ];
+    for (index, statement) in statements.iter().enumerate() {
+        let script = format!("exec python3 program.py {index} '{statement}'");
+        node.spawn_process(node.create_command("data", &script));
+        assert_eq!(node.wait_for_exit().await, None, "{statement}");
+        assert_eq!(
+            node.run_script("data", "cat mount/file").await,
+            index.to_string(),
+            "{statement}"
+        );
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn changes_of_a_process_outside_the_command_are_durable_after_its_syncfs() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let [first, second] = ["first", "second"].map(|name| node.mount_point.join(name));
+    let changes: [(&dyn Fn() -> std::io::Result<()>, &str); 6] = [
+        (&|| fs::write(&first, ""), "first 0"),
+        (&|| fs::write(&first, "abc"), "first 3"),
+        (&|| File::options().write(true).open(&first)?.set_len(1), "first 1"),
+        (&|| fs::rename(&first, &second), "second 1"),
+        (&|| fs::remove_file(&second), ""),
+        (&|| fs::create_dir(&first), "first 0"),
+    ];
+    for (apply_change, expected) in changes {
+        node.mount_volume("data").await;
+        apply_change().unwrap();
+        rustix::fs::syncfs(File::open(&node.mount_point).unwrap()).unwrap();
+        node.stop_process(Signal::KILL).await;
+        assert_eq!(
+            node.run_script("data", "find mount -mindepth 1 -printf '%f %s'").await,
+            expected
+        );
+    }
+}
