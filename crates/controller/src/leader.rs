@@ -129,6 +129,7 @@ impl Leader {
             spawn_task(&purger, Purger::run_expirations),
             spawn_task(&purger, Purger::run_reference_searches),
             spawn_task(&retention, RetentionScanner::supervise_scans),
+            spawn_task(&retention, RetentionScanner::run_due_visits),
         ];
         let _rebalancer = self
             .rebalancer

@@ -32,6 +32,7 @@ mod keyed_locks;
 mod leader;
 mod listing;
 mod log_servers;
+mod maintenance_schedule;
 mod metrics;
 mod node;
 mod operations;

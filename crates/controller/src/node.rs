@@ -267,6 +267,7 @@ impl Node {
                 .with_token(self.authenticator.get_admin_token().clone()),
             metrics: self.metrics.clone(),
             catalog: Arc::new(catalog),
+            maintenance: Arc::default(),
         };
         Leader::new(term, &self.config, self.authenticator.clone())
     }

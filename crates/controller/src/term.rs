@@ -11,18 +11,20 @@ use pagestore_manifest::{
 };
 use pagestore_platform::Environment;
 use pagestore_types::{ApiError, DatabaseId, LogId};
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     catalog::{Catalog, CatalogState},
+    maintenance_schedule::MaintenanceSchedule,
     metrics::Metrics,
 };
 
 const LEASE_TIMEOUT: Duration = Duration::from_millis(250);
 const TASK_RESTART_DELAY: Duration = Duration::from_secs(1);
 
-/// Handles to the catalog and to object storage. It has no state of its own.
+/// Handles to the catalog, object storage and the schedule of maintenance.
 #[derive(Clone)]
 pub(crate) struct Term {
     pub environment: Environment,
@@ -30,6 +32,7 @@ pub(crate) struct Term {
     pub recovery: LogRecovery,
     pub metrics: Arc<Metrics>,
     pub catalog: Arc<Catalog>,
+    pub maintenance: Arc<Mutex<MaintenanceSchedule>>,
 }
 
 impl Term {

@@ -29,6 +29,8 @@ pub struct StorageConfig {
     pub max_attachment_bytes: u64,
     /// No attachment that is younger than this is released for its memory.
     pub min_attachment_age: Duration,
+    /// A database is released after this long without a request.
+    pub database_idle_timeout: Duration,
     /// The limit for the records of a commit that passes through memory and the log.
     pub max_commit_bytes: u64,
     /// The limit for the records of a commit that is sent as a stream.
@@ -75,6 +77,7 @@ impl StorageConfig {
             // It fits beside the unflushed commits and the large ones.
             max_attachment_bytes: shared_memory_bytes / 4,
             min_attachment_age: Duration::from_secs(1),
+            database_idle_timeout: Duration::from_secs(30 * 60),
             max_commit_bytes: (shared_memory_bytes / 13 * 6).min(1024 * MIB),
             max_streamed_commit_bytes: MAX_STREAM_BYTES,
             local_disk_bytes,

@@ -26,7 +26,8 @@ pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, L
 pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{
-    DurabilityMark, LogStream, Manifest, Ownership, RecoverableDeletion, VersionHold,
+    DurabilityMark, ErasureProgress, LogStream, Manifest, Ownership, RecoverableDeletion,
+    VersionHold,
 };
 pub use recovery_bounds::{EPOCH_BLOCK_LENGTH, RecoveryBound, record_epoch_bound};
 pub use references::{BranchReferences, list_inherited_layers};

@@ -62,6 +62,19 @@ pub struct DurabilityMark {
     pub time: Timestamp,
 }
 
+/// How far the erasure of expired history had come at a release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErasureProgress {
+    /// That of the released attachment. In any other generation, the record is void.
+    pub generation: Generation,
+    /// The last erasure period whose erasure has ended.
+    pub period_index: u64,
+    /// No layer has data that was overwritten at or below this LSN.
+    pub erased_lsn: Lsn,
+    /// The start of the next erasure. `None` if there is nothing to erase without a further request.
+    pub due_time: Option<Timestamp>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// Selects the encoder. No write lowers it, so it fences every release that lacks this level.
@@ -124,6 +137,9 @@ pub struct Manifest {
     /// No rewind has a higher LSN. It is stored before the rewind begins.
     #[serde(default)]
     pub max_rewind_lsn: Lsn,
+    /// Read it through [`Self::get_erasure_progress`]. It is not stored below format level 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub erasure_progress: Option<ErasureProgress>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +190,7 @@ impl Manifest {
             hold_signing_key_ids: BTreeMap::new(),
             has_restored_settings: false,
             max_rewind_lsn: Lsn::ZERO,
+            erasure_progress: None,
         }
     }
 
@@ -200,6 +217,23 @@ impl Manifest {
     pub fn list_log_streams(&self) -> Vec<LogStream> {
         let Ownership::Owned { log_id, .. } = self.ownership else { return Vec::new() };
         [&self.inherited_logs[..], &[LogStream { generation: self.generation, log_id }]].concat()
+    }
+
+    /// Returns the record of the last release, unless the database has been attached since.
+    pub fn get_erasure_progress(&self) -> Option<ErasureProgress> {
+        self.erasure_progress.filter(|progress| progress.generation == self.generation)
+    }
+
+    /// Returns when an attachment could first remove objects without any further request, if ever.
+    pub fn get_maintenance_time(&self) -> Option<Timestamp> {
+        let may_expire = self.retention_s.is_some() && self.flushed.lsn > Lsn::ZERO;
+        // A new branch has an `oldest_lsn`, but no garbage.
+        let may_have_garbage = self.oldest_lsn > Lsn::ZERO && self.generation > Generation::ZERO;
+        match self.get_erasure_progress() {
+            _ if self.may_have_orphans => Some(Timestamp(0)),
+            Some(progress) => progress.due_time,
+            None => (may_expire || may_have_garbage).then_some(Timestamp(0)),
+        }
     }
 
     /// Returns whether this is a tombstone that cannot be recovered.

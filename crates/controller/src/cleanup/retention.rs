@@ -2,13 +2,13 @@
 //!
 //! A database with history is left unattached by the restart of its server, and by its creation as a
 //! branch, an undelete or a restore. The manifest of each database on a server is therefore read once
-//! per server process and term.
+//! per server process and term. If it states a later time, the database is visited again then.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::ready, stream};
 use pagestore_manifest::Manifest;
-use pagestore_types::{DatabaseId, LogId, Lsn, ServerId};
+use pagestore_types::{DatabaseId, LogId, ServerId};
 use tokio::{sync::Semaphore, time::sleep};
 
 use crate::{
@@ -31,22 +31,6 @@ pub(crate) struct RetentionScanner {
     visit_permits: Semaphore,
 }
 
-#[derive(Clone, Copy)]
-struct Visit {
-    id: DatabaseId,
-    /// The database has come to the server during this process and term.
-    is_new: bool,
-}
-
-fn may_expire(manifest: &Manifest) -> bool {
-    manifest.retention_s.is_some() && manifest.flushed.lsn > Lsn::ZERO
-}
-
-/// Returns whether an attachment could remove objects of the database without any further commit.
-fn may_have_garbage(manifest: &Manifest) -> bool {
-    may_expire(manifest) || manifest.oldest_lsn > Lsn::ZERO || manifest.may_have_orphans
-}
-
 impl RetentionScanner {
     pub fn new(term: Term, routes: Arc<Routes>, budget: Arc<StoreBudget>) -> Arc<Self> {
         Arc::new(Self { term, routes, budget, visit_permits: Semaphore::new(SCAN_CONCURRENCY) })
@@ -64,27 +48,47 @@ impl RetentionScanner {
             let get_key = |id| Some((id, state.databases.get(&id)?.is_importing));
             ids.into_iter().filter_map(get_key).collect::<BTreeSet<_>>()
         };
+        sleep(SCAN_INTERVAL).await;
         let mut known = list_databases();
-        let mut visits = Vec::from_iter(known.iter().map(|&(id, _)| Visit { id, is_new: false }));
+        let mut ids = Vec::from_iter(known.iter().map(|&(id, _)| id));
         loop {
-            sleep(if visits.is_empty() { RESCAN_INTERVAL } else { SCAN_INTERVAL }).await;
+            ids = self.visit_databases(ids).await;
+            sleep(if ids.is_empty() { RESCAN_INTERVAL } else { SCAN_INTERVAL }).await;
             let previous = std::mem::replace(&mut known, list_databases());
-            visits.extend(known.difference(&previous).map(|&(id, _)| Visit { id, is_new: true }));
-            let results = stream::iter(visits).map(|visit| self.visit_database(visit));
-            visits = results.buffer_unordered(SCAN_CONCURRENCY).filter_map(ready).collect().await;
+            ids.extend(known.difference(&previous).map(|&(id, _)| id));
         }
     }
 
-    /// Returns `visit` if it must be repeated.
-    async fn visit_database(&self, visit @ Visit { id, is_new }: Visit) -> Option<Visit> {
+    pub async fn run_due_visits(self: Arc<Self>) {
+        let mut ids = Vec::new();
+        loop {
+            sleep(SCAN_INTERVAL).await;
+            let now = self.term.environment.get_cluster_time().earliest;
+            ids.extend(self.term.maintenance.lock().take_due_ids(now));
+            ids = self.visit_databases(ids).await;
+        }
+    }
+
+    /// Returns the databases whose visit must be repeated.
+    async fn visit_databases(&self, ids: Vec<DatabaseId>) -> Vec<DatabaseId> {
+        let results = stream::iter(ids).map(|id| self.visit_database(id));
+        results.buffer_unordered(SCAN_CONCURRENCY).filter_map(ready).collect().await
+    }
+
+    async fn visit_database(&self, id: DatabaseId) -> Option<DatabaseId> {
         let _permit = self.visit_permits.acquire().await;
         self.budget.acquire_permits(WorkKind::Cleanup, 1).await;
-        // A new branch has an `oldest_lsn`, but no garbage.
-        let needs_attach = if is_new { may_expire } else { may_have_garbage };
+        let needs_attach = |manifest: &Manifest| match manifest.get_maintenance_time() {
+            Some(time) if time > self.term.environment.get_cluster_time().earliest => {
+                self.term.maintenance.lock().schedule_database(id, time);
+                false
+            }
+            time => time.is_some(),
+        };
         let error = self.routes.check_database(id, needs_attach).await.err()?;
         if !error.is_retryable() {
             tracing::warn!(%id, %error, "cannot apply the retention of a database");
         }
-        error.is_retryable().then_some(visit)
+        error.is_retryable().then_some(id)
     }
 }

@@ -7,6 +7,7 @@ mod branch;
 mod deletion;
 mod intent;
 mod moves;
+mod reassignment;
 mod warm_up;
 
 use std::sync::{Arc, atomic::AtomicBool};
@@ -28,6 +29,8 @@ pub(crate) struct Attempt {
     pub record: Arc<DatabaseRecord>,
     /// The number of earlier attempts at the same operation, all of which have failed.
     pub failure_count: u32,
+    /// The operation is a move for which neither a client nor an operator's request for this database waits.
+    pub is_background_move: bool,
     /// Set once a move needs nothing more from its source.
     pub is_released: Arc<AtomicBool>,
     /// Set once lookups may name the destination of a move.

@@ -21,7 +21,7 @@ use crate::{
 /// A database that no server serves goes to another destination after this many failed attempts.
 const MAX_FAILURE_COUNT_PER_DESTINATION: u32 = 6;
 
-enum Decision {
+pub(super) enum Decision {
     Proceed,
     /// Ends the move, with a route to this server, which has the database already.
     Cancel(ServerId),
@@ -36,6 +36,9 @@ impl Attempt {
         reason: MoveReason,
     ) -> Result<(), ApiError> {
         let (term, id) = (&self.term, self.record.id);
+        if self.reassign_released_database(destination_id).await {
+            return self.finish_move(destination_id.clone()).await;
+        }
         let ownership = self.find_ownership().await?;
         if ownership == Ownership::Deleted {
             return begin_delete_of_tombstone(&term.catalog, id).await;
@@ -173,7 +176,7 @@ impl Attempt {
         }
     }
 
-    fn decide_move(
+    pub(super) fn decide_move(
         &self,
         placement: Placement,
         ownership: &Ownership,

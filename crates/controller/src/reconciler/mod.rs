@@ -277,6 +277,7 @@ impl Reconciler {
             fleet: self.fleet.clone(),
             record: entry.record.clone(),
             failure_count: entry.failure_count,
+            is_background_move: entry.is_background_move(),
             is_released: entry.is_released.clone(),
             is_routable: entry.is_routable.clone(),
             has_seal_failed: entry.has_seal_failed.clone(),

@@ -45,6 +45,13 @@ pub(super) struct Entry {
     last_error: Option<ApiError>,
 }
 
+impl Entry {
+    pub fn is_background_move(&self) -> bool {
+        use Class::{Drain, IdleRecovery, Refill, Shutdown};
+        matches!(self.queue_id.class, IdleRecovery | Shutdown | Drain | Refill)
+    }
+}
+
 enum Status {
     /// The operation may start from this time on.
     Queued(Instant),

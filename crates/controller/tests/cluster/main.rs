@@ -23,6 +23,7 @@ mod http_input;
 mod http_overload;
 mod http_streams;
 mod http_updates;
+mod idle_databases;
 mod imports;
 mod limits;
 mod log_servers;

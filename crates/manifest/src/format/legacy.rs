@@ -127,6 +127,7 @@ impl LegacyFormat for Manifest {
             has_restored_settings,
             max_rewind_lsn: _,
             may_have_followers: _,
+            erasure_progress: _,
             format_level: _,
             inherited_logs: _,
         } = self.clone();
@@ -231,6 +232,7 @@ fn convert_manifest(
         has_restored_settings,
         max_rewind_lsn: Lsn::ZERO,
         may_have_followers: false,
+        erasure_progress: None,
         ..Manifest::new(v1.database_id, v1.page_size, v1.retention_s, None)
     }
 }

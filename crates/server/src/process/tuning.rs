@@ -27,6 +27,11 @@ pub struct StorageTuning {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub max_unflushed_age: Option<Duration>,
 
+    /// Release a database that has had no request for this long. Its next request then needs object
+    /// storage [default: 30m].
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    pub database_idle_timeout: Option<Duration>,
+
     /// The most background compactions at once. 0 disables them [default: 3].
     #[arg(long, value_name = "COUNT")]
     pub max_concurrent_compactions: Option<u8>,
@@ -59,6 +64,13 @@ impl StorageTuning {
                 return Err(ServerError::InvalidConfig(message));
             }
             config.max_unflushed_age = age;
+        }
+        if let Some(timeout) = self.database_idle_timeout {
+            if timeout < Duration::from_secs(1) {
+                let message = format!("database_idle_timeout {timeout:?} must be at least 1s");
+                return Err(ServerError::InvalidConfig(message));
+            }
+            config.database_idle_timeout = timeout;
         }
         if let Some(count) = self.max_concurrent_compactions {
             config.max_concurrent_compactions = count.into();

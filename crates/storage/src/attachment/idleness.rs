@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use pagestore_layer_store::SweepSchedule;
-use pagestore_types::{Generation, Lsn, Timestamp};
+use pagestore_manifest::{ErasureProgress, Manifest};
+use pagestore_types::{Lsn, Timestamp};
 use tokio::time::Instant;
 
 use super::Attachment;
@@ -29,9 +30,7 @@ pub(crate) enum PendingWork {
 /// The maintenance that a released database still needs without any further request.
 pub(crate) struct DeferredMaintenance {
     pub due_time: Instant,
-    generation: Generation,
-    /// The last erasure period whose erasure has ended.
-    erasure_period_index: u64,
+    erasure: ErasureProgress,
     sweeps: SweepSchedule,
 }
 
@@ -96,6 +95,41 @@ impl Attachment {
             .fold(sweep_delay, Duration::min)
     }
 
+    /// Returns whether a release would neither interrupt work nor be followed by an attach for a cleanup.
+    pub(crate) fn is_quiescent(&self) -> bool {
+        let Ok(map) = self.view.load_map() else { return false };
+        self.get_pending_work() == PendingWork::None
+            && !self.store.may_leave_objects(map.iter_files().len())
+    }
+
+    /// Returns the record for the release of `manifest`, or `None` if the next attachment must check
+    /// for garbage itself.
+    pub(super) fn create_erasure_record(
+        &self,
+        manifest: &Manifest,
+        has_branch_point: bool,
+    ) -> Option<ErasureProgress> {
+        // A cancelled update of the retention may have landed without having been published.
+        let is_current = manifest.version == self.manifest.peek_committed().stored.manifest.version;
+        (manifest.format_level.is_finalized() && is_current && !self.maintenance.has_job())
+            .then(|| self.compute_erasure_progress(has_branch_point))
+    }
+
+    fn compute_erasure_progress(&self, has_branch_point: bool) -> ErasureProgress {
+        let (ended_period_index, erased_lsn) = self.maintenance.get_erasure_progress();
+        let erased_lsn = if has_branch_point { Lsn::ZERO } else { erased_lsn };
+        let erased_lsn = erased_lsn.max(self.maintenance.get_inherited_erased_lsn());
+        let current_period_index = self.retention.get_erasure_period_index().unwrap_or(0);
+        let period_index = ended_period_index.unwrap_or(current_period_index);
+        let is_overdue = period_index != current_period_index;
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        let due_time = (self.retention.compute_erasure_delay())
+            .filter(|_| erased_lsn < self.view.get_durable_lsn())
+            .map(|delay| if is_overdue { self.store.config.orphan_sweep_delay } else { delay })
+            .map(|delay| now.saturating_add(delay));
+        ErasureProgress { generation: self.store.generation, period_index, erased_lsn, due_time }
+    }
+
     /// Returns whether a branch still shares the files that the retention will make it rewrite.
     pub(crate) fn has_unexpired_branch_point(&self) -> bool {
         self.view.load_map().is_ok_and(|map| map.branch_lsn > Lsn::ZERO)
@@ -122,23 +156,28 @@ impl Attachment {
         }
         let sweep_time = sweeps.has_early_sweep().then(|| sweeps.get_due_time());
 
-        let (ended_period_index, erased_lsn) = self.maintenance.get_erasure_progress();
-        let current_period_index = self.retention.get_erasure_period_index().unwrap_or(0);
-        let erasure_period_index = ended_period_index.unwrap_or(current_period_index);
-        let is_overdue = erasure_period_index != current_period_index;
-        let erasure_time = (self.retention.compute_erasure_delay())
-            .filter(|_| had_branch_point || erased_lsn < self.view.get_durable_lsn())
-            .map(|delay| now + if is_overdue { sweep_delay } else { delay });
+        let erasure = self.compute_erasure_progress(had_branch_point);
+        let cluster_time = self.store.process.environment.get_cluster_time().earliest;
+        let erasure_time = (erasure.due_time)
+            .map(|time| now + Duration::from_micros(time.0.saturating_sub(cluster_time.0)));
 
         let due_time = sweep_time.into_iter().chain(erasure_time).min()?;
-        let generation = self.store.generation;
-        Some(DeferredMaintenance { due_time, generation, erasure_period_index, sweeps })
+        Some(DeferredMaintenance { due_time, erasure, sweeps })
     }
 
-    /// Continues the schedules of an earlier attachment. It precedes the first check.
-    pub(crate) fn resume_maintenance(&self, deferred: DeferredMaintenance) {
-        self.maintenance.set_erasure_period_index(deferred.erasure_period_index);
-        if deferred.sweeps.has_early_sweep() && deferred.generation.next() == self.store.generation
+    /// Continues the schedules of an earlier attachment, from `deferred` or else from the manifest. It
+    /// precedes the first check.
+    pub(crate) fn resume_maintenance(&self, deferred: Option<DeferredMaintenance>) {
+        let is_latest = |it: &ErasureProgress| it.generation.next() == self.store.generation;
+        let stored = self.manifest.peek_committed().stored.manifest.erasure_progress;
+        if let Some(progress) = stored.filter(is_latest).or(deferred.as_ref().map(|it| it.erasure))
+        {
+            let erased_lsn = if is_latest(&progress) { progress.erased_lsn } else { Lsn::ZERO };
+            self.maintenance.resume_erasure(progress.period_index, erased_lsn);
+        }
+        if let Some(deferred) = deferred
+            && deferred.sweeps.has_early_sweep()
+            && is_latest(&deferred.erasure)
         {
             self.store.objects.lock().sweeps = deferred.sweeps;
         }

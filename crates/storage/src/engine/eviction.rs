@@ -1,4 +1,4 @@
-//! Keeps the attachments within `max_attachment_bytes` by releasing the least recently used ones.
+//! Releases idle attachments, and the least recently used ones beyond `max_attachment_bytes`.
 //!
 //! An *evicted* database is released to this server, as after a restart: its manifest has all its state,
 //! and its next request attaches it. Maintenance that becomes due meanwhile attaches it too.
@@ -39,6 +39,10 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_IDLE_FACTOR: u32 = 5;
 const REQUEST_AGE_FACTOR: u32 = 3;
 const MAINTENANCE_AGE_FACTOR: u32 = 30;
+/// How often idle attachments are searched per `database_idle_timeout`.
+const IDLE_SCAN_COUNT: u32 = 16;
+/// Spreads out the releases of databases that became idle together.
+const IDLE_RELEASE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_CONCURRENT_RESUMPTIONS: usize = 32;
 const RESUMPTION_RETRY_DELAY: Duration = Duration::from_secs(30);
 
@@ -72,6 +76,30 @@ impl StorageEngine {
             sleep(EVICTION_INTERVAL).await;
             if !self.files.memory.attachments.has_waiters() {
                 _ = timeout(SCAN_INTERVAL, self.attach_signal.notified()).await;
+            }
+        }
+    }
+
+    /// Evicts the attachments that have had no request for `database_idle_timeout`. Never returns.
+    pub(super) async fn run_idle_evictions(self: &Arc<Self>) {
+        let idle_timeout = self.files.config.database_idle_timeout;
+        loop {
+            sleep(idle_timeout / IDLE_SCAN_COUNT).await;
+            let mut start = Bound::Unbounded;
+            while !self.files.memory.has_store_outage() {
+                let next = self.registry.lock().find_least_recent(start);
+                let Some((key @ (request_time, _), attachment)) = next else { break };
+                if request_time.is_some_and(|time| time.elapsed() < idle_timeout) {
+                    break;
+                }
+                start = Bound::Excluded(key);
+                if attachment.get_start_time().elapsed() >= idle_timeout
+                    && attachment.is_quiescent()
+                {
+                    self.start_eviction(attachment);
+                    sleep(IDLE_RELEASE_INTERVAL).await;
+                }
+                consume_budget().await;
             }
         }
     }

@@ -32,6 +32,7 @@ pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
         manage_disk(files),
         remove_deleted_spares(&engine),
         engine.run_evictions(),
+        engine.run_idle_evictions(),
         engine.manage_followers(),
         engine.renew_follower_leases(),
         engine.run_deferred_maintenance(),

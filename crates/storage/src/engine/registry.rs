@@ -64,9 +64,7 @@ impl Registry {
     /// Adds a new attachment, which takes over the deferred maintenance of its database.
     pub fn add_attachment(&mut self, attachment: Arc<Attachment>, mut permit: Permit) {
         permit.set_cost(attachment.compute_charged_bytes());
-        if let Some(deferred) = self.take_deferred_maintenance(attachment.get_id()) {
-            attachment.resume_maintenance(deferred);
-        }
+        attachment.resume_maintenance(self.take_deferred_maintenance(attachment.get_id()));
         self.insert_entry(Box::new(Entry {
             attachment,
             permit,

@@ -109,6 +109,8 @@ pub struct Maintenance {
     is_erasure_requested: AtomicBool,
     /// Overwritten data through this LSN is removed, however little it is.
     erasure_lsn: AtomicU64,
+    /// The LSN that the erasures of earlier attachments have reached.
+    inherited_erased_lsn: AtomicU64,
     /// The erasure through `erasure_lsn` has yet to handle the partitions with damage.
     is_damage_check_due: AtomicBool,
     /// The map has been searched for layers of version 1, which are rewritten.
@@ -143,6 +145,7 @@ impl Maintenance {
             erasure_period_index: Default::default(),
             is_erasure_requested: Default::default(),
             erasure_lsn: Default::default(),
+            inherited_erased_lsn: Default::default(),
             is_damage_check_due: Default::default(),
             has_checked_layer_versions: Default::default(),
         })
@@ -381,8 +384,13 @@ impl Maintenance {
     }
 
     /// Makes the next check start an erasure if `period_index` is an earlier period.
-    pub(crate) fn set_erasure_period_index(&self, period_index: u64) {
+    pub(crate) fn resume_erasure(&self, period_index: u64, erased_lsn: Lsn) {
         self.erasure_period_index.store(period_index, Ordering::Relaxed);
+        self.inherited_erased_lsn.store(erased_lsn.0, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_inherited_erased_lsn(&self) -> Lsn {
+        Lsn(self.inherited_erased_lsn.load(Ordering::Relaxed))
     }
 
     fn get_job(&self, job: Job) -> &JobState {

@@ -1,0 +1,124 @@
+//! Idle databases are released, cost nothing, move without an attach and still expire their history.
+
+use std::time::Duration;
+
+use pagestore_bucket::MemoryFaults;
+use pagestore_manifest::{Manifest, Ownership, get_manifest_key};
+use pagestore_types::{ErrorCode, Lsn};
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const RETENTION_S: u64 = 400;
+
+fn start_server(cluster: &mut Cluster, index: usize) {
+    cluster.start_server_with(index, |it| it.settings.storage.database_idle_timeout = IDLE_TIMEOUT);
+}
+
+async fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::start(0).await;
+    (0..2).for_each(|index| start_server(&mut cluster, index));
+    sleep(Duration::from_secs(5)).await;
+    cluster
+}
+
+async fn wait_for_release(cluster: &Cluster, counter: &Counter) -> Manifest {
+    wait_until(async || {
+        matches!(cluster.get_manifest(counter.id).await.ownership, Ownership::Released { .. })
+    })
+    .await;
+    cluster.get_manifest(counter.id).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_idle_database_is_released_and_its_first_read_takes_at_most_four_round_trips() {
+    let cluster = start_cluster().await;
+    let (idle, busy) =
+        (cluster.create_counter("idle", 0).await, cluster.create_counter("busy", 0).await);
+    let generation = cluster.get_manifest(busy.id).await.generation;
+    for _ in 0..8 {
+        busy.check_value().await.unwrap();
+        sleep(IDLE_TIMEOUT / 2).await;
+    }
+    assert!(cluster.get_manifest(busy.id).await.is_owned_in(generation));
+    assert!(matches!(cluster.get_manifest(idle.id).await.ownership, Ownership::Released { .. }));
+    let latency = Duration::from_millis(50);
+    cluster.store.set_faults(MemoryFaults::with_latency(latency));
+    let start_time = Instant::now();
+    idle.check_value().await.unwrap();
+    assert!(start_time.elapsed() <= 4 * latency, "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn released_databases_fail_over_return_and_drain_without_an_attach() {
+    let mut cluster = start_cluster().await;
+    let mut counters = cluster.create_counters(50, 0).await;
+    let mut generations = Vec::new();
+    for counter in &counters {
+        generations.push(wait_for_release(&cluster, counter).await.generation);
+    }
+    sleep(IDLE_TIMEOUT).await;
+    cluster.kill_server(0).await;
+    wait_until(async || cluster.list_database_counts().await == [0, 50]).await;
+    start_server(&mut cluster, 0);
+    wait_until(async || cluster.list_database_counts().await == [50, 0]).await;
+    cluster.terminate_server(0).await;
+    wait_until(async || cluster.list_database_counts().await == [0, 50]).await;
+    sleep(Duration::from_secs(70)).await;
+    for (counter, generation) in counters.iter().zip(generations) {
+        assert_eq!(cluster.get_manifest(counter.id).await.generation, generation);
+        cluster.assert_served_by(counter, 1).await;
+    }
+    verify_all(&mut counters).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_released_database_serves_within_two_seconds_of_a_crash() {
+    let mut cluster = start_cluster().await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    wait_for_release(&cluster, &counter).await;
+    cluster.kill_server(0).await;
+    let start_time = Instant::now();
+    counter.verify().await;
+    assert!(start_time.elapsed() < Duration::from_secs(2), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_move_of_a_released_database_does_not_hide_an_outdated_manifest() {
+    let mut cluster = start_cluster().await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    wait_for_release(&cluster, &counter).await;
+    let key = get_manifest_key(counter.id);
+    let outdated = cluster.bucket.get(&key).await.unwrap().unwrap().content;
+    counter.verify().await;
+    sleep(IDLE_TIMEOUT / 2).await;
+    cluster.kill_server(0).await;
+    cluster.bucket.put(&key, outdated.clone()).await.unwrap();
+    wait_until(async || cluster.list_database_counts().await == [0, 1]).await;
+    assert_eq!(cluster.bucket.get(&key).await.unwrap().unwrap().content, outdated);
+    assert_eq!(get_error_code(counter.check_value().await), Some(ErrorCode::DataCorrupt));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_released_database_expires_its_history_after_a_failover_and_then_stays_released() {
+    let mut cluster = start_cluster().await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.database.set_retention(Some(RETENTION_S)).await.unwrap();
+    counter.verify().await;
+    assert!(wait_for_release(&cluster, &counter).await.get_maintenance_time().is_some());
+    sleep(IDLE_TIMEOUT).await;
+    cluster.kill_server(0).await;
+    wait_until(async || cluster.list_database_counts().await == [0, 1]).await;
+    cluster.restart_controller().await;
+    sleep(Duration::from_secs(2 * RETENTION_S)).await;
+    let manifest = wait_for_release(&cluster, &counter).await;
+    assert_eq!((manifest.oldest_lsn, manifest.get_maintenance_time()), (Lsn(2), None));
+    assert!(manifest.layers.iter().all(|layer| layer.is_image()));
+
+    counter.check_value().await.unwrap();
+    let manifest = wait_for_release(&cluster, &counter).await;
+    cluster.restart_controller().await;
+    sleep(Duration::from_secs(RETENTION_S)).await;
+    assert_eq!(cluster.get_manifest(counter.id).await, manifest);
+}
