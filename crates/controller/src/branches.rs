@@ -92,7 +92,8 @@ impl Leader {
                     plan_creation(transaction)?;
                 claim_name(transaction, name, fence)?;
                 let placement = Placement { state: transaction, view: &self.fleet.get_view() };
-                let server = preferred_server.filter(|id| placement.is_destination(id));
+                let server = preferred_server
+                    .filter(|id| placement.is_destination(id) && !placement.exceeds_share(id));
                 let server = server.map_or_else(|| placement.place_new_database(), Ok)?;
                 let id = DatabaseId(self.environment.generate_u128());
                 let record = DatabaseRecord {

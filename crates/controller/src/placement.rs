@@ -6,6 +6,9 @@ use pagestore_types::{ApiError, ServerId};
 
 use crate::{catalog::CatalogState, fleet::FleetView};
 
+/// A server gets the branches of its databases until it has this many more databases than another.
+const MAX_EXCESS_DATABASE_COUNT: usize = 32;
+
 /// The catalog together with the health of its servers.
 #[derive(Clone, Copy)]
 pub(crate) struct Placement<'a> {
@@ -35,6 +38,13 @@ impl<'a> Placement<'a> {
     /// Returns the number of databases that are on the server, moving to it or due to return.
     pub fn count_expected(self, id: &ServerId) -> usize {
         self.state.count_assigned(id) + self.state.displaced.count(id)
+    }
+
+    /// Returns whether the server has far more databases than the one that would get a new database.
+    pub fn exceeds_share(self, id: &ServerId) -> bool {
+        self.place_new_database().is_ok_and(|other_id| {
+            self.count_expected(id) >= self.count_expected(&other_id) + MAX_EXCESS_DATABASE_COUNT
+        })
     }
 
     /// Returns the number of databases that are due to return to the server, and not withheld from it.

@@ -41,6 +41,8 @@ pub struct BranchReferences {
     pub layer_ids: BTreeSet<LayerId>,
     /// The descendants that have not been purged.
     pub descendant_ids: BTreeSet<DatabaseId>,
+    /// Some descendants that together list all of `layer_ids`. While they do, no search finds fewer.
+    pub holder_ids: BTreeSet<DatabaseId>,
     /// The direct branches that have been purged, as have all their descendants.
     pub purged_branch_ids: BTreeSet<DatabaseId>,
     /// The parent of every descendant that is a branch. A restore gives it another origin.
@@ -81,7 +83,11 @@ impl BranchReferences {
             }
             let layers = (catalog.iter_layers(&descendant))
                 .filter(|layer| layer.get_database_id(id) == manifest.database_id);
+            let known_count = references.layer_ids.len();
             references.layer_ids.extend(layers.map(|layer| layer.name.id));
+            if references.layer_ids.len() > known_count {
+                references.holder_ids.insert(id);
+            }
         }
     }
 

@@ -95,7 +95,7 @@ impl Purger {
         loop {
             sleep(PURGE_INTERVAL).await;
             let (mut tombstones, descendant_ids) = self.shared_layers.lock().start_due_searches();
-            // One pass over the known descendants usually shows that all their ancestors' layers are needed.
+            // One pass over the known holders usually shows that all their ancestors' layers are needed.
             let layer_ids = list_inherited_layers(&self.term.bucket, descendant_ids).await;
             tombstones.retain(|tombstone| {
                 let id = tombstone.database_id;

@@ -27,6 +27,7 @@ mod idle_databases;
 mod imports;
 mod limits;
 mod log_servers;
+mod many_branches;
 mod omitted_fields;
 mod outdated_manifests;
 mod overlap;

@@ -6,7 +6,7 @@
 //! - Only the database that has written a layer deletes it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -100,6 +100,10 @@ pub struct Branches {
     versions: Arc<VersionQueries>,
     reference_searches: ReferenceSearchSchedule,
     recent_branch_points: RecentBranchPoints,
+    /// The next update of the manifest for a branch stores all of these.
+    unstored_ids: Mutex<BTreeSet<DatabaseId>>,
+    /// Lets one creation at a time wait for the manifest, so that a flush waits for at most one of them.
+    id_update_lock: tokio::sync::Mutex<()>,
 }
 
 impl Branches {
@@ -119,6 +123,8 @@ impl Branches {
             versions: versions.clone(),
             reference_searches: Default::default(),
             recent_branch_points: Default::default(),
+            unstored_ids: Default::default(),
+            id_update_lock: Default::default(),
         })
     }
 
@@ -208,18 +214,31 @@ impl Branches {
 
     async fn store_branch_id(self: &Arc<Self>, branch_id: DatabaseId) -> Result<()> {
         let branches = self.clone();
-        let add_id = move |manifest: &mut Manifest| {
-            manifest.branch_ids.insert(branch_id);
-            if manifest.branch_ids.len() > MAX_BRANCH_COUNT {
-                let message = format!("the database has the limit of {MAX_BRANCH_COUNT} branches");
-                return Err(ApiError::too_large(message));
-            }
-            Ok(())
-        };
         let update = async move {
-            let outcome = branches
-                .manifest
-                .update_manifest(Priority::Foreground, Vec::new(), Vec::new(), add_id)
+            let Self { manifest, unstored_ids, .. } = &*branches;
+            let is_stored =
+                || manifest.peek_committed().stored.manifest.branch_ids.contains(&branch_id);
+            unstored_ids.lock().insert(branch_id);
+            let _updater = branches.id_update_lock.lock().await;
+            unstored_ids.lock().remove(&branch_id);
+            if is_stored() {
+                return Ok(());
+            }
+            let add_ids = |manifest: &mut Manifest| {
+                let free_count = MAX_BRANCH_COUNT.saturating_sub(manifest.branch_ids.len());
+                if free_count == 0 {
+                    let message =
+                        format!("the database has the limit of {MAX_BRANCH_COUNT} branches");
+                    return Err(ApiError::too_large(message));
+                }
+                let other_ids = std::mem::take(&mut *unstored_ids.lock());
+                manifest
+                    .branch_ids
+                    .extend([branch_id].into_iter().chain(other_ids).take(free_count));
+                Ok(())
+            };
+            let outcome = manifest
+                .update_manifest(Priority::Foreground, Vec::new(), Vec::new(), add_ids)
                 .await;
             branches.reference_searches.has_new_branch.store(true, Ordering::Relaxed);
             outcome
