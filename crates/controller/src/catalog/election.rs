@@ -16,13 +16,14 @@ use pagestore_platform::Environment;
 use pagestore_protocol::Authenticator;
 use pagestore_store_identity::{VerificationError, read_cluster_marker};
 use pagestore_types::{RetentionCondition, envelope::FormatLevel};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
     CatalogError, CatalogState, Change,
     audit::{check_head_is_latest, check_manifests_are_listed},
     format::{HEAD_KEY, Head, LeaderIdentity},
     reader::{CatalogReader, StoredHead},
+    replica::CatalogReplica,
     store::{CatalogStore, check_head_version},
     token_check::TokenCheck,
 };
@@ -32,7 +33,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// look like a silent leader. Even if the first poll is slow, the others take longer than
 /// `LEASE_DURATION`.
 const TAKEOVER_POLL_COUNT: u32 = 10;
-/// Each attempt at a takeover reads the whole catalog.
+/// An attempt to update the replica can read the whole catalog.
+const REPLICA_RETRY_DELAY: Duration = Duration::from_secs(10);
 const REFUSED_TAKEOVER_DELAY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Candidate {
@@ -45,6 +47,7 @@ pub(crate) struct Candidate {
     /// Whether this process has seen a leader write the head, which shows that it is the latest.
     has_seen_write: bool,
     token_check: Option<TokenCheck>,
+    replica: CatalogReplica,
 }
 
 /// Returns the address that identifies a candidate. A wildcard such as `0.0.0.0:6400` is the same
@@ -77,6 +80,7 @@ impl Candidate {
             known_version: 0,
             has_seen_write: false,
             token_check: None,
+            replica: CatalogReplica::default(),
         }
     }
 
@@ -107,6 +111,7 @@ impl Candidate {
             match self.attempt_takeover().await {
                 Ok(leadership) => {
                     self.has_been_leader = true;
+                    self.replica = CatalogReplica::default();
                     return Ok(leadership);
                 }
                 Err(CatalogError::Superseded) => {}
@@ -129,8 +134,9 @@ impl Candidate {
         let leader = Some(self.identity.clone());
         let mut head = Head { term: stored.head.term + 1, leader, ..stored.head.clone() };
         // The cluster may have been finalized while this process was a standby.
+        let environment = self.environment.clone();
         let (marker, state) = futures::join!(
-            read_cluster_marker(&self.bucket, &self.environment),
+            read_cluster_marker(&reader.bucket, &environment),
             self.load_verified_state(&reader, &stored, &mut head)
         );
         let required_level = marker?.required_level;
@@ -168,6 +174,7 @@ impl Candidate {
         reader: &CatalogReader,
     ) -> Result<StoredHead, CatalogError> {
         let (mut unchanged_poll_count, mut damaged_poll_count) = (0, 0);
+        let mut replica_update_time = Instant::now();
         loop {
             let (previous_version, poll_timer) = (self.known_version, sleep(POLL_INTERVAL));
             match self.poll_head(reader).await {
@@ -185,6 +192,15 @@ impl Candidate {
                         && !is_unchanged
                     {
                         check.check_leader(leader).await;
+                    }
+                    if !is_unchanged
+                        && Instant::now() >= replica_update_time
+                        && let Err(error) =
+                            self.replica.load_state(reader, &mut stored.head.clone()).await
+                    {
+                        // The takeover reports damage that persists.
+                        tracing::warn!(%error, "cannot follow the catalog");
+                        replica_update_time = Instant::now() + REPLICA_RETRY_DELAY;
                     }
                 }
                 // Like the leader, a running standby waits for the store to return the right head.
@@ -214,7 +230,7 @@ impl Candidate {
     }
 
     async fn load_verified_state(
-        &self,
+        &mut self,
         reader: &CatalogReader,
         stored: &StoredHead,
         head: &mut Head,
@@ -225,7 +241,7 @@ impl Candidate {
         if !self.has_seen_write {
             check_head_is_latest(&self.bucket, stored).await?;
         }
-        let state = reader.load_state(head).await?;
+        let state = self.replica.load_state(reader, head).await?;
         if has_unverified_chunk || may_lack_backup {
             check_manifests_are_listed(&self.bucket, stored, &state).await?;
         }

@@ -18,6 +18,7 @@ mod lease;
 mod naming_requests;
 mod reader;
 mod recovery;
+mod replica;
 mod state;
 mod store;
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Reads the catalog's objects, and accepts only those that prove their identity.
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, ObjectVersion};
 use pagestore_types::{ClusterId, envelope::StoredFormat};
 
@@ -64,12 +64,20 @@ impl CatalogReader {
         Ok(VerifiedChunk { content, changes })
     }
 
+    /// Yields the chunks in the order of `references`.
+    pub fn read_chunks(
+        &self,
+        references: Vec<ChunkReference>,
+    ) -> impl Stream<Item = Result<VerifiedChunk, CatalogError>> + Unpin {
+        stream::iter(references)
+            .map(|reference| self.read_chunk(reference.name.get_key(), reference))
+            .buffered(LOAD_CONCURRENCY)
+    }
+
     /// Returns the catalog that `head` describes, and adds the checksums that version 1 lacks.
     pub async fn load_state(&self, head: &mut Head) -> Result<CatalogState, CatalogError> {
         let mut state = CatalogState::default();
-        let mut chunks = stream::iter(head.chunks.clone())
-            .map(|reference| self.read_chunk(reference.name.get_key(), reference))
-            .buffered(LOAD_CONCURRENCY);
+        let mut chunks = self.read_chunks(head.chunks.clone());
         for reference in &mut head.chunks {
             let chunk = chunks.try_next().await?.expect("there is one result per reference");
             reference.checksum = Some(ChunkChecksum::extract(&chunk.content));
