@@ -56,6 +56,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Extreme inputs](extreme-inputs.md)
 - [The kernel killed a server during a purge](heap-limit.md)
 - [Evicting attachments](attachment-eviction.md)
+- [Idle databases, many branches and the standby's catalog](idle-databases.md)
 
 ## The controller and failover
 

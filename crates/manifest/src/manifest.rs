@@ -71,7 +71,7 @@ pub struct ErasureProgress {
     pub period_index: u64,
     /// No layer has data that was overwritten at or below this LSN.
     pub erased_lsn: Lsn,
-    /// The start of the next erasure. `None` if there is nothing to erase without a further request.
+    /// The next expiry of a file or erasure. `None` if there is none without a further request.
     pub due_time: Option<Timestamp>,
 }
 

@@ -133,6 +133,27 @@ async fn state_survives_chunks_snapshots_and_store_faults() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_standby_follows_chunks_and_snapshots_and_reads_no_chunk_for_its_takeover() {
+    let store = MemoryStore::new();
+    let (catalog, commits) = open_catalog(&store, "first").await;
+    let mut standby = create_candidate(&store, "second").await;
+    let lead = async {
+        for round in 0..60 {
+            let added = (0..round * 7).map(|offset| put_database(round * 20 + offset));
+            let call = Change::PutCompletedCall(round, None);
+            commit_changes(&catalog, added.chain([call])).await;
+            tokio::time::sleep(Duration::from_millis(110)).await;
+        }
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        drop(commits);
+        store.take_requests();
+    };
+    let (leadership, ()) = tokio::join!(standby.wait_for_leadership(), lead);
+    assert!(leadership.unwrap().1 == *catalog.get_state());
+    assert!(!store.take_requests().iter().any(|request| request.key.starts_with(CHUNK_PREFIX)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_lease_ends_before_a_resignation_is_sent() {
     let store = MemoryStore::new();
     let (catalog_store, state) =

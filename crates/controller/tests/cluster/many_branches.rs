@@ -7,7 +7,10 @@ use pagestore_bucket::MemoryFaults;
 use pagestore_types::DatabaseId;
 use tokio::time::{Instant, sleep};
 
-use crate::{branches::create_branch, harness::*};
+use crate::{
+    branches::{create_branch, list_layer_keys},
+    harness::*,
+};
 
 async fn create_branches(
     cluster: &Cluster,
@@ -36,4 +39,45 @@ async fn a_burst_of_branches_shares_manifest_writes_and_spreads_over_the_servers
     assert!(counts.iter().all(|count| (80..130).contains(count)), "{counts:?}");
     sleep(latency).await;
     parent.verify().await;
+}
+
+/// Returns the number of requests for manifests since the previous call.
+fn count_manifest_requests(cluster: &Cluster) -> usize {
+    cluster.store.take_requests().iter().filter(|it| it.key.ends_with("/manifest")).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_purge_of_a_branch_seldom_reads_its_siblings_and_the_last_one_frees_the_template() {
+    const BRANCH_COUNT: usize = 200;
+    let cluster = Cluster::start(1).await;
+    let parent = cluster.create_counter("template", 0).await;
+    let ids = create_branches(&cluster, parent.id, BRANCH_COUNT).await;
+    cluster.client.purge_database(parent.id).await.unwrap();
+    sleep(Duration::from_secs(120)).await;
+    count_manifest_requests(&cluster);
+    let mut request_count = 0;
+    for id in ids {
+        assert!(list_layer_keys(&cluster).iter().any(|key| key.ends_with(".delta")));
+        cluster.client.purge_database(id).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        request_count += count_manifest_requests(&cluster);
+    }
+    println!("{request_count} requests for {BRANCH_COUNT} purges");
+    assert!(request_count < 25 * BRANCH_COUNT, "{request_count}");
+    wait_until(async || list_layer_keys(&cluster).is_empty()).await;
+}
+
+/// A known issue: nothing tells a parent that a branch has dropped a shared layer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an idle parent polls its branch")]
+async fn an_idle_parent_that_has_dropped_a_shared_layer_sends_no_request() {
+    let cluster = Cluster::start(1).await;
+    let mut parent = cluster.create_counter("orders", 0).await;
+    create_branches(&cluster, parent.id, 1).await;
+    parent.verify().await;
+    parent.database.compact().await.unwrap();
+    sleep(Duration::from_secs(3600)).await;
+    count_manifest_requests(&cluster);
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(count_manifest_requests(&cluster), 0, "an idle parent polls its branch");
 }

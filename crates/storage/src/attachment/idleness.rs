@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_layer_store::SweepSchedule;
+use pagestore_layer_store::{FileMap, SweepSchedule};
 use pagestore_manifest::{ErasureProgress, Manifest};
 use pagestore_types::{Lsn, Timestamp};
 use tokio::time::Instant;
@@ -107,12 +107,22 @@ impl Attachment {
     pub(super) fn create_erasure_record(
         &self,
         manifest: &Manifest,
-        has_branch_point: bool,
+        map: &FileMap,
     ) -> Option<ErasureProgress> {
         // A cancelled update of the retention may have landed without having been published.
         let is_current = manifest.version == self.manifest.peek_committed().stored.manifest.version;
-        (manifest.format_level.is_finalized() && is_current && !self.maintenance.has_job())
-            .then(|| self.compute_erasure_progress(has_branch_point))
+        if !manifest.format_level.is_finalized() || !is_current || self.maintenance.has_job() {
+            return None;
+        }
+        let mut progress = self.compute_erasure_progress(map.branch_lsn > Lsn::ZERO);
+        if let Some((due_time, retention_s)) = progress.due_time.as_mut().zip(manifest.retention_s)
+        {
+            // The final flush writes the oldest file if there is no other.
+            let file_time =
+                map.find_oldest_file_time().unwrap_or(self.view.get_durable_state().commit.time);
+            *due_time = file_time.saturating_add(Duration::from_secs(retention_s)).min(*due_time);
+        }
+        Some(progress)
     }
 
     fn compute_erasure_progress(&self, has_branch_point: bool) -> ErasureProgress {

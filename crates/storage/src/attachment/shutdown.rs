@@ -30,7 +30,7 @@ use pagestore_manifest::{
     CasOutcome, MAX_READ_PERIOD, Ownership, replace_manifest, write_tombstone,
 };
 use pagestore_scheduler::Permit;
-use pagestore_types::{ApiError, Lsn, ServerAddress};
+use pagestore_types::{ApiError, ServerAddress};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -356,8 +356,7 @@ impl Attachment {
             // A failed upload of the final flush has scheduled a sweep, which the successor inherits.
             may_have_orphans |= store.objects.lock().sweeps.has_early_sweep();
             manifest.may_have_orphans |= may_have_orphans;
-            manifest.erasure_progress =
-                self.create_erasure_record(&current.manifest, map.branch_lsn > Lsn::ZERO);
+            manifest.erasure_progress = self.create_erasure_record(&current.manifest, map);
             manifest.may_have_followers = self.feed.may_have_followers();
             for layer in &layers {
                 layer.set_listed(true);

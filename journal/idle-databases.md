@@ -1,0 +1,42 @@
+# Idle databases, many branches and the standby's catalog
+
+## Problem
+
+An attachment ended only when another needed its memory. A failover, a drain and a failback attached every database, and so did each controller takeover for every database with a retention.
+Earlier single runs had shown 16 s for the failover of 16,893 idle databases, and 3.5 s for a takeover with 671,367. A burst of 300 branches stalled their parent for 6 to 13 s.
+
+## Decisions
+
+| Question | Choice | Rejected, without being built |
+|---|---|---|
+| How is an idle database released? | By the existing eviction, after 30 minutes. A released database is unavailable in a store outage, so the timeout is long; the memory budget already bounds the cost of waiting. | A second state that keeps the manifest owned |
+| Where is the next expiry? | In the manifest, with the generation of the release. Any attach thereby voids it, and no other writer of manifests needs to know the field. | In the catalog. That would save a new leader one GET per database, but every release would need a catalog change. |
+| How does a released database move? | One GET, one LIST and one CAS by the controller, and no request to a server | A route change alone. The manifest would name another server than the route, which route repair reverses, and a drained server could still attach the database. |
+| How does a standby follow? | It applies a head's changes if they start with those that it has. After a snapshot it loads everything. | Adopting a snapshot unread. The head does not say which changes a snapshot replaces. |
+| How are concurrent branches recorded? | One creation at a time waits for the manifest, and stores the ids of all that wait. | |
+| When are a purged parent's descendants read? | When one of the holders of its layers is purged or drops one | Reference counts |
+
+The LIST is not optional. Without it, the CAS would give a manifest that the store has rolled back the version of its lost successor, and the next attach would accept it.
+
+## What failed
+
+The first record had only the start of the next erasure period. After a restart, `oldest_lsn` then rose up to four minutes later than before, which an existing test noticed. The record now also considers the expiry of the oldest file.
+
+## Results
+
+These are the bounds that tests with simulated time assert. Nothing was timed with real processes, or at 100,000 databases.
+
+| Case | Bound |
+|---|---|
+| First read of a released database | 4 store round trips |
+| Its first commit and read after a crash of its server | 2 s |
+| Failover, failback and SIGTERM with 50 released databases | No attach |
+| Takeover by a standby that has followed | No chunk is read |
+| 300 concurrent branches | 20 writes of the parent's manifest, instead of one each |
+| Purge of each of 200 siblings | 25 manifest requests on average, instead of one per sibling |
+
+## Left open
+
+- A parent that has dropped a shared layer polls its descendants. A backoff would break the promise that a shared file is removed within 30 s, so a branch must report what it drops, for example in its server's heartbeat.
+- A branch cannot adopt its parent's later images, because the search for references relies on inheritance only at creation. So each branch with a retention makes its own.
+- Background moves still take two catalog changes each, and a server keeps 256 bytes for a released database until its history has expired.
