@@ -4,6 +4,7 @@
 //! task that a stuck task woke cannot be stolen from its worker. See `journal/executor.md` and
 //! `journal/idle-reactors.md`.
 
+mod cpu_yield;
 mod idle_signal;
 mod supervisor;
 mod time_slice;

@@ -18,6 +18,7 @@ use pagestore_scheduler::WorkClass;
 use tokio::{runtime::Runtime, task::yield_now};
 
 use super::{
+    cpu_yield::CpuYielder,
     idle_signal::{IdleSignal, MAX_IDLE_ROUND_TIME},
     time_slice::run_in_time_slice,
     worker_pool::{Task, ThreadKey, WorkerPool},
@@ -62,11 +63,13 @@ impl WorkerThread<'_> {
 
     fn run_service_worker(&mut self) -> ControlFlow<()> {
         let (pool, index) = (self.pool, self.key.worker_index);
+        let mut yielder = CpuYielder::new();
         loop {
             let next_task = poll_fn(|context| pool.poll_next_task(index, Some(context.waker())));
             let (mut task, mut duration) = (Some(self.drive_runtime(next_task)?), Duration::ZERO);
             // If both are saturated, the run queue gets as much time as the runtime.
             while self.run_tasks(task.take(), duration.max(SERVICE_TIME_SLICE))? {
+                yielder.yield_cpu();
                 duration = self.serve_runtime()?.min(MAX_SERVICE_PERIOD);
             }
         }
