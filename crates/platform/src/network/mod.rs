@@ -1,5 +1,6 @@
 //! Reliable byte streams between processes.
 
+mod congestion_control;
 mod migrating_stream;
 mod resolver;
 mod tcp;

@@ -6,14 +6,15 @@ use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use super::{
-    AcceptedConnection, Listener, NameResolver, Network, Stream, migrating_stream::MigratingStream,
+    AcceptedConnection, Listener, NameResolver, Network, Stream, congestion_control::replace_bbr,
+    migrating_stream::MigratingStream,
 };
 
 /// Large enough for the clients of a failed server to reconnect at once. The kernel caps it at
 /// `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 8192;
 
-/// TCP with `TCP_NODELAY` set on every stream.
+/// TCP with `TCP_NODELAY` set on every stream, and without BBR.
 #[derive(Default)]
 pub struct TcpNetwork {
     resolver: NameResolver,
@@ -23,7 +24,14 @@ pub struct TcpNetwork {
 impl Network for TcpNetwork {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
         let socket_addresses = self.resolver.resolve_address(address).await?;
-        configure_stream(TcpStream::connect(&socket_addresses[..]).await?)
+        let mut last_error = None;
+        for &socket_address in socket_addresses.iter() {
+            match async { create_socket(socket_address)?.connect(socket_address).await }.await {
+                Ok(stream) => return configure_stream(stream),
+                Err(error) => last_error = Some(error),
+            }
+        }
+        Err(last_error.unwrap_or_else(|| create_no_address_error(address)))
     }
 
     async fn wait_for_lookup(&self, address: &str) {
@@ -31,22 +39,32 @@ impl Network for TcpNetwork {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let socket_address =
-            self.resolver.resolve_address(address).await?.first().copied().ok_or_else(|| {
-                io::Error::new(
-                    io::ErrorKind::InvalidInput,
-                    format!("{address} resolves to no address"),
-                )
-            })?;
-        let socket = match socket_address {
-            SocketAddr::V4(_) => TcpSocket::new_v4()?,
-            SocketAddr::V6(_) => TcpSocket::new_v6()?,
-        };
+        let socket_address = self
+            .resolver
+            .resolve_address(address)
+            .await?
+            .first()
+            .copied()
+            .ok_or_else(|| create_no_address_error(address))?;
+        let socket = create_socket(socket_address)?;
         socket.set_reuseaddr(true)?;
         socket.bind(socket_address)?;
         let local_address = socket.local_addr()?;
         Ok(Box::new(BoundListener { listener: socket.listen(LISTEN_BACKLOG)?, local_address }))
     }
+}
+
+fn create_no_address_error(address: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidInput, format!("{address} resolves to no address"))
+}
+
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    replace_bbr(&socket);
+    Ok(socket)
 }
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {
