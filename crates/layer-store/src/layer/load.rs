@@ -173,6 +173,15 @@ impl Layer {
 
     /// Starts a load, or joins the one in progress.
     pub fn start_load(self: &Arc<Self>, priority: Priority) -> LoadHandle {
+        self.start_or_join_load(priority, true)
+    }
+
+    /// Like [`Self::start_load`], but a new load writes no local file.
+    pub fn start_memory_load(self: &Arc<Self>, priority: Priority) -> LoadHandle {
+        self.start_or_join_load(priority, false)
+    }
+
+    fn start_or_join_load(self: &Arc<Self>, priority: Priority, writes_file: bool) -> LoadHandle {
         let scope = self.store.scope.clone();
         let mut current = self.load_state.current.lock();
         if let Some(load) = current.upgrade() {
@@ -191,14 +200,19 @@ impl Layer {
         let pending_download = self.store.disk_cache.pending_downloads.reserve(download_bytes);
         let task = async move {
             let _pending_download = pending_download;
-            _ = layer.run_load(&load, priority).await;
+            _ = layer.run_load(&load, priority, writes_file).await;
             layer.load_state.is_cold.store(false, Relaxed);
         };
         _ = self.store.spawn(&scope, priority, "download", task);
         LoadHandle { progress, start_time, scope }
     }
 
-    async fn run_load(self: &Arc<Self>, load: &Load, priority: Priority) -> Result<()> {
+    async fn run_load(
+        self: &Arc<Self>,
+        load: &Load,
+        priority: Priority,
+        writes_file: bool,
+    ) -> Result<()> {
         let (store, byte_count) = (&self.store, self.descriptor.byte_count);
         let downloads = &store.memory.downloads;
         let _memory = downloads.acquire(store.get_consumer(priority), byte_count).await;
@@ -212,7 +226,7 @@ impl Layer {
         // A local copy of what is in memory must not delay the loads of what is not.
         let is_copy_deferred =
             self.load_state.is_cold() && fits_block_cache && downloads.has_waiters();
-        if !self.is_local() && !is_copy_deferred {
+        if writes_file && !self.is_local() && !is_copy_deferred {
             self.write_local_file(content, Priority::Prefetch).await;
         }
         Ok(())

@@ -13,6 +13,7 @@
 
 mod indexing;
 mod lease;
+mod pacing;
 pub(crate) mod registry;
 pub(crate) mod session;
 mod tail;
@@ -36,7 +37,9 @@ use pagestore_types::{
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{sync::Notify, time::Instant};
 
-use self::{indexing::PendingChange, lease::Lease, tail::LogTail, warming::WarmingState};
+use self::{
+    indexing::PendingChange, lease::Lease, pacing::WritePacer, tail::LogTail, warming::WarmingState,
+};
 use crate::{
     Result,
     feed::{
@@ -82,6 +85,9 @@ pub struct Follower {
     pub(crate) view: Arc<DatabaseView>,
     store: Arc<LayerStore>,
     memory: Resource,
+    write_pacer: Arc<WritePacer>,
+    /// Interrupts a pass of the warming task that waits for `write_pacer`.
+    warming_signal: Notify,
     lease: ArcSwap<Lease>,
     token_generation: AtomicU64,
     has_read_limit: AtomicBool,
@@ -97,6 +103,7 @@ impl Follower {
     fn new(
         files: &Arc<FileServices>,
         (resource, memory): (&Resource, Permit),
+        write_pacer: Arc<WritePacer>,
         database_id: DatabaseId,
         start: &FeedStart,
     ) -> Arc<Self> {
@@ -125,6 +132,8 @@ impl Follower {
         Arc::new(Self {
             view: applier.get_view().clone(),
             memory: resource.clone(),
+            write_pacer,
+            warming_signal: Notify::new(),
             lease: ArcSwap::from_pointee(Lease::new(store.process.environment.clone())),
             store,
             token_generation: AtomicU64::new(0),

@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::task::coop::consume_budget;
 
-use super::{Follower, Source};
+use super::{Follower, Source, pacing::WritePacer};
 use crate::{feed::message::FeedStart, view::DatabaseView};
 
 /// The memory of a follower without layers and commits, and that of each layer's handle.
@@ -38,6 +38,7 @@ struct Table {
 pub(crate) struct FollowerRegistry {
     pub(super) files: Arc<FileServices>,
     memory: Resource,
+    write_pacer: Arc<WritePacer>,
     table: RwLock<Table>,
 }
 
@@ -59,7 +60,7 @@ impl FollowerRegistry {
         let capacity = files.config.shared_memory_bytes / MEMORY_DIVISOR;
         // The scheduler does not list it, because its shortage is no reason to move a database.
         let memory = Resource::new("follower_bytes", capacity);
-        Arc::new(Self { files, memory, table: RwLock::default() })
+        Arc::new(Self { files, memory, write_pacer: Arc::default(), table: RwLock::default() })
     }
 
     pub fn get_follower(&self, database_id: DatabaseId) -> Option<Arc<Follower>> {
@@ -100,7 +101,8 @@ impl FollowerRegistry {
                 }
                 let consumer = Consumer::new(WorkClass::Commit, database_id);
                 let memory = (&self.memory, self.memory.force_acquire(consumer, byte_count));
-                let follower = Follower::new(&self.files, memory, database_id, &start);
+                let pacer = self.write_pacer.clone();
+                let follower = Follower::new(&self.files, memory, pacer, database_id, &start);
                 table.followers.entry(database_id).or_insert(follower).clone()
             }
         };

@@ -1,6 +1,7 @@
 //! Loads the layers that the owner's reads use into the caches of a follower.
 //!
-//! Unless it is the destination of a move, a follower takes only space that nothing else needs.
+//! Unless it is the destination of a move, a follower takes only space that nothing else needs. It fills
+//! free memory at once, and writes files only within the budget of [`super::pacing`].
 
 use std::sync::Arc;
 
@@ -9,7 +10,7 @@ use pagestore_layer_store::{Layer, Priority};
 use pagestore_manifest::LayerId;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Follower, State};
+use super::{Follower, State, pacing::compute_charged_bytes};
 use crate::feed::message::CacheHint;
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -69,7 +70,12 @@ impl Follower {
     }
 
     pub(super) fn start_warming(self: &Arc<Self>, state: &mut State) {
-        if state.warming.is_pass_due && !std::mem::replace(&mut state.warming.has_task, true) {
+        if !state.warming.is_pass_due {
+            return;
+        }
+        if std::mem::replace(&mut state.warming.has_task, true) {
+            self.warming_signal.notify_one();
+        } else {
             let task = self.clone().run_warming();
             _ = self.store.spawn(&self.store.scope, Priority::Prefetch, "warming", task);
         }
@@ -97,8 +103,11 @@ impl Follower {
             if is_first && let Ok(map) = self.view.load_map() {
                 self.store.adopt_spare_directory(&Vec::from_iter(map.iter_files().cloned())).await;
             }
-            let load_layer = |layer| self.load_layer(layer);
-            stream::iter(layers).for_each_concurrent(MAX_CONCURRENT_DOWNLOADS, load_layer).await;
+            let load_layer = |layer| self.load_layer_without_pacing(layer);
+            stream::iter(&layers).for_each_concurrent(MAX_CONCURRENT_DOWNLOADS, load_layer).await;
+            if !self.write_layer_files(layers).await {
+                continue;
+            }
             let State { warming, source, .. } = &mut *self.state.lock();
             // A new feed has reset the numbers.
             let hint_number = hint_number.min(warming.hint_number);
@@ -112,13 +121,56 @@ impl Follower {
         }
     }
 
-    async fn load_layer(&self, layer: Arc<Layer>) {
+    /// Loads `layer` if a move waits for it, or if it fits in free memory.
+    async fn load_layer_without_pacing(&self, layer: &Arc<Layer>) {
         let (is_fed, is_for_move) = {
             let state = self.state.lock();
             (state.source.is_ok(), state.warming.is_for_move)
         };
-        if is_fed && (layer.needs_standby_load() || (is_for_move && layer.needs_load())) {
-            layer.start_load(Priority::Prefetch).wait_until_finished().await;
+        if !is_fed {
+            return;
+        }
+        let load = if is_for_move && (layer.needs_load() || layer.needs_standby_load()) {
+            layer.start_load(Priority::Prefetch)
+        } else if !(layer.needs_load() && layer.fits_block_cache()) {
+            return;
+        } else if !layer.is_local()
+            && self.write_pacer.try_acquire_budget(layer.descriptor.byte_count)
+        {
+            layer.start_load(Priority::Prefetch)
+        } else {
+            layer.start_memory_load(Priority::Prefetch)
+        };
+        load.wait_until_finished().await;
+    }
+
+    /// Downloads those of `layers` that no cache has. Returns `false` if the next pass has interrupted it.
+    async fn write_layer_files(&self, mut layers: Vec<Arc<Layer>>) -> bool {
+        let total_bytes: u64 =
+            layers.iter().map(|layer| compute_charged_bytes(layer.descriptor.byte_count)).sum();
+        let reads_per_s = f64::from(self.state.lock().warming.owner_page_reads_per_s);
+        let reads_per_s_and_tib = (reads_per_s * (1u64 << 40) as f64 / total_bytes as f64) as u64;
+        layers.retain(|layer| layer.needs_standby_load());
+        for layer in layers {
+            let byte_count = layer.descriptor.byte_count;
+            tokio::select! {
+                biased;
+                () = self.wait_for_due_pass() => return false,
+                () = self.write_pacer.acquire_budget(byte_count, reads_per_s_and_tib) => {}
+            }
+            if self.state.lock().source.is_err() {
+                return false;
+            }
+            if layer.needs_standby_load() {
+                layer.start_load(Priority::Prefetch).wait_until_finished().await;
+            }
+        }
+        true
+    }
+
+    async fn wait_for_due_pass(&self) {
+        while !self.state.lock().warming.is_pass_due {
+            self.warming_signal.notified().await;
         }
     }
 }
