@@ -8,6 +8,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [What the read cache holds](read-cache.md)
 - [Page versions, and databases that overwrite themselves](page-versions.md)
 - [The page table, and misses that search once](page-table.md)
+- [Cache lookups without a shared lock](slot-table.md)
 - [An independent test of the data path](data-path-test.md)
 - [Network runtime: thread per core, turns and quanta](network-runtime.md)
 - [Batched reads, hot connections and the backlog](batched-reads.md)

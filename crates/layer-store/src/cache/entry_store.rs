@@ -11,9 +11,9 @@ use pagestore_platform::yield_after_time_slice;
 use pagestore_types::Lsn;
 use rustc_hash::FxBuildHasher;
 
-use super::sampled_cache::{CacheKey, Estimate, SampledCache};
+use super::sampled_cache::{CacheKey, Estimate, SHARD_MASK, SampledCache};
 
-/// The heap memory of an entry: its slot, its share of the buckets and free slots, and a reference count.
+/// The heap memory of an entry: its slot in a hash table that is two thirds full, and a reference count.
 pub(super) const ENTRY_OVERHEAD_BYTES: u32 = 240;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -70,6 +70,13 @@ impl Entry {
 impl CacheKey for BaseKey {
     fn get_group_hash(&self) -> u64 {
         FxBuildHasher.hash_one(self.layer_id)
+    }
+
+    /// Adjacent pages share a shard, so a flush or a scan finds its lock in the CPU cache.
+    #[inline]
+    fn compute_hash(&self) -> u64 {
+        let shard_hash = FxBuildHasher.hash_one(Self { page: self.page / 8, ..*self });
+        FxBuildHasher.hash_one(self) & !SHARD_MASK | shard_hash & SHARD_MASK
     }
 }
 

@@ -6,7 +6,6 @@ mod entry_store;
 mod page_versions;
 mod read_history;
 mod sampled_cache;
-mod slot_table;
 
 pub use block_cache::{BlockCache, CachedLayer, FetchedChunk};
 pub use page_versions::VersionEntry;

@@ -49,7 +49,7 @@ pub struct VersionEntry<'a> {
 impl BlockCache {
     #[inline]
     pub fn prefetch_version(&self, cache_id: LayerId, page: u64) {
-        self.entries.table.prefetch_bucket(&BaseKey::for_file(cache_id, page));
+        self.entries.table.prefetch_shard(&BaseKey::for_file(cache_id, page));
     }
 
     #[inline]

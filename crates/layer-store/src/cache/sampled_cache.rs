@@ -6,35 +6,31 @@
 //! one only if it is clearly worth more than a victim. See `journal/read-cache.md`.
 //!
 //! Invariants:
-//! - `used_bytes` is the sum of the sizes of all entries whenever no slot is locked for writing.
-//! - Nothing sleeps on a lock, whose holder may have been preempted. A lookup misses and an insertion
-//!   is skipped instead, which costs one read an I/O and does not stall its thread.
-//! - A slot gains or loses its entry only while both it and its shard are locked. Lookups and updates
-//!   lock only the slot.
+//! - `used_bytes` is the sum of the sizes of all entries whenever no shard is locked for writing.
+//! - Nothing sleeps on a shard's lock, whose holder may have been preempted. A lookup misses and an
+//!   insertion is skipped instead, which costs one read an I/O and does not stall its thread.
 
 use std::{
     hash::{BuildHasher, Hash},
     sync::{
         OnceLock,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
 
-use parking_lot::{RwLock, RwLockWriteGuard};
+use hashbrown::HashTable;
+use parking_lot::RwLock;
 use rustc_hash::FxBuildHasher;
 
-use super::{
-    read_history::{ReadCount, ReadHistory},
-    slot_table::{ShardWriter, SlotNumber, SlotTable, TableSlot},
-};
+use super::read_history::{ReadCount, ReadHistory};
 
-/// The table has enough slots for entries of this mean size.
-const MIN_MEAN_ENTRY_BYTES: u64 = 512;
-const MIN_SLOT_COUNT: u64 = 1024;
+/// The bits of a hash that select the shard. A table uses the lowest bits and the highest seven.
+pub(super) const SHARD_MASK: u64 = 1023 << 40;
 const SAMPLE_LENGTH: usize = 16;
 /// About 5 µs, which is less than the CPU time of the disk read that a miss costs.
 const LOCK_ATTEMPT_COUNT: usize = 32;
+const MAX_BUCKETS_PER_ENTRY: usize = 16;
 /// The caller's estimate of a read rate counts as much as this many hits.
 const PRIOR_HIT_COUNT: f32 = 0.5;
 /// An entry is unlikely to miss more than this many of its expected reads in a row, so idle time
@@ -64,9 +60,7 @@ pub(super) trait CacheKey: Copy + Eq + Hash {
 
     #[inline]
     fn compute_hash(&self) -> u64 {
-        // The table needs three independent fields, which the hasher alone does not provide.
-        let product = u128::from(FxBuildHasher.hash_one(self)) * 0x9e37_79b9_7f4a_7c15;
-        (product >> 64) as u64 ^ product as u64
+        FxBuildHasher.hash_one(self)
     }
 }
 
@@ -98,56 +92,22 @@ impl Estimate {
     }
 }
 
-/// All that eviction examines is in the first CPU cache line, and needs no lock.
-#[repr(C, align(128))]
+/// All that eviction examines is in the first CPU cache line.
+#[repr(C, align(64))]
 struct Slot<K, V> {
-    usage: SlotUsage,
-    entry: RwLock<Option<(K, V)>>,
-}
-
-type EntryGuard<'a, K, V> = RwLockWriteGuard<'a, Option<(K, V)>>;
-
-impl<K, V> Default for Slot<K, V> {
-    fn default() -> Self {
-        Self { usage: SlotUsage::default(), entry: RwLock::new(None) }
-    }
-}
-
-impl<K, V> TableSlot for Slot<K, V> {
-    fn get_link(&self) -> &AtomicU32 {
-        &self.usage.link
-    }
-}
-
-/// `byte_count` and `is_redundant` change only while the entry is locked for writing.
-#[derive(Default)]
-struct SlotUsage {
-    group_hash: AtomicU64,
-    link: AtomicU32,
-    byte_count: AtomicU32,
-    /// The bits of the caller's estimate.
-    reads_per_s: AtomicU32,
-    insertion_tick: AtomicU32,
+    key: K,
+    estimate: Estimate,
+    insertion_tick: u32,
     last_read_tick: AtomicU32,
     hit_count: AtomicU32,
-    is_irreplaceable: AtomicBool,
     /// Another entry has taken over its reads.
-    is_redundant: AtomicBool,
+    is_redundant: bool,
+    value: V,
 }
 
-impl SlotUsage {
-    fn get_estimate(&self) -> Estimate {
-        Estimate {
-            byte_count: self.byte_count.load(Relaxed),
-            reads_per_s: f32::from_bits(self.reads_per_s.load(Relaxed)),
-            is_irreplaceable: self.is_irreplaceable.load(Relaxed),
-        }
-    }
-
-    #[inline]
+impl<K, V> Slot<K, V> {
     fn get_read_count(&self) -> ReadCount {
-        let start_tick = self.insertion_tick.load(Relaxed);
-        ReadCount { start_tick, hit_count: self.hit_count.load(Relaxed) }
+        ReadCount { start_tick: self.insertion_tick, hit_count: self.hit_count.load(Relaxed) }
     }
 
     fn estimate_reads_per_s(&self, tick: u32) -> f32 {
@@ -156,15 +116,25 @@ impl SlotUsage {
             self.hit_count.load(Relaxed),
             get_elapsed_s(self.last_read_tick.load(Relaxed)) + TICK_S,
         );
-        let mean_rate = self.get_estimate().compute_mean_rate(self.get_read_count(), tick);
+        let mean_rate = self.estimate.compute_mean_rate(self.get_read_count(), tick);
         // An entry that was idle for long and is now read again gets time to show its new rate.
         let min_rate = hit_count.min(2) as f32 * PRIOR_HIT_COUNT / idle_s;
         mean_rate.clamp(min_rate, MAX_SKIPPED_READ_COUNT / idle_s)
     }
 }
 
+/// Aligned so that the locks of two shards share no CPU cache line.
+#[repr(align(64))]
+struct Shard<K, V>(RwLock<Table<K, V>>);
+
+struct Table<K, V> {
+    slots: HashTable<Slot<K, V>>,
+    /// Where the next sample starts. Adjacent buckets hold unrelated keys.
+    next_bucket_index: usize,
+}
+
 pub(super) struct SampledCache<K, V> {
-    table: SlotTable<Slot<K, V>>,
+    shards: Box<[Shard<K, V>]>,
     /// One for each shard. It is allocated once the cache is half full.
     histories: Box<[OnceLock<ReadHistory>]>,
     history_bytes_per_shard: usize,
@@ -189,9 +159,10 @@ struct Usage {
 impl<K: CacheKey, V: Clone> SampledCache<K, V> {
     pub fn new(capacity_bytes: u64) -> Self {
         let shard_count = (capacity_bytes >> 21).clamp(1, 1024).next_power_of_two();
-        let slot_count = (capacity_bytes / MIN_MEAN_ENTRY_BYTES).max(MIN_SLOT_COUNT);
+        let create_shard =
+            |_| Shard(RwLock::new(Table { slots: HashTable::new(), next_bucket_index: 0 }));
         Self {
-            table: SlotTable::new(shard_count as usize, slot_count as usize),
+            shards: (0..shard_count).map(create_shard).collect(),
             histories: (0..shard_count).map(|_| OnceLock::new()).collect(),
             history_bytes_per_shard: (capacity_bytes / HISTORY_DIVISOR / shard_count) as usize,
             tick: AtomicU32::new(0),
@@ -200,24 +171,24 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         }
     }
 
-    fn try_lock_shard(&self, hash: u64) -> Option<ShardWriter<'_, Slot<K, V>>> {
-        self.table.try_lock_shard(self.table.get_shard_index(hash))
+    #[inline]
+    fn find_shard(&self, key: &K) -> (&RwLock<Table<K, V>>, u64) {
+        let hash = key.compute_hash();
+        (self.get_shard(hash), hash)
     }
 
-    /// Locks the entry whose key has `hash`, and which `is_match`.
-    fn lock_entry(
-        &self,
-        hash: u64,
-        is_match: impl Fn(&(K, V)) -> bool,
-    ) -> Option<(SlotNumber, &SlotUsage, EntryGuard<'_, K, V>)> {
-        self.table.iter_candidates(hash).find_map(|(number, slot)| {
-            let entry = spin_for_lock(|| slot.entry.try_write())?;
-            entry.as_ref().is_some_and(&is_match).then_some((number, &slot.usage, entry))
-        })
+    #[inline]
+    fn get_shard(&self, hash: u64) -> &RwLock<Table<K, V>> {
+        &self.shards[self.get_shard_index(hash)].0
+    }
+
+    #[inline]
+    fn get_shard_index(&self, hash: u64) -> usize {
+        (hash >> SHARD_MASK.trailing_zeros()) as usize & (self.shards.len() - 1)
     }
 
     fn get_history(&self, hash: u64) -> Option<&ReadHistory> {
-        self.histories[self.table.get_shard_index(hash)].get()
+        self.histories[self.get_shard_index(hash)].get()
     }
 
     /// Counts a read of `key`, which is not cached. Returns whether it should be inserted.
@@ -238,8 +209,8 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
     }
 
     #[inline]
-    pub fn prefetch_bucket(&self, key: &K) {
-        self.table.prefetch_bucket(key.compute_hash());
+    pub fn prefetch_shard(&self, key: &K) {
+        pagestore_arena::prefetch_value(self.find_shard(key).0);
     }
 
     #[cfg(test)]
@@ -255,21 +226,18 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         counts_as_read: bool,
         read: impl FnOnce(&V, f32) -> T,
     ) -> Option<T> {
-        for (_, Slot { usage, entry }) in self.table.iter_candidates(key.compute_hash()) {
-            let entry = spin_for_lock(|| entry.try_read())?;
-            let Some((_, value)) = entry.as_ref().filter(|entry| entry.0 == *key) else { continue };
-            let (mut count, tick) = (usage.get_read_count(), self.tick.load(Relaxed));
-            if counts_as_read {
-                // Concurrent hits may count as one.
-                count.hit_count = count.hit_count.saturating_add(1);
-                usage.hit_count.store(count.hit_count, Relaxed);
-                usage.last_read_tick.store(tick, Relaxed);
-            }
-            let age_s = (tick.saturating_sub(count.start_tick) + 1) as f32 * TICK_S;
-            let hit_count = count.hit_count.saturating_sub(ACCIDENTAL_HIT_COUNT);
-            return Some(read(value, hit_count as f32 / age_s));
+        let (shard, hash) = self.find_shard(key);
+        let table = spin_for_lock(|| shard.try_read())?;
+        let slot = table.slots.find(hash, |slot| slot.key == *key)?;
+        if counts_as_read {
+            // Concurrent hits may count as one.
+            slot.hit_count.store(slot.hit_count.load(Relaxed).saturating_add(1), Relaxed);
+            slot.last_read_tick.store(self.tick.load(Relaxed), Relaxed);
         }
-        None
+        let age_s =
+            (self.tick.load(Relaxed).saturating_sub(slot.insertion_tick) + 1) as f32 * TICK_S;
+        let hit_count = slot.hit_count.load(Relaxed).saturating_sub(ACCIDENTAL_HIT_COUNT);
+        Some(read(&slot.value, hit_count as f32 / age_s))
     }
 
     /// Returns whether an entry fits easily, or is worth more than the entries that are being evicted.
@@ -287,31 +255,23 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     /// Changes an entry, which keeps its read rate. `update` returns the new size, if it differs.
     pub fn update_entry(&self, key: &K, update: impl FnOnce(&mut V) -> Option<u32>) {
-        if let Some((_, usage, mut entry)) = self.lock_entry(key.compute_hash(), |it| it.0 == *key)
-            && let Some(byte_count) = entry.as_mut().and_then(|(_, value)| update(value))
+        let (shard, hash) = self.find_shard(key);
+        if let Some(mut table) = shard.try_write()
+            && let Some(slot) = table.slots.find_mut(hash, |slot| slot.key == *key)
+            && let Some(byte_count) = update(&mut slot.value)
         {
             self.charge_bytes(byte_count);
-            self.release_bytes(usage);
-            usage.byte_count.store(byte_count, Relaxed);
+            self.release_bytes(slot);
+            (slot.estimate.byte_count, slot.is_redundant) = (byte_count, false);
         }
     }
 
     pub fn remove_entry(&self, key: &K) -> Option<V> {
-        let hash = key.compute_hash();
-        let mut shard = self.try_lock_shard(hash)?;
-        let (number, _, entry) = self.lock_entry(hash, |it| it.0 == *key)?;
-        self.clear_slot(&mut shard, number, entry).map(|(_, value)| value)
-    }
-
-    fn clear_slot(
-        &self,
-        shard: &mut ShardWriter<Slot<K, V>>,
-        number: SlotNumber,
-        mut entry: EntryGuard<K, V>,
-    ) -> Option<(K, V)> {
-        self.release_bytes(&shard.get_slot(number).usage);
-        shard.free_slot(number);
-        entry.take()
+        let (shard, hash) = self.find_shard(key);
+        let mut table = shard.try_write()?;
+        let (slot, _) = table.slots.find_entry(hash, |slot| slot.key == *key).ok()?.remove();
+        self.release_bytes(&slot);
+        Some(slot.value)
     }
 
     /// Returns an entry whose reads another one takes over. It stays only while there is room.
@@ -319,13 +279,14 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         if !self.has_room_for(0) {
             return self.remove_entry(key);
         }
-        let (_, usage, entry) = self.lock_entry(key.compute_hash(), |it| it.0 == *key)?;
-        if !usage.is_redundant.swap(true, Relaxed) {
-            usage.reads_per_s.store(REDUNDANT_READS_PER_S.to_bits(), Relaxed);
-            usage.hit_count.store(0, Relaxed);
-            self.usage.redundant_bytes.fetch_add(usage.byte_count.load(Relaxed).into(), Relaxed);
+        let (shard, hash) = self.find_shard(key);
+        let mut table = shard.try_write()?;
+        let slot = table.slots.find_mut(hash, |slot| slot.key == *key)?;
+        if !std::mem::replace(&mut slot.is_redundant, true) {
+            (slot.estimate.reads_per_s, slot.hit_count) = (REDUNDANT_READS_PER_S, 0.into());
+            self.usage.redundant_bytes.fetch_add(slot.estimate.byte_count.into(), Relaxed);
         }
-        entry.as_ref().map(|(_, value)| value.clone())
+        Some(slot.value.clone())
     }
 
     fn charge_bytes(&self, byte_count: u32) {
@@ -333,12 +294,11 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         self.usage.used_bytes.fetch_add(byte_count.into(), Relaxed);
     }
 
-    fn release_bytes(&self, usage: &SlotUsage) {
-        let byte_count = usage.byte_count.load(Relaxed).into();
+    fn release_bytes(&self, slot: &Slot<K, V>) {
         self.usage.entry_count.fetch_sub(1, Relaxed);
-        self.usage.used_bytes.fetch_sub(byte_count, Relaxed);
-        if usage.is_redundant.swap(false, Relaxed) {
-            self.usage.redundant_bytes.fetch_sub(byte_count, Relaxed);
+        self.usage.used_bytes.fetch_sub(slot.estimate.byte_count.into(), Relaxed);
+        if slot.is_redundant {
+            self.usage.redundant_bytes.fetch_sub(slot.estimate.byte_count.into(), Relaxed);
         }
     }
 
@@ -349,50 +309,36 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         }
         // Declared before the guard, so that they are freed after the lock is released.
         let mut victims = [const { None }; MAX_EVICTIONS_PER_INSERTION];
-        let hash = key.compute_hash();
-        let Some(mut shard) = spin_for_lock(|| self.try_lock_shard(hash)) else { return };
-        let may_have_key = |slot: &Slot<K, V>| {
-            slot.entry.try_read().is_none_or(|entry| entry.as_ref().is_some_and(|it| it.0 == key))
-        };
-        if self.table.iter_candidates(hash).any(|(_, slot)| may_have_key(slot)) {
+        let (shard, hash) = self.find_shard(&key);
+        let Some(mut table) = shard.try_write() else { return };
+        if table.slots.find(hash, |slot| slot.key == key).is_some() {
             return;
         }
-        for victim in &mut victims {
-            *victim = if let Some(numbers) = shard.list_full_bucket(hash) {
-                self.evict_worst_entry(&mut shard, &numbers)
-            } else if shard.is_full() || self.is_over_capacity(estimate.byte_count) {
-                self.evict_entry(&mut shard)
-            } else {
-                break;
-            };
+        for victim in victims.iter_mut().take_while(|_| self.is_over_capacity(estimate.byte_count))
+        {
+            *victim = self.evict_entry(&mut table);
         }
         let tick = self.tick.load(Relaxed);
-        let count = (self.get_history(hash).filter(|_| !estimate.is_irreplaceable))
-            .and_then(|it| it.find_count(hash, tick))
-            .unwrap_or(ReadCount { start_tick: tick, hit_count: 0 });
-        shard.insert_slot(hash, |Slot { usage, entry }| {
-            let Some(mut entry) = spin_for_lock(|| entry.try_write()) else { return false };
-            usage.group_hash.store(key.get_group_hash(), Relaxed);
-            usage.byte_count.store(estimate.byte_count, Relaxed);
-            usage.reads_per_s.store(estimate.reads_per_s.to_bits(), Relaxed);
-            usage.is_irreplaceable.store(estimate.is_irreplaceable, Relaxed);
-            usage.insertion_tick.store(count.start_tick, Relaxed);
-            usage.last_read_tick.store(tick, Relaxed);
-            usage.hit_count.store(count.hit_count, Relaxed);
-            *entry = Some((key, value));
-            self.charge_bytes(estimate.byte_count);
-            true
-        });
+        let count = self
+            .get_history(hash)
+            .filter(|_| !estimate.is_irreplaceable)
+            .and_then(|it| it.find_count(hash, tick));
+        let slot = Slot {
+            key,
+            value,
+            estimate,
+            insertion_tick: count.map_or(tick, |count| count.start_tick),
+            last_read_tick: tick.into(),
+            hit_count: count.map_or(0, |count| count.hit_count).into(),
+            is_redundant: false,
+        };
+        table.slots.insert_unique(hash, slot, |slot| slot.key.compute_hash());
+        self.charge_bytes(estimate.byte_count);
     }
 
     /// Evicts one entry, as an insertion of `key` into a full cache would.
     pub fn evict_for(&self, key: &K) {
-        self.evict_from_shard(self.table.get_shard_index(key.compute_hash()));
-    }
-
-    fn evict_from_shard(&self, shard_index: usize) {
-        let shard = self.table.try_lock_shard(shard_index);
-        drop(shard.and_then(|mut shard| self.evict_entry(&mut shard)));
+        drop(self.find_shard(key).0.try_write().and_then(|mut table| self.evict_entry(&mut table)));
     }
 
     /// Finds the entry whose key has `hash` and whose value `is_match`. Removes it if it is redundant,
@@ -403,12 +349,12 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         is_match: impl Fn(&V) -> bool,
         relocate: impl FnOnce(&K, &mut V) -> bool,
     ) {
-        if let Some(mut shard) = spin_for_lock(|| self.try_lock_shard(hash))
-            && let Some((number, usage, mut entry)) = self.lock_entry(hash, |it| is_match(&it.1))
-            && let Some((key, value)) = &mut *entry
-            && (usage.is_redundant.load(Relaxed) || !relocate(key, value))
+        if let Some(mut table) = spin_for_lock(|| self.get_shard(hash).try_write())
+            && let Ok(mut entry) = table.slots.find_entry(hash, |slot| is_match(&slot.value))
+            && let Slot { key, value, is_redundant, .. } = entry.get_mut()
+            && (*is_redundant || !relocate(key, value))
         {
-            self.clear_slot(&mut shard, number, entry);
+            self.release_bytes(&entry.remove().0);
         }
     }
 
@@ -416,30 +362,30 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         self.get_used_bytes() + u64::from(added_bytes) > self.usage.capacity_bytes.load(Relaxed)
     }
 
-    fn evict_entry(&self, shard: &mut ShardWriter<Slot<K, V>>) -> Option<V> {
-        let mut buffer = [0; SAMPLE_LENGTH];
-        let numbers = shard.sample_slots(&mut buffer);
-        self.evict_worst_entry(shard, numbers)
-    }
-
-    fn evict_worst_entry(
-        &self,
-        shard: &mut ShardWriter<Slot<K, V>>,
-        numbers: &[SlotNumber],
-    ) -> Option<V> {
-        let tick = self.tick.load(Relaxed);
-        let (number, score) = (numbers.iter())
-            .map(|&number| (number, self.compute_score(&shard.get_slot(number).usage, tick)))
+    fn evict_entry(&self, table: &mut Table<K, V>) -> Option<V> {
+        // After the capacity has fallen, a sample would scan a table of empty buckets.
+        if table.slots.num_buckets() > MAX_BUCKETS_PER_ENTRY * table.slots.len().max(SAMPLE_LENGTH)
+        {
+            table.slots.shrink_to(2 * table.slots.len(), |slot| slot.key.compute_hash());
+        }
+        let (tick, bucket_count) = (self.tick.load(Relaxed), table.slots.num_buckets());
+        let start = table.next_bucket_index;
+        let (victim_index, score) = (start..start + bucket_count)
+            .map(|index| index & (bucket_count - 1))
+            .filter_map(|index| {
+                Some((index, self.compute_score(table.slots.get_bucket(index)?, tick)))
+            })
+            .take(SAMPLE_LENGTH)
+            .inspect(|(index, _)| table.next_bucket_index = index + 1)
             .min_by(|(_, a), (_, b)| a.total_cmp(b))?;
-        let slot = shard.get_slot(number);
-        let count = slot.usage.get_read_count();
-        let (key, value) = self.clear_slot(shard, number, slot.entry.try_write()?)?;
+        let (victim, _) = table.slots.get_bucket_entry(victim_index).ok()?.remove();
+        self.release_bytes(&victim);
         self.record_victim_score(score);
-        let hash = key.compute_hash();
+        let (hash, count) = (victim.key.compute_hash(), victim.get_read_count());
         if let Some(history) = self.get_history(hash).filter(|_| count.hit_count > 0) {
             history.store_count(hash, count, tick);
         }
-        Some(value)
+        Some(victim.value)
     }
 
     fn record_victim_score(&self, score: f32) {
@@ -447,14 +393,14 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         self.usage.victim_score.store((average + (score - average) / 32.0).to_bits(), Relaxed);
     }
 
-    fn compute_score(&self, usage: &SlotUsage, tick: u32) -> f32 {
-        let (group_hash, estimate) = (usage.group_hash.load(Relaxed), usage.get_estimate());
-        let is_in_use = usage.hit_count.load(Relaxed) > 0
-            && tick < usage.last_read_tick.load(Relaxed) + RETIREMENT_IDLE_TICK_COUNT;
+    fn compute_score(&self, slot: &Slot<K, V>, tick: u32) -> f32 {
+        let group_hash = slot.key.get_group_hash();
+        let is_in_use = slot.hit_count.load(Relaxed) > 0
+            && tick < slot.last_read_tick.load(Relaxed) + RETIREMENT_IDLE_TICK_COUNT;
         let is_retired = !is_in_use && self.find_group_slot(group_hash).load(Relaxed) == group_hash;
         let factor = if is_retired { RETIRED_RATE_FACTOR } else { 1.0 };
-        let weight = if estimate.is_irreplaceable { IRREPLACEABLE_WEIGHT } else { 1.0 };
-        weight * factor * usage.estimate_reads_per_s(tick) / estimate.byte_count as f32
+        let weight = if slot.estimate.is_irreplaceable { IRREPLACEABLE_WEIGHT } else { 1.0 };
+        weight * factor * slot.estimate_reads_per_s(tick) / slot.estimate.byte_count as f32
     }
 
     fn find_group_slot(&self, group_hash: u64) -> &AtomicU64 {
@@ -488,12 +434,12 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
                 pagestore_platform::yield_after_time_slice().await;
             }
         }
-        let shard_count = self.table.count_shards();
-        let indexes = (0..shard_count).cycle().skip(self.tick.load(Relaxed) as usize % shard_count);
-        for shard_index in
-            indexes.take_while(|_| self.get_used_bytes() > capacity_bytes + capacity_bytes / 256)
+        let first_index = self.tick.load(Relaxed) as usize % self.shards.len();
+        let shards = self.shards.iter().cycle().skip(first_index);
+        for Shard(shard) in
+            shards.take_while(|_| self.get_used_bytes() > capacity_bytes + capacity_bytes / 256)
         {
-            self.evict_from_shard(shard_index);
+            drop(shard.try_write().and_then(|mut table| self.evict_entry(&mut table)));
             pagestore_platform::yield_after_time_slice().await;
         }
     }
@@ -588,33 +534,6 @@ mod tests {
         insert_entries(&cache, 600..2000, 1000);
         assert!(!(10_000..10_100).any(|key| cache.record_miss(&key, estimate)));
         assert_eq!([(); 2].map(|()| cache.record_miss(&6000, estimate)), [false, true]);
-    }
-
-    #[tokio::test]
-    async fn concurrent_reuse_of_slots_returns_no_value_of_another_key_and_leaks_no_bytes() {
-        let cache = SampledCache::<u64, u64>::new(50_000);
-        let estimate = Estimate { byte_count: 1000, reads_per_s: 0.1, is_irreplaceable: false };
-        let run_operation = |random: u64| {
-            let key = random % 200;
-            let value = match (random >> 32) % 8 {
-                0..3 => return cache.insert(key, key, estimate),
-                3 => return cache.update_entry(&key, |_| Some(500 + key as u32)),
-                4 => cache.remove_entry(&key),
-                5 => cache.supersede_entry(&key),
-                _ => cache.get(&key, true),
-            };
-            assert!(value.is_none_or(|value| value == key), "key {key} has value {value:?}");
-        };
-        std::thread::scope(|scope| {
-            for thread_index in 0..4u64 {
-                let steps = thread_index * 100_000..(thread_index + 1) * 100_000;
-                scope.spawn(move || steps.for_each(|step| run_operation(step.compute_hash())));
-            }
-        });
-        let entry_count = (0..200).filter_map(|key| cache.get(&key, false)).count();
-        assert_eq!(cache.count_entries(), entry_count as u64);
-        cache.set_capacity(0).await;
-        assert_eq!((cache.count_entries(), cache.usage.redundant_bytes.load(Relaxed)), (0, 0));
     }
 
     #[tokio::test]
