@@ -1,7 +1,7 @@
 //! What the owner knows about its durable entries: where each uncovered run is stored.
 //!
 //! Invariant: a pack is *pending* from the allocation of its sequence number until all runs that
-//! refer to it are in the table or in `unindexed_runs`. A pack that is neither pending nor referred to is never
+//! refer to it have entered the table. A pack that is neither pending nor referred to is therefore never
 //! referred to again, which is what makes it garbage after the next checkpoint.
 
 use std::{
@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    LogConfig,
+    Coverage, LogConfig,
     format::{Run, StreamId},
     run_table::{CHECKPOINT_BYTES_PER_RUN, RunTable},
 };
@@ -69,8 +69,6 @@ impl LogStatistics {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PackInfo {
     pub byte_count: u64,
-    /// The bytes of its runs, including the covered ones.
-    pub run_bytes: u64,
     /// The packs of one checkpoint or merge share a group. Newer data has a higher group.
     pub group: u64,
     /// When a merge may first read the pack. `None` while it is pending, or if it is corrupt.
@@ -78,19 +76,8 @@ pub(super) struct PackInfo {
 }
 
 impl PackInfo {
-    pub fn new<'a>(
-        byte_count: u64,
-        runs: impl IntoIterator<Item = &'a Run>,
-        group: u64,
-        grace_period: Duration,
-    ) -> Self {
-        let run_bytes = runs.into_iter().map(Run::get_byte_count).sum();
-        Self {
-            byte_count,
-            run_bytes,
-            group,
-            earliest_merge_time: Some(Instant::now() + grace_period),
-        }
+    pub fn new(byte_count: u64, group: u64, grace_period: Duration) -> Self {
+        Self { byte_count, group, earliest_merge_time: Some(Instant::now() + grace_period) }
     }
 }
 
@@ -141,8 +128,7 @@ impl CheckpointSnapshot {
 }
 
 pub(super) struct Ledger {
-    /// The durable runs that are not in the run table yet, in log order.
-    pub unindexed_runs: Vec<Run>,
+    pub runs: RunTable,
     pub packs: BTreeMap<u64, PackInfo>,
     pub statistics: LogStatistics,
     pending_packs: BTreeSet<u64>,
@@ -152,14 +138,14 @@ pub(super) struct Ledger {
     demand: watch::Sender<CheckpointDemand>,
     /// The segment count, segment bytes and bulk bytes at which a checkpoint is due immediately.
     checkpoint_thresholds: [u64; 3],
-    /// The runs that have become durable since the last checkpoint began.
-    new_run_count: u64,
+    /// The runs that had been appended when the last checkpoint began.
+    checkpointed_run_count: u64,
 }
 
 impl Ledger {
     pub fn new(config: &LogConfig) -> Self {
         Self {
-            unindexed_runs: Vec::new(),
+            runs: RunTable::default(),
             packs: BTreeMap::new(),
             statistics: LogStatistics::default(),
             pending_packs: BTreeSet::new(),
@@ -167,7 +153,7 @@ impl Ledger {
             next_pack_sequence: 0,
             demand: watch::Sender::new(CheckpointDemand::None),
             checkpoint_thresholds: LogStatistics::default().compute_checkpoint_thresholds(config),
-            new_run_count: 0,
+            checkpointed_run_count: 0,
         }
     }
 
@@ -189,8 +175,7 @@ impl Ledger {
 
     /// Records the next segment, and returns the position after it.
     pub fn record_segment(&mut self, segment: DurableSegment) -> u64 {
-        self.new_run_count += segment.runs.len() as u64;
-        self.unindexed_runs.extend(segment.runs);
+        self.runs.append_runs(segment.runs);
         for (sequence, info) in segment.packs {
             self.insert_pack(sequence, info);
             self.statistics.bulk_pack_count += 1;
@@ -217,17 +202,19 @@ impl Ledger {
         self.statistics.rewritten_bytes += info.byte_count;
     }
 
-    /// Returns the runs of `stream` in `table`, and their packs. None is deleted while that set exists.
-    pub fn pin_runs(
-        &mut self,
-        table: &RunTable,
-        stream: StreamId,
-    ) -> (Vec<Run>, Arc<BTreeSet<u64>>) {
-        let runs: Vec<_> = table.iter_stream_runs(stream).cloned().collect();
+    /// Returns the runs of `stream`, and their packs. None is deleted while that set exists.
+    pub fn pin_runs(&mut self, stream: StreamId) -> (Vec<Run>, Arc<BTreeSet<u64>>) {
+        let runs: Vec<_> = self.runs.iter_stream_runs(stream).cloned().collect();
         let packs = Arc::new(runs.iter().filter_map(Run::get_pack_sequence).collect());
         self.pinned_packs.retain(|packs| packs.strong_count() > 0);
         self.pinned_packs.push(Arc::downgrade(&packs));
         (runs, packs)
+    }
+
+    pub fn remove_covered_runs(&mut self, stream: StreamId, coverage: Coverage) {
+        if self.runs.remove_covered_runs(stream, coverage) {
+            self.request_checkpoint(CheckpointDemand::AfterInterval);
+        }
     }
 
     pub fn request_checkpoint(&mut self, demand: CheckpointDemand) {
@@ -238,16 +225,12 @@ impl Ledger {
     }
 
     pub fn estimate_checkpoint_bytes(&self) -> u64 {
-        self.new_run_count * CHECKPOINT_BYTES_PER_RUN as u64
+        let run_count = self.runs.count_appended_runs() - self.checkpointed_run_count;
+        run_count * CHECKPOINT_BYTES_PER_RUN as u64
     }
 
-    pub fn begin_checkpoint(
-        &mut self,
-        runs: &mut RunTable,
-        config: &LogConfig,
-    ) -> CheckpointSnapshot {
-        runs.append_runs(std::mem::take(&mut self.unindexed_runs));
-        self.new_run_count = 0;
+    pub fn begin_checkpoint(&mut self, config: &LogConfig) -> CheckpointSnapshot {
+        self.checkpointed_run_count = self.runs.count_appended_runs();
         self.demand.send_replace(CheckpointDemand::None);
         self.checkpoint_thresholds = self.statistics.compute_checkpoint_thresholds(config);
         let mut reserved_packs = self.pending_packs.clone();
@@ -258,7 +241,7 @@ impl Ledger {
         }
         CheckpointSnapshot {
             trim_position: self.statistics.segment_count,
-            runs: runs.clone(),
+            runs: self.runs.clone(),
             next_pack_sequence: self.next_pack_sequence,
             reserved_packs,
         }

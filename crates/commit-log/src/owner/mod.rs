@@ -12,7 +12,6 @@
 mod batcher;
 mod checkpointer;
 mod confirmer;
-mod indexer;
 mod large_window;
 mod ledger;
 mod merger;
@@ -36,16 +35,16 @@ use pagestore_manifest::Manifest;
 use pagestore_platform::Environment;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::mpsc, task::JoinSet, time::timeout};
+use tokio::{
+    runtime::Handle,
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, timeout},
+};
 
 use self::{
-    checkpointer::run_checkpointer,
-    confirmer::Confirmer,
-    indexer::run_indexer,
-    merger::run_merger,
-    replication::run_placement,
-    shared::{Append, SharedState},
-    writer::Writer,
+    checkpointer::run_checkpointer, confirmer::Confirmer, merger::run_merger,
+    replication::run_placement, shared::SharedState, writer::Writer,
 };
 pub use self::{
     ledger::LogStatistics,
@@ -122,7 +121,6 @@ impl CommitLog {
         let writer = Writer::new(shared.clone()).run(command_receiver);
         tasks.spawn_on(supervise_task(&shared, writer), &shared.runtimes.segments.runtime);
         tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header, commands)));
-        tasks.spawn(supervise_task(&shared, run_indexer(shared.clone())));
         tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
         tasks.spawn(supervise_task(&shared, confirmer_task));
         Ok(Self(Arc::new(LogHandle { shared, confirmer, recovery, tasks: Mutex::new(tasks) })))
@@ -151,7 +149,7 @@ impl CommitLog {
     pub fn append(&self, mut entry: LogEntry) -> DurabilityTicket {
         let stream = StreamId { database_id: entry.database_id, generation: entry.generation };
         let (ticket, completer) = DurabilityTicket::new();
-        let shared = &self.0.shared;
+        let (shared, now) = (&self.0.shared, Instant::now());
         let LogConfig { large_fragment_bytes, max_awaited_bytes, .. } = shared.config;
         if let LogPayload::Commit { commit, .. } = &mut entry.payload
             && (2 * large_fragment_bytes..=max_awaited_bytes).contains(&commit.get_byte_count())
@@ -159,7 +157,11 @@ impl CommitLog {
         {
             *commit = Arc::new(split_batches(commit, large_fragment_bytes));
         }
-        shared.append_entry(Append { stream, payload: entry.payload, completer });
+        let needs_wakeup =
+            shared.update_batcher(|batcher| batcher.append(stream, &entry.payload, completer, now));
+        if needs_wakeup == Some(true) {
+            shared.writer_wakeup.notify_one();
+        }
         ticket
     }
 
@@ -180,7 +182,7 @@ impl CommitLog {
         if coverage == Coverage::All {
             shared.update_batcher(|batcher| batcher.mark_covered(stream));
         }
-        shared.remove_covered_runs(stream, coverage);
+        shared.ledger.lock().remove_covered_runs(stream, coverage);
     }
 
     /// Allows the entries to be trimmed that `manifest`, which has been committed, does not need.
@@ -211,10 +213,7 @@ impl CommitLog {
             shared.stopped.run_until_cancelled(durable_position.changed()).await;
         }
 
-        let (runs, _pinned_packs) = {
-            let table = shared.lock_runs();
-            shared.ledger.lock().pin_runs(&table, stream)
-        };
+        let (runs, _pinned_packs) = shared.ledger.lock().pin_runs(stream);
         let source = RunSource::OwnLog { _pinned_packs };
         Ok(EntryReader::new(self.0.recovery.clone(), shared.log_id, source, &runs, above_lsn))
     }
@@ -286,7 +285,7 @@ impl CommitLog {
         _ = timeout(TASK_STOP_TIMEOUT, async { while tasks.join_next().await.is_some() {} }).await;
         drop(tasks);
 
-        let is_covered = is_backlog_covered && shared.lock_runs().is_empty();
+        let is_covered = is_backlog_covered && shared.ledger.lock().runs.is_empty();
         let mut recovery = self.0.recovery.clone();
         if let Some(replication) = shared.replication.get() {
             recovery = recovery.with_token(replication.token.clone());

@@ -44,11 +44,10 @@ async fn rewrite_pack(
     let result = shared.run_job(copy).await?;
     let (byte_count, relocations) =
         result.inspect_err(|_| shared.ledger.lock().abandon_pack(sequence))?;
-    let info =
-        PackInfo::new(byte_count, relocations.iter().map(|it| &it.run), group, Duration::ZERO);
+    let info = PackInfo::new(byte_count, group, Duration::ZERO);
     shared.ledger.lock().record_rewritten_pack(sequence, info);
     for relocation in &relocations {
-        shared.indexed_runs.lock().relocate_runs(relocation.clone());
+        shared.ledger.lock().runs.relocate_runs(relocation.clone());
         // Commits share this thread, and a pack can have thousands of runs.
         consume_budget().await;
     }

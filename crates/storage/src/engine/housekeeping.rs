@@ -118,8 +118,7 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
 async fn start_flushes(engine: &StorageEngine) {
     let (layers, now) = (&engine.attachments.open_layers, Instant::now());
     for database_id in layers.list_overdue_databases(now) {
-        let attachment = engine.get_attachment(database_id);
-        attachment.filter(|it| !it.queue.try_defer_flush()).inspect(|it| it.flusher.start_flush());
+        engine.get_attachment(database_id).inspect(|it| it.flusher.start_flush());
         consume_budget().await;
     }
     let (open_bytes, limit_bytes) = (
