@@ -15,7 +15,13 @@ The model has three segments, lost objects and two sealers. Each of its seven mu
 It also shows the limit: if the last segment and its copy are both lost, a seal takes their position, and only the next read of the header fences the owner. Watermarks have the same limit.
 On a simulated store, a serial commit takes one round trip. The latency of the reference workloads has not been measured with the copies.
 
-`cluster recover` uses only the copies of segments that exist, because a fenced owner can store a copy at the position of the seal. It does not yet restore a missing segment.
+## Copies in `cluster recover`
+
+The command first sealed every hole, which hid the copy at that position and discarded acknowledged commits that the store still had. It now restores missing segments before it seals.
+It skips the positions from a sealed header's `end`, because a fenced owner can store a copy at the position of the seal.
+
+It also reads the segments above a seal, and so can keep commits that were never acknowledged. That breaks no promise: a commit without an answer may become durable, an inherited log is cut at the first entry of a later owner,
+and a new epoch fences the writer. Ignoring those segments would lose data, because an interrupted salvage leaves seals in holes below acknowledged segments.
 
 ## A seal that failed forever
 

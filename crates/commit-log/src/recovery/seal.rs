@@ -33,7 +33,7 @@ use super::{
     replicas::FencedReplicas,
     salvage::LOST_CHECKPOINT,
     sealed_log::read_runs,
-    stored_segments::{encode_seal, get_seal_size, skip_stored_segments},
+    stored_segments::{encode_seal, get_seal_size, restore_segments, skip_stored_segments},
 };
 use crate::{
     LogError, LogHeader, LogState,
@@ -235,6 +235,13 @@ pub(super) async fn fence_store_writes(
     header: &LogHeader,
 ) -> Result<u64, LogError> {
     let (log_id, trim_position) = (header.log_id, header.trim_position);
+    // A seal in a hole would hide the copy of that segment. A fenced owner can store one at a seal.
+    let sealed_end = match header.state {
+        LogState::Sealed { end } => end,
+        LogState::Open | LogState::Sealing => u64::MAX,
+    };
+    let listing = LogListing::read(bucket, log_id).await?;
+    restore_segments(bucket, log_id, &listing, trim_position..sealed_end).await?;
     let LogListing { segment_sizes: sizes, copies, .. } = LogListing::read(bucket, log_id).await?;
     let end = sizes.keys().last().max(copies.last()).map_or(0, |last| last + 1).max(trim_position);
     // The owner may still be writing into a hole below its last segment.

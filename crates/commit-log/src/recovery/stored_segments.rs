@@ -4,6 +4,8 @@
 //! has lost an acknowledged segment, or that its write has not arrived. Creating the segment from the
 //! copy is right in both cases, because it is the very request that the owner has sent.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, WriteOutcome};
@@ -61,13 +63,25 @@ pub(super) async fn skip_stored_segments(
     let proven_end = proven_ends.into_iter().fold(listed_end.max(listing.watermark), u64::max);
     let end = find_listed_end(log_id, listing, proven_end);
 
-    let missing_positions = lone_copies().filter(|it| (header.trim_position..end).contains(it));
+    Ok(restore_segments(bucket, log_id, listing, header.trim_position..end).await?.unwrap_or(end))
+}
+
+/// Creates the missing segments at `positions` from their copies. Returns the lowest of these positions
+/// that another sealer's seal may occupy.
+pub(super) async fn restore_segments(
+    bucket: &Bucket,
+    log_id: LogId,
+    listing: &LogListing,
+    positions: Range<u64>,
+) -> Result<Option<u64>, LogError> {
+    let missing_positions = (listing.copies.iter().copied())
+        .filter(|it| positions.contains(it) && !listing.segment_sizes.contains_key(it));
     let seal_positions: Vec<Option<u64>> = stream::iter(Vec::from_iter(missing_positions))
         .map(|position| restore_segment(bucket, log_id, position))
         .buffer_unordered(MAX_CONCURRENT_REQUESTS)
         .try_collect()
         .await?;
-    Ok(seal_positions.into_iter().flatten().fold(end, u64::min))
+    Ok(seal_positions.into_iter().flatten().min())
 }
 
 /// Creates a segment from its copy. Returns `position` if another sealer's seal may occupy it.

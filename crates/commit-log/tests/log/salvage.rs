@@ -139,3 +139,28 @@ async fn copies_replace_corrupt_segments() {
     }
     assert_eq!(fixture.append(FIRST, create_small_commit(6)).await, Err(LogClosed));
 }
+
+#[tokio::test(start_paused = true)]
+async fn copies_replace_missing_segments_of_a_log_without_a_header() {
+    let fixture = create_log().await;
+    for position in [5, 6, 9] {
+        fixture.store.remove_object(&fixture.get_segment_key(position));
+    }
+    fixture.store.remove_object(&fixture.list_keys("header")[0]);
+    salvage_log(&fixture).await.unwrap();
+    for database_id in [FIRST, SECOND] {
+        assert_eq!(fixture.recover(database_id, 0).await.unwrap(), create_small_commits(1..=5));
+    }
+    assert_eq!(fixture.append(FIRST, create_small_commit(6)).await, Err(LogClosed));
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_replaces_a_segment_that_is_lost_after_the_seal() {
+    let fixture = create_log().await;
+    fixture.create_recovery().seal(fixture.log.get_id()).await.unwrap();
+    fixture.store.remove_object(&fixture.get_segment_key(6));
+    salvage_log(&fixture).await;
+    for database_id in [FIRST, SECOND] {
+        assert_eq!(fixture.recover(database_id, 0).await.unwrap(), create_small_commits(1..=5));
+    }
+}
