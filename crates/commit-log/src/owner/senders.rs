@@ -25,6 +25,11 @@ const MIN_EXEMPTION_PERIOD: Duration = Duration::from_secs(1);
 const MAX_EXEMPTION_PERIOD: Duration = Duration::from_secs(64);
 const EXEMPTION_GROWTH_FACTOR: u32 = 4;
 
+/// A sender with this many commits and bytes in flight has no exemption. It pauses because its window is
+/// full, and only packs have the bandwidth to drain its backlog. See `journal/backlog-after-a-failover.md`.
+const MIN_DEEP_PIPELINE_COMMIT_COUNT: usize = 256;
+const MIN_DEEP_PIPELINE_BYTES: usize = 2 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum EntryClass {
     /// Goes into the next segment.
@@ -136,7 +141,14 @@ impl SenderClassifier {
         let is_busy = usage.record_append(byte_count, config.max_inline_bytes_per_s, now)
             || (arrival.segment_backlog_bytes > config.segment_policy.target_bytes
                 && arrival.stream_backlog_bytes > config.max_inline_backlog_bytes);
-        let is_over_limit = usage.tail_bytes > destination.free_tail_bytes / TAIL_SHARE_DIVISOR
+        let has_deep_pipeline = arrival.stream_backlog_count >= MIN_DEEP_PIPELINE_COMMIT_COUNT
+            && arrival.stream_backlog_bytes >= MIN_DEEP_PIPELINE_BYTES
+            && !destination.is_store_failing;
+        if has_deep_pipeline {
+            (usage.exemption_end, usage.next_exemption_period) = (now, MIN_EXEMPTION_PERIOD);
+        }
+        let is_over_limit = has_deep_pipeline
+            || usage.tail_bytes > destination.free_tail_bytes / TAIL_SHARE_DIVISOR
             || match destination.is_replicated() {
                 true => {
                     arrival.max_fragment_bytes > config.max_inline_commit_bytes
@@ -181,5 +193,41 @@ impl SenderClassifier {
             self.senders.retain(|_, usage| now - usage.append_time < RATE_WINDOW * 8);
             self.retained_count = self.senders.len();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_types::{DatabaseId, Generation};
+
+    use super::*;
+
+    /// Returns the class of a busy sender's next commit, after it has paused for the upload of a pack.
+    fn classify_after_pause(commit_count: usize, is_store_failing: bool) -> EntryClass {
+        let mut classifier = SenderClassifier::new(&LogConfig::default());
+        let stream = StreamId { database_id: DatabaseId(1), generation: Generation::ZERO };
+        let destination =
+            DestinationStatus { free_tail_bytes: 1 << 30, is_store_failing, ..Default::default() };
+        let create_arrival = |stream_backlog_count| Arrival {
+            byte_count: 8192,
+            max_fragment_bytes: 8192,
+            stream_backlog_count,
+            stream_backlog_bytes: stream_backlog_count * 8192,
+            segment_backlog_bytes: 0,
+        };
+        let (start_time, latency) = (Instant::now(), Duration::from_millis(20));
+        for index in 0..commit_count {
+            classifier.classify_entry(stream, create_arrival(index), &destination, start_time);
+        }
+        let end_time = start_time + latency;
+        classifier.record_stored_pack(stream, latency, end_time);
+        classifier.classify_entry(stream, create_arrival(127), &destination, end_time)
+    }
+
+    #[test]
+    fn a_sender_with_a_full_window_keeps_using_packs() {
+        assert_eq!(classify_after_pause(128, false), EntryClass::Large);
+        assert_eq!(classify_after_pause(512, false), EntryClass::Bulk);
+        assert_eq!(classify_after_pause(512, true), EntryClass::Large);
     }
 }

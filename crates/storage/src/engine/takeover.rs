@@ -350,6 +350,8 @@ impl Takeover {
             )));
         }
         readers.iter_mut().for_each(|reader| reader.skip_through(followed_lsn));
+        let log_bytes: u64 = readers.iter().map(EntryReader::get_byte_count).sum();
+        let followed_bytes = replay.unflushed_memory.as_ref().map_or(0, Permit::get_cost);
         let Replay { applier, mut digests, new_layers, unflushed_memory } =
             self.replay_logs(store, replay, readers, may_inherit, priority).await?;
         let durable = view.get_durable_state();
@@ -382,7 +384,8 @@ impl Takeover {
             }
         };
         self.files.counters.attaches.add(1);
-        tracing::debug!(%database_id, inherits_log = unflushed_memory.is_some(), "attach finished");
+        let inherits_log = unflushed_memory.is_some();
+        tracing::debug!(%database_id, inherits_log, followed_bytes, log_bytes, "attach finished");
         if stored.manifest.may_have_orphans {
             store.schedule_orphan_sweep();
         }
