@@ -18,7 +18,7 @@ The segment thread and the disk threads take these locks. They share their CPUs 
 
 ## Options
 
-Each value is one run of the first 18 s of `reference-disk` without followers, on an otherwise idle 32-core machine, with at most 1.1 s of steal time. All are of one build with temporary switches.
+Each value is one run of the first 18 s of `reference-disk` without followers, on an otherwise idle 32-core machine, with at most 1.1 s of steal time. All but the last row are of one build with temporary switches.
 The latencies are of the large databases' reads from the fourth second on.
 
 | Variant | p99, ms | p99.9, ms | p99 of the worst second, ms |
@@ -30,11 +30,13 @@ The latencies are of the large databases' reads from the fourth second on.
 | Yields, and three times the time limit of a turn | 2.8 | 25 | 23 |
 | Yields, Reno on the server, and rings that charge their disk time only above 16 reads | 2.0 | 9.0 | 5.9 |
 | That, with the short slices and the longer turns | 2.0 | 6.7 | 3.7 |
+| **BBR replaced**, without yields | 2.8 | 13 | 5.1 |
 
 No variant changed the CPU time per operation, which was 41 to 44 µs.
 
 Yields alone left a second with 331 ms, in which the small databases were unaffected. That points at single connections. The host's default congestion control is BBR, which about every 10 s
 allows only four packets in flight for 200 ms. Sockets that would use BBR now use CUBIC, or Reno where CUBIC is not allowed.
+Four of seven runs with BBR had a second above 200 ms, and none of three without it. No socket was traced, so the probe as the cause is an inference.
 
 The higher threshold for charging disk time was not kept, since many rings could then exceed the device's queue. Longer turns were not kept, since they delay other databases under overload.
 
@@ -42,3 +44,11 @@ The higher threshold for charging disk time was not kept, since many rings could
 
 - **Congestion control had been [ruled out](batched-reads.md) on a bare server.** Those runs lasted 2 s, so they ended before BBR's first probe.
 - All backlogs were attributed to a lack of CPU time.
+
+## What remains
+
+- **A slow host still causes backlogs.** One whole run with both changes had 36 s of steal time, and a read p99 of 409 ms. The server used 7.0 to 7.8 of its 8 cores.
+- The first three seconds have a p99 of up to 100 to 800 ms in every run. In all ten short runs but one, the fourth second had at most 2 ms.
+- In a profile on a busy host, the reactors spent 2.7 cores in the kernel: 1.17 sending, 0.41 receiving, 0.11 in `epoll_wait`, and 0.9 unclassified, whose symbols are mostly those of disk reads. The largest user symbol was `memmove`, at 0.27.
+- With one CPU and 6% of the rates, the read p99 was 10 ms with both changes and 15 ms without, in one run of 14 s each. In a profile on a busy host, the segment thread took 0.22 of that CPU, and first touches of memory 0.08.
+- The batcher's lock is still shared between reactors and the segment thread. Appends through a queue would remove that wait.
