@@ -227,6 +227,107 @@ async fn small_commits_exceed_the_flush_budget_in_an_outage_although_bulk_sender
     wait_until_durable(bulk_writers, 4).await;
 }
 
+/// Submits a commit that fills `page_count` pages with the low byte of `lsn`.
+fn submit_images(writer: &Writer, lsn: u64, page_count: u64) {
+    let (mut builder, data) = (RecordBatchBuilder::default(), &[lsn as u8; PAGE_SIZE]);
+    (0..page_count).for_each(|page| builder.push(page, Operation::Image { data }));
+    drop(writer.submit(Lsn(lsn), page_count, builder.finish()).unwrap());
+}
+
+#[tokio::test]
+async fn blocked_pack_upload_delays_its_commit_and_the_next_one_but_no_other_database() {
+    // It exceeds `max_awaited_bytes`.
+    const PAGE_COUNT: u64 = (17 << 20) / PAGE_SIZE as u64;
+    let (cluster, database) =
+        start_cluster(3, |config| config.servers[0].memory_bytes = Some(2 << 30)).await;
+    let bulk_database = cluster.create_database("bulk").await;
+    let bulk_writer = bulk_database.open_writer().await.unwrap();
+    append_commit(&database).await;
+    let object_server = connect_to_object_server(&cluster.processes);
+    object_server.set_outage(true).await.unwrap();
+    submit_images(&bulk_writer, 1, PAGE_COUNT);
+    submit_images(&bulk_writer, 2, 1);
+    cluster.wait_for_metric("log_backlog_bytes", |byte_count| byte_count >= 17 << 20).await;
+    for _ in 0..100 {
+        append_commit(&database).await;
+        sleep(Duration::from_millis(20)).await;
+    }
+    assert_eq!(bulk_writer.get_durable_lsn(), Lsn(0));
+    assert_eq!(bulk_database.get_status().await.unwrap().durable_lsn, Lsn(0));
+    object_server.set_outage(false).await.unwrap();
+    timeout(HANG_TIMEOUT, bulk_writer.wait_until_durable(Lsn(2))).await.unwrap().unwrap();
+    assert!(bulk_database.read_page(PAGE_COUNT - 1, Lsn(1)).await.unwrap() == vec![1; PAGE_SIZE]);
+}
+
+#[tokio::test]
+async fn ten_waiting_writers_commit_through_a_store_outage_and_a_crash_loses_nothing() {
+    const COMMIT_COUNT: u64 = 24;
+    let (cluster, small_database) =
+        start_cluster(3, |config| config.servers[0].memory_bytes = Some(4 << 30)).await;
+    append_commit(&small_database).await;
+    let mut senders = Vec::new();
+    for index in 0..10 {
+        let database = cluster.create_database(&format!("database-{index}")).await;
+        senders.push((database.open_writer().await.unwrap(), database));
+    }
+    connect_to_object_server(&cluster.processes).set_outage(true).await.unwrap();
+    let commits = futures::future::join_all(senders.iter().map(async |(writer, _)| {
+        let start_time = Instant::now();
+        for lsn in 1..=COMMIT_COUNT {
+            submit_images(writer, lsn, 64);
+            writer.wait_until_durable(Lsn(lsn)).await.unwrap();
+        }
+        start_time.elapsed()
+    }));
+    println!("the writers took {:?}", timeout(HANG_TIMEOUT, commits).await.unwrap());
+    let small_lsn = append_commit(&small_database).await;
+
+    let nodes = Vec::from_iter(cluster.processes.get_nodes());
+    kill_simultaneously(&nodes).await.unwrap();
+    start_nodes(&nodes).await.unwrap();
+    assert_recovered(&small_database, small_lsn).await;
+    for (_, database) in &senders {
+        for lsn in 1..=COMMIT_COUNT {
+            assert!(database.read_page(63, Lsn(lsn)).await.unwrap() == vec![lsn as u8; PAGE_SIZE]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn filling_journal_stops_the_busy_writer_and_not_the_small_commits() {
+    const COMMIT_COUNT: u64 = 96;
+    let (cluster, small_database) = start_cluster(3, |config| {
+        config.servers[0].memory_bytes = Some(4 << 30);
+        for log_server in &mut config.log_servers {
+            log_server.extra_arguments.push("--disk-limit=64MiB".into());
+        }
+    })
+    .await;
+    let writer = cluster.create_database("busy").await.open_writer().await.unwrap();
+    append_commit(&small_database).await;
+    let object_server = connect_to_object_server(&cluster.processes);
+    object_server.set_outage(true).await.unwrap();
+    let busy_commits = async {
+        for lsn in 1..=COMMIT_COUNT {
+            submit_images(&writer, lsn, 256);
+            writer.wait_until_durable(Lsn(lsn)).await.unwrap();
+        }
+    };
+    let small_commits = async {
+        let mut stalled_lsn = Lsn(0);
+        while stalled_lsn == Lsn(0) || stalled_lsn < writer.get_durable_lsn() {
+            stalled_lsn = writer.get_durable_lsn();
+            for _ in 0..100 {
+                append_commit(&small_database).await;
+                sleep(Duration::from_millis(20)).await;
+            }
+        }
+        assert!(stalled_lsn < Lsn(64), "{stalled_lsn} commits of 1 MiB exceed disk_limit");
+        object_server.set_outage(false).await.unwrap();
+    };
+    timeout(HANG_TIMEOUT, futures::future::join(busy_commits, small_commits)).await.unwrap();
+}
+
 #[tokio::test]
 async fn crash_of_all_nodes_with_one_damaged_disk_loses_nothing() {
     for damage in ["empty", "old", "truncated", "corrupt"] {
