@@ -47,3 +47,26 @@ The guess was that the window decides the small commits' tail. It hardly does. T
 The segment thread runs 55% of the time, and waits another 17% for a CPU that it shares with a service worker. At 50,000 commits/s it runs 75% of the time, and the p99 is 93 ms.
 A lower priority for the service workers, the writer as a task of a service worker or a reactor, and 200 µs between segments were each tried once on a saturated machine, where no difference could be told from noise.
 They need an idle machine. So does moving the ledger's indexing out of the writer.
+
+## Locks and CPUs of the writer
+
+In one experiment, the writer only queued durable runs, and a foreground task indexed them under a separate lock. An append that found the batcher locked was queued too, because a trace showed reactors blocked on that lock 44 times in 6 s, for 1.4 ms.
+Neither change was measured by itself, and together they do not reach the targets.
+
+These are single runs of 16 s with both, without LTO, on a shared machine. None of the variants was adopted, because one run there does not separate them from noise.
+
+| p99, ms | Serial | Concurrent | Small | Segment thread: running, waiting for a CPU |
+|---|---|---|---|---|
+| Default | 15.5 | 5.8 | 7.1 | 49%, 18% |
+| The segment thread may use all CPUs | 14.4 | 4.3 | 5.4 | 50%, 14% |
+| Two small segments in flight instead of 16 | 14.5 | 6.0 | 7.0 | 43%, 21% |
+| Nice 10 for all threads but it and the reactors | 14.2 | 5.1 | 5.8 | 53%, 18% |
+| A CPU without a worker for it | 24.0 | 7.6 | 7.7 | 59%, 24% |
+
+The guess was that service workers keep the thread waiting, but it waits as long on a CPU without one. In every run, the thread that first touches fresh memory was always runnable, and ran for 32% to 49% of the time.
+Try next: the same runs after that thread has finished, and all CPUs for the segment thread. At 50,000 commits/s the p99 was still 92 ms, with other programs on the log servers' CPUs.
+
+## Outage tests in real processes
+
+Two tests had asserted that a bulk sender commits nothing in a store outage. Its first commits now use the log servers by design, so their new bounds are right, but they no longer prove that a pack is blocked.
+A separate test does, with a commit of 17 MiB. Two more cover a filling journal, and ten waiting writers, which took 1.13 to 1.28 s for equal loads.
