@@ -9,7 +9,7 @@ Earlier single runs had shown 16 s for the failover of 16,893 idle databases, an
 
 | Question | Choice | Rejected, without being built |
 |---|---|---|
-| How is an idle database released? | By the existing eviction, after 30 minutes. A released database is unavailable in a store outage, so the timeout is long; the memory budget already bounds the cost of waiting. | A second state that keeps the manifest owned |
+| How is an idle database released? | By the existing eviction: beyond the memory budget, or after `database_idle_timeout`, which is off by default (see "What failed"). | A second state that keeps the manifest owned |
 | Where is the next expiry? | In the manifest, with the generation of the release. Any attach thereby voids it, and no other writer of manifests needs to know the field. | In the catalog. That would save a new leader one GET per database, but every release would need a catalog change. |
 | How does a released database move? | One GET, one LIST and one CAS by the controller, and no request to a server | A route change alone. The manifest would name another server than the route, which route repair reverses, and a drained server could still attach the database. |
 | How does a standby follow? | It applies a head's changes if they start with those that it has. After a snapshot it loads everything. | Adopting a snapshot unread. The head does not say which changes a snapshot replaces. |
@@ -19,6 +19,16 @@ Earlier single runs had shown 16 s for the failover of 16,893 idle databases, an
 The LIST is not optional. Without it, the CAS would give a manifest that the store has rolled back the version of its lost successor, and the next attach would accept it.
 
 ## What failed
+
+The timeout was first on by default, at 30 minutes. That broke a promise of 0.3.0: local data stays readable in a store outage, and small commits continue with log servers. An attach needs a CAS, so a
+released database served nothing. The narrowing was documented instead of being treated as a fault, and no test combined a long idle time with an outage. These were the options:
+
+| Option | Verdict |
+|---|---|
+| Release only without log servers | The promise covers reads there too. |
+| Release only what the controller has attached and no client has used | After a failover, that is every idle database, and 0.3.0 kept them available. |
+| Keep the manifest owned, save it on the local disk, and attach from there in the same generation | The best design, but not built. The second attachment must continue the first one's layer numbers, layer lists, log coverage and hold period, and its local files need an index outside memory. An owned manifest also fails over only by an attach, so the controller would need a new rule for databases without entries in the sealed log. |
+| Release only beyond the memory budget, where 0.3.0 exceeded its limit | Chosen. The budget already bounds the cost of idle databases. |
 
 The first record had only the start of the next erasure period. After a restart, `oldest_lsn` then rose up to four minutes later than before, which an existing test noticed. The record now also considers the expiry of the oldest file.
 

@@ -29,8 +29,10 @@ pub struct StorageConfig {
     pub max_attachment_bytes: u64,
     /// No attachment that is younger than this is released for its memory.
     pub min_attachment_age: Duration,
-    /// A database is released after this long without a request.
-    pub database_idle_timeout: Duration,
+    /// A database is released after this long without a request. That returns its memory to the cache, and
+    /// lets it move without an attach. It is off by default, because a released database is unavailable
+    /// in an object store outage. Set it if that is acceptable. See `journal/idle-databases.md`.
+    pub database_idle_timeout: Option<Duration>,
     /// The limit for the records of a commit that passes through memory and the log.
     pub max_commit_bytes: u64,
     /// The limit for the records of a commit that is sent as a stream.
@@ -77,7 +79,7 @@ impl StorageConfig {
             // It fits beside the unflushed commits and the large ones.
             max_attachment_bytes: shared_memory_bytes / 4,
             min_attachment_age: Duration::from_secs(1),
-            database_idle_timeout: Duration::from_secs(30 * 60),
+            database_idle_timeout: None,
             max_commit_bytes: (shared_memory_bytes / 13 * 6).min(1024 * MIB),
             max_streamed_commit_bytes: MAX_STREAM_BYTES,
             local_disk_bytes,

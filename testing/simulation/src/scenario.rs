@@ -135,7 +135,7 @@ impl Scenario {
                 let storage = &mut scenario.server_settings.storage;
                 storage.max_attachment_bytes = random.choose_one(&[12 * KIB, 24 * KIB, 40 * KIB]);
                 storage.min_attachment_age = random.generate_duration(10..=100);
-                storage.database_idle_timeout = 20 * storage.min_attachment_age;
+                storage.database_idle_timeout = Some(20 * storage.min_attachment_age);
                 Self { database_count: scenario.database_count + 2, ..scenario }
             }
             Profile::Partition => Self {

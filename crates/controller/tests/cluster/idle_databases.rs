@@ -1,7 +1,9 @@
-//! Idle databases are released, cost nothing, move without an attach and still expire their history.
+//! Idle databases stay available in a store outage by default. With `database_idle_timeout`, they are
+//! released, move without an attach and still expire their history.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use pagestore_bucket::MemoryFaults;
 use pagestore_manifest::{Manifest, Ownership, get_manifest_key};
 use pagestore_types::{ErrorCode, Lsn};
@@ -13,7 +15,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETENTION_S: u64 = 400;
 
 fn start_server(cluster: &mut Cluster, index: usize) {
-    cluster.start_server_with(index, |it| it.settings.storage.database_idle_timeout = IDLE_TIMEOUT);
+    cluster.start_server_with(index, |it| {
+        it.settings.storage.database_idle_timeout = Some(IDLE_TIMEOUT)
+    });
 }
 
 async fn start_cluster() -> Cluster {
@@ -29,6 +33,21 @@ async fn wait_for_release(cluster: &Cluster, counter: &Counter) -> Manifest {
     })
     .await;
     cluster.get_manifest(counter.id).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn by_default_an_idle_database_serves_reads_and_commits_in_a_store_outage() {
+    let cluster = Cluster::start(1).await;
+    let hosts = ["log-server-0", "log-server-1", "log-server-2"];
+    let _log_servers =
+        join_all(hosts.map(|host| cluster.start_log_server(host, Arc::default()))).await;
+    sleep(Duration::from_secs(30)).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    sleep(Duration::from_secs(3600)).await;
+    cluster.store.set_outage(true);
+    sleep(Duration::from_secs(60)).await;
+    counter.check_value().await.unwrap();
+    counter.verify().await;
 }
 
 #[tokio::test(start_paused = true)]

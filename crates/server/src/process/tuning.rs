@@ -27,8 +27,8 @@ pub struct StorageTuning {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub max_unflushed_age: Option<Duration>,
 
-    /// Release a database that has had no request for this long. Its next request then needs object
-    /// storage [default: 30m].
+    /// Release a database that has had no request for this long. That frees its memory, but it is
+    /// then unavailable in an object store outage [default: never].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub database_idle_timeout: Option<Duration>,
 
@@ -70,7 +70,7 @@ impl StorageTuning {
                 let message = format!("database_idle_timeout {timeout:?} must be at least 1s");
                 return Err(ServerError::InvalidConfig(message));
             }
-            config.database_idle_timeout = timeout;
+            config.database_idle_timeout = Some(timeout);
         }
         if let Some(count) = self.max_concurrent_compactions {
             config.max_concurrent_compactions = count.into();

@@ -1,4 +1,4 @@
-//! Releases idle attachments, and the least recently used ones beyond `max_attachment_bytes`.
+//! Releases the least recently used attachments beyond `max_attachment_bytes`, and optionally idle ones.
 //!
 //! An *evicted* database is released to this server, as after a restart: its manifest has all its state,
 //! and its next request attaches it. Maintenance that becomes due meanwhile attaches it too.
@@ -80,9 +80,9 @@ impl StorageEngine {
         }
     }
 
-    /// Evicts the attachments that have had no request for `database_idle_timeout`. Never returns.
+    /// Evicts the attachments that have had no request for `database_idle_timeout`, if that is set.
     pub(super) async fn run_idle_evictions(self: &Arc<Self>) {
-        let idle_timeout = self.files.config.database_idle_timeout;
+        let Some(idle_timeout) = self.files.config.database_idle_timeout else { return };
         loop {
             sleep(idle_timeout / IDLE_SCAN_COUNT).await;
             let mut start = Bound::Unbounded;

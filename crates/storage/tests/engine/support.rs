@@ -40,7 +40,6 @@ pub fn create_small_config() -> StorageConfig {
         // Some tests keep 2,000 databases attached.
         max_attachment_bytes: 64 << 20,
         // Tests keep using one attachment, where a client would cause a new attach.
-        database_idle_timeout: Duration::MAX,
         ..StorageConfig::new(16 << 20, 64 << 20)
     }
 }
