@@ -15,8 +15,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use pagestore_bucket::{Bucket, BucketConfig};
-use pagestore_local_cluster::Role;
 use rand::Rng;
 use rusqlite::{Connection, backup::Backup};
 use support::{TestCluster, query_value};
@@ -113,10 +111,7 @@ fn measure_queries(cluster: &TestCluster, name: &str, row_count: i64, local: &Co
 }
 
 fn measure_commits(cluster: &TestCluster, name: &str, row_count: i64, local: &Connection) {
-    let secrets = cluster.processes.get_secrets();
-    let url = cluster.processes.get_node(Role::ObjectServer, 0).get_url();
-    let config = BucketConfig::new(url, &secrets.access_key_id, &secrets.secret_access_key);
-    let bucket = Bucket::connect(&config).unwrap();
+    let bucket = cluster.connect_bucket();
     let write_object = || {
         let key = format!("benchmark/{}", rand::random::<u64>());
         let write = bucket.create(&key, bytes::Bytes::from(vec![1; 512]));

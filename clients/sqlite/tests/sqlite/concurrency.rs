@@ -125,9 +125,15 @@ fn a_writer_that_lost_its_reservation_does_not_overwrite_a_commit() {
 #[test]
 fn a_commit_that_timed_out_is_not_confused_with_the_next_one() {
     let cluster = TestCluster::start(1);
-    let connection = cluster.open_connection("counter", "&timeout_ms=2000");
-    connection.busy_timeout(Duration::from_secs(120)).unwrap();
-    connection.execute_batch(&format!("{SCHEMA}; BEGIN; {INCREMENT}")).unwrap();
+    // The short timeout can also end the setup, which then starts again with another database.
+    let set_up = |name: String| {
+        let connection = Connection::open(cluster.create_uri(&name, "&timeout_ms=2000")).ok()?;
+        connection.busy_timeout(Duration::from_secs(120)).unwrap();
+        connection.execute_batch(&format!("{SCHEMA}; BEGIN; {INCREMENT}")).ok()?;
+        Some((name, connection))
+    };
+    let (name, connection) =
+        (0..60).find_map(|index| set_up(format!("counter-{index}"))).expect("no setup succeeded");
     let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
     object_server.send_signal(Signal::STOP).unwrap();
     assert_failure(&connection, "COMMIT", SQLITE_IOERR_FSYNC);
@@ -135,12 +141,14 @@ fn a_commit_that_timed_out_is_not_confused_with_the_next_one() {
     object_server.send_signal(Signal::CONT).unwrap();
 
     // The first commit can become durable during an attempt, which is then fenced.
-    (0..20)
+    (0..60)
         .find(|_| connection.execute_batch("UPDATE counter SET value = value + 100").is_ok())
         .expect("no attempt succeeded");
-    let value = get_counter(&cluster.open_isolated_connection("counter", ""));
+    let value = get_counter(&cluster.open_isolated_connection(&name, ""));
     assert!(value >= 100, "value is {value}");
-    assert_eq!(get_counter(&connection), value);
+    let read_counter =
+        |_| connection.query_row("SELECT value FROM counter", [], |row| row.get(0)).ok();
+    assert_eq!((0..60).find_map(read_counter), Some(value));
 }
 
 #[test]

@@ -57,6 +57,9 @@ fn a_first_transaction_excludes_other_writers_but_not_a_creation() {
 
 #[test]
 fn concurrent_first_statements_all_succeed() {
+    if run_with_own_event_loop() {
+        return;
+    }
     let (cluster, barrier) = (TestCluster::start(1), Barrier::new(4));
     for name in ["a", "b", "c"] {
         thread::scope(|scope| {

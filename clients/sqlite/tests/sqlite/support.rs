@@ -15,8 +15,9 @@ use std::{
     time::Duration,
 };
 
+use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_client::{Access, Client, ClientConfig, Database, DatabaseName};
-use pagestore_local_cluster::{ClusterConfig, TcpProxy, TemporaryCluster};
+use pagestore_local_cluster::{ClusterConfig, Role, TcpProxy, TemporaryCluster};
 use rusqlite::{Connection, types::FromSql};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -80,6 +81,13 @@ impl TestCluster {
             }
         }
     }
+
+    pub fn connect_bucket(&self) -> Bucket {
+        let secrets = self.processes.get_secrets();
+        let url = self.processes.get_node(Role::ObjectServer, 0).get_url();
+        let config = BucketConfig::new(url, &secrets.access_key_id, &secrets.secret_access_key);
+        Bucket::connect(&config).unwrap()
+    }
 }
 
 fn create_runtime() -> Runtime {
@@ -119,7 +127,7 @@ impl ClusterAccess {
 
     /// Opens a connection without a busy timeout.
     pub fn open_connection(&self, name: &str, parameters: &str) -> Connection {
-        let connection = Connection::open(self.create_uri(name, parameters)).unwrap();
+        let connection = open_uri(&self.create_uri(name, parameters));
         connection.busy_timeout(Duration::ZERO).unwrap();
         connection
     }
@@ -146,7 +154,7 @@ impl ClusterAccess {
         parameters: &str,
     ) -> Connection {
         let token = self.issue_token(name, access, 3600);
-        Connection::open(self.create_uri_with_token(name, &token, parameters)).unwrap()
+        open_uri(&self.create_uri_with_token(name, &token, parameters))
     }
 
     /// Returns a command for `$PYTHON`, in which `pagestore.sqlite` loads the built library.
@@ -170,6 +178,15 @@ impl ClusterAccess {
         let name: DatabaseName = name.parse().unwrap();
         self.runtime.block_on(self.client.open_database(name)).unwrap()
     }
+}
+
+/// A first open tries the controller only once, for 2 s, so that a wrong URL fails quickly. This
+/// repeats an open whose handshake has taken longer.
+#[track_caller]
+fn open_uri(uri: &str) -> Connection {
+    let is_slow = |error: &rusqlite::Error| error.to_string().contains("no handshake within");
+    let mut attempts = (0..60).map(|_| Connection::open(uri));
+    attempts.find(|it| !it.as_ref().is_err_and(is_slow)).expect("no handshake ends").unwrap()
 }
 
 pub fn create_command(cluster: &ClusterAccess, program: &str) -> Command {

@@ -4,6 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use chrono::{DateTime, SecondsFormat, Utc};
 use pagestore_client::{CreateOptions, Lsn, Operation, PageSize, RecordBatchBuilder, VersionQuery};
+use pagestore_manifest::read_existing_manifest;
 use rusqlite::{Connection, backup::Backup, ffi::*};
 
 use crate::support::*;
@@ -84,6 +85,12 @@ fn a_read_transaction_keeps_its_snapshot_past_the_retention() {
     let database = cluster.open_database("items");
     cluster.runtime.block_on(database.set_retention(Some(2))).unwrap();
     reader.execute_batch("BEGIN; SELECT * FROM sqlite_schema WHERE name = ''").unwrap();
+    // The latest version does not expire. A unit test checks on a paused clock when the hold is due.
+    let bucket = cluster.connect_bucket();
+    wait_until("the reader holds its snapshot", || {
+        let stored = cluster.runtime.block_on(read_existing_manifest(&bucket, database.get_id()));
+        stored.is_ok_and(|stored| !stored.manifest.version_holds.is_empty())
+    });
     let collect_garbage = || {
         writer.execute_batch("UPDATE items SET value = value + 1").unwrap();
         cluster.runtime.block_on(async {

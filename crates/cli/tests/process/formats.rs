@@ -81,6 +81,8 @@ async fn write_fixture(directory: &Path) {
         config.servers[1].extra_arguments.push("--compression=false".to_owned());
         // The recoverable deletion must outlast the use of the fixture.
         config.controllers[0].extra_arguments.push("--deletion-grace-period=100years".to_owned());
+        // The failover of a slow server would move its database, and add a third log.
+        config.controllers[0].extra_arguments.push("--failure-timeout=10m".to_owned());
     })
     .await;
     let bucket = connect_to_bucket(&cluster);

@@ -25,7 +25,7 @@ use tokio::{
 };
 
 use crate::support::{
-    ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer,
+    ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, connect_bucket,
     gateway::{Exchange, Response, create_response, start_gateway},
     generate_content,
 };
@@ -74,7 +74,7 @@ async fn altered_upload_is_refused_and_sent_again() {
                 response
             }
         });
-        let bucket = Bucket::connect(&config.await).unwrap();
+        let bucket = connect_bucket(&config.await);
         for content in [100, 100, 3 << 20].map(generate_content) {
             bucket.put("key", content.clone()).await.unwrap();
             assert!(bucket.get("key").await.unwrap().unwrap().content == content);
@@ -123,7 +123,7 @@ async fn truncated_listing_without_a_token_is_continued() {
             Err(_) => body,
         })
     });
-    let bucket = Bucket::connect(&config.await).unwrap();
+    let bucket = connect_bucket(&config.await);
     let (keys, writer) = ((0..1001).map(|index| index.to_string()), &server.connect());
     let write_key = async |key: String| writer.put(&key, "").await.unwrap();
     stream::iter(keys).for_each_concurrent(16, write_key).await;

@@ -6,11 +6,15 @@ pub mod node;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagestore_bucket::{Bucket, BucketConfig, BucketError, ObjectVersion, WriteOutcome};
+use pagestore_bucket::{
+    Bucket, BucketConfig, BucketError, ObjectVersion, RetryPolicy, WriteOutcome,
+};
 use pagestore_object_server::{AdminClient, ObjectServer, ObjectServerConfig};
 use pagestore_platform::Environment;
 use tempfile::TempDir;
 
+/// Only ends a test that would hang. No assertion depends on it.
+const HANG_TIMEOUT: Duration = Duration::from_secs(120);
 pub const ACCESS_KEY_ID: &str = "test-key";
 pub const SECRET_ACCESS_KEY: &str = "test-secret";
 
@@ -53,13 +57,19 @@ impl TestServer {
     }
 
     pub fn connect(&self) -> Bucket {
-        Bucket::connect(&self.get_bucket_config()).unwrap()
+        connect_bucket(&self.get_bucket_config())
     }
 
     pub fn create_admin_client(&self) -> AdminClient {
         let address = self.server.get_address();
         AdminClient::new(&Environment::system(), address, ACCESS_KEY_ID, SECRET_ACCESS_KEY)
     }
+}
+
+/// Returns a client whose requests do not time out on a slow machine.
+pub fn connect_bucket(config: &BucketConfig) -> Bucket {
+    let policy = RetryPolicy { request_timeout: HANG_TIMEOUT, ..RetryPolicy::default() };
+    Bucket::connect(config).unwrap().with_retry_policy(policy)
 }
 
 pub fn generate_content(size: usize) -> Bytes {
@@ -82,7 +92,5 @@ pub async fn wait_until(condition: impl AsyncFn() -> bool) {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
     };
-    tokio::time::timeout(Duration::from_secs(30), polling)
-        .await
-        .expect("the condition stays false");
+    tokio::time::timeout(HANG_TIMEOUT, polling).await.expect("the condition stays false");
 }
