@@ -69,7 +69,12 @@ def connect(
     if "%00" in uri:  # SQLite would drop the rest of the value, and could open another database.
         raise ValueError("the name and the parameters must not contain a NUL character")
     options["factory"] = combine_factory(options.get("factory", Connection), Connection)
-    connection: sqlite3.Connection = sqlite3.connect(uri, uri=True, **options)
+    try:
+        connection: sqlite3.Connection = sqlite3.connect(uri, uri=True, **options)
+    except sqlite3.OperationalError as error:
+        # SQLite adds this prefix to the only message that an extension can give a failed open.
+        error.args = (str(error).removeprefix("automatic extension loading failed: "),)
+        raise
     add_commit_checks(connection)
     return connection
 

@@ -81,6 +81,9 @@ pub enum Error {
          add vfs=pagestore"
     )]
     AmbiguousName { name: String, cause: &'static str },
+    /// An expired or revoked token, when a lock is taken.
+    #[error(transparent)]
+    RefusedToken(Box<Error>),
     #[error(transparent)]
     Open(Box<Error>),
     #[error("{0}")]
@@ -116,6 +119,15 @@ impl Error {
         }
     }
 
+    /// Converts an error of a lock, which precedes the changes of its statement. A later error must
+    /// remain an `IOERR`, because after another code SQLite can keep half of those changes.
+    pub fn wrap_lock(self) -> Self {
+        match self.has_code(ErrorCode::Unauthenticated) {
+            true => Self::RefusedToken(Box::new(self)),
+            false => self,
+        }
+    }
+
     /// Converts an error of a write. Only `IOERR` and `FULL` make SQLite discard its changed pages;
     /// after another code it would keep those that a rollback has not restored yet.
     pub fn require_rollback(self) -> Self {
@@ -141,6 +153,7 @@ impl Error {
             Self::Session(SessionError::Interrupted) => ffi::SQLITE_INTERRUPT,
             Self::FailedCommitInReset { result_code, .. } => *result_code,
             Self::ConcurrentCreation => ffi::SQLITE_SCHEMA,
+            Self::RefusedToken(_) => ffi::SQLITE_PERM,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
             Self::Session(SessionError::UnknownCommitOutcome { .. })
             | Self::FailedWriteAfterCommit(_) => ffi::SQLITE_IOERR_FSYNC,

@@ -12,6 +12,7 @@ pub const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
 
 pub const SQLITE_OK: c_int = 0;
 pub const SQLITE_ERROR: c_int = 1;
+pub const SQLITE_PERM: c_int = 3;
 pub const SQLITE_BUSY: c_int = 5;
 pub const SQLITE_READONLY: c_int = 8;
 pub const SQLITE_INTERRUPT: c_int = 9;

@@ -243,14 +243,14 @@ unsafe extern "C" fn get_file_size(file: *mut ffi::File, size: *mut i64) -> c_in
 unsafe extern "C" fn lock_file(file: *mut ffi::File, level: c_int) -> c_int {
     if level == ffi::SQLITE_LOCK_SHARED {
         run_access_method(file, ffi::SQLITE_IOERR_READ, &[], |file| {
-            file.begin_read().map(|()| ffi::SQLITE_OK)
+            file.begin_read().map(|()| ffi::SQLITE_OK).map_err(Error::wrap_lock)
         })
     } else {
         run_access_method(
             file,
             ffi::SQLITE_IOERR_LOCK,
             &[ffi::SQLITE_BUSY, ffi::SQLITE_BUSY_SNAPSHOT],
-            |file| file.begin_write().map(|()| ffi::SQLITE_OK),
+            |file| file.begin_write().map(|()| ffi::SQLITE_OK).map_err(Error::wrap_lock),
         )
     }
 }

@@ -97,7 +97,7 @@ fn a_revocation_ends_open_connections_and_issued_tokens_but_spares_other_prefix_
         assert_eq!(cluster.client.list_prefix_tokens().await.unwrap().len(), 1);
     });
     for connection in [revoked, issued] {
-        assert_failure(&connection, UPDATE, SQLITE_IOERR_READ);
+        assert_failure(&connection, UPDATE, SQLITE_PERM);
         assert_last_error(&connection, "revoked");
     }
     assert!(open_connection(&cluster, "app-2", &token).is_err());

@@ -60,7 +60,42 @@ fn a_revoked_token_sees_no_later_commit_of_its_process() {
     let id = cluster.open_database("shared").get_id();
     cluster.runtime.block_on(cluster.client.revoke_tokens(id)).unwrap();
     writer.execute_batch("INSERT INTO items VALUES (1)").unwrap();
-    assert_failure(&reader, "SELECT * FROM items", SQLITE_IOERR_READ);
+    assert_failure(&reader, "SELECT * FROM items", SQLITE_PERM);
+}
+
+#[test]
+fn a_statement_that_a_revoked_token_fails_can_be_repeated_with_a_new_token() {
+    let cluster = TestCluster::start(1);
+    cluster.open_connection("shared", "").execute_batch("CREATE TABLE items(value)").unwrap();
+    let connection = cluster.open_connection_with_access("shared", Access::Write, "");
+    let (id, insert) = (cluster.open_database("shared").get_id(), "INSERT INTO items VALUES (1)");
+    for (start, end) in [("", ""), ("BEGIN; SELECT count(*) FROM items", "COMMIT")] {
+        connection.execute_batch(start).unwrap();
+        cluster.runtime.block_on(cluster.client.revoke_tokens(id)).unwrap();
+        assert_failure(&connection, insert, SQLITE_PERM);
+        let message: String = query_value(&connection, "PRAGMA pagestore_last_error");
+        assert!(message.contains("revoked"), "{message}");
+        let token = cluster.issue_token("shared", Access::Write, 3600);
+        connection.pragma_update_and_check(None, "pagestore_token", token, |_| Ok(())).unwrap();
+        connection.execute_batch(&format!("{insert}; {end}")).unwrap();
+    }
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM items"), 2);
+}
+
+/// Such a deletion first adds pages, and the server cannot tell it from an insertion.
+#[test]
+#[should_panic(expected = "the deletion above max_size_bytes has failed")]
+fn a_database_above_its_size_limit_deletes_from_an_fts5_table() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("search", "");
+    let setup = "CREATE VIRTUAL TABLE messages USING fts5(body);
+        WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 5000)
+        INSERT INTO messages SELECT hex(randomblob(40)) FROM ids; VACUUM";
+    connection.execute_batch(setup).unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(4096)), ..LimitsUpdate::default() };
+    cluster.runtime.block_on(cluster.open_database("search").update_limits(update)).unwrap();
+    let deletion = connection.execute_batch("DELETE FROM messages WHERE rowid % 10 = 0");
+    deletion.expect("the deletion above max_size_bytes has failed");
 }
 
 #[test]
