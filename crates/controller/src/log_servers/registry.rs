@@ -24,6 +24,8 @@ const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const BALANCE_DELAY_AFTER_SUSPICION: Duration = Duration::from_secs(600);
 /// A log server of release 0.3.0 can run without a zone, and may share a machine with any other.
 const MISSING_ZONE_FAILURE: &str = "it has no zone, so it gets no logs; restart it with --zone";
+/// An owner suspects a member for 10 s after a failure, so a longer suspicion means repeated failures.
+const MAX_TRANSIENT_SUSPICION: Duration = Duration::from_secs(15);
 
 struct RegisteredServer {
     heartbeat: LogServerHeartbeat,
@@ -31,7 +33,8 @@ struct RegisteredServer {
     is_draining: bool,
     /// Whether the log server has stored `is_draining`, and will report it to the next leader.
     is_drain_state_stored: bool,
-    suspicion_time: Option<Instant>,
+    /// The first and the last time of the latest uninterrupted suspicion by owners.
+    suspicion_times: Option<(Instant, Instant)>,
 }
 
 /// The latest request of one log's owner, and the answer.
@@ -56,6 +59,29 @@ impl Default for Registry {
 impl RegisteredServer {
     fn is_down(&self) -> bool {
         self.heartbeat_time.elapsed() >= HEARTBEAT_TIMEOUT
+    }
+
+    /// Returns since when owners have suspected it, if they still do.
+    fn get_suspicion_start(&self) -> Option<Instant> {
+        let (first_time, last_time) = self.suspicion_times?;
+        (last_time.elapsed() < ASSIGNMENT_TIMEOUT).then_some(first_time)
+    }
+
+    /// Explains why a log server that reports no failure gets no commits. Its heartbeats use outgoing
+    /// connections, so they do not show whether anyone can connect to it.
+    fn find_configuration_failure(&self) -> Option<String> {
+        let LogServerHeartbeat { member, zone, load, .. } = &self.heartbeat;
+        let is_unreachable = load.stored_log_count == 0
+            && self.get_suspicion_start().is_some_and(|it| it.elapsed() > MAX_TRANSIENT_SUSPICION);
+        match zone {
+            None => Some(MISSING_ZONE_FAILURE.to_owned()),
+            Some(_) => is_unreachable.then(|| {
+                format!(
+                    "page servers cannot reach it at {}; check that address and its certificate",
+                    member.address
+                )
+            }),
+        }
     }
 
     fn accepts_appends(&self) -> bool {
@@ -92,7 +118,7 @@ impl Registry {
         if same_process.is_none() {
             tracing::info!(%id, address, %disk_id, %incarnation, "a log server has registered");
         }
-        let suspicion_time = same_process.and_then(|server| server.suspicion_time);
+        let suspicion_times = same_process.and_then(|server| server.suspicion_times);
         let heartbeat_time = Instant::now();
         // A log server with a failed disk can keep the state only in memory.
         let is_drain_state_stored = heartbeat.is_draining == is_draining
@@ -102,7 +128,7 @@ impl Registry {
             heartbeat_time,
             is_draining,
             is_drain_state_stored,
-            suspicion_time,
+            suspicion_times,
         };
         self.servers.insert(id.clone(), server);
         let leaving_log_count = (self.list_assignments())
@@ -150,7 +176,7 @@ impl Registry {
         });
         for server in self.servers.values_mut() {
             if request.suspected.contains(&server.heartbeat.member.incarnation) {
-                server.suspicion_time = Some(now);
+                server.suspicion_times = Some((server.get_suspicion_start().unwrap_or(now), now));
             }
         }
         let current = request.current.iter().flatten().map(|member| CurrentMember {
@@ -203,8 +229,8 @@ impl Registry {
                     member: &server.heartbeat.member,
                     zone: server.heartbeat.zone.as_ref()?,
                     log_count: log_counts.get(id).copied().unwrap_or(0),
-                    was_suspected: (server.suspicion_time)
-                        .is_some_and(|time| time.elapsed() < BALANCE_DELAY_AFTER_SUSPICION),
+                    was_suspected: (server.suspicion_times)
+                        .is_some_and(|(_, time)| time.elapsed() < BALANCE_DELAY_AFTER_SUSPICION),
                 })
             })
             .collect()
@@ -243,7 +269,7 @@ impl Registry {
         let server = self.servers.get(id).ok_or_else(|| create_unknown_server_error(id))?;
         let LogServerHeartbeat { member, zone, is_stopping, failure, load, .. } =
             server.heartbeat.clone();
-        let failure = failure.or_else(|| zone.is_none().then(|| MISSING_ZONE_FAILURE.to_owned()));
+        let failure = failure.or_else(|| server.find_configuration_failure());
         let state = if server.is_down() {
             LogServerState::Down
         } else if is_stopping {

@@ -83,6 +83,26 @@ async fn suspected_member_is_replaced_only_from_an_unused_zone() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn log_server_that_no_owner_reaches_is_failed_and_one_with_a_single_failure_is_not() {
+    let mut registry = Registry::default();
+    for second in 0..60 {
+        register_servers(&mut registry, &["a1", "b1"]);
+        let suspected_ids = match second {
+            ..=10 => &["a1", "b1"][..],
+            11..30 => &["a1"],
+            _ => &[],
+        };
+        place_log(&mut registry, 0, &None, suspected_ids);
+        let servers = registry.describe_replication().log_servers;
+        let is_failed = (16..34).contains(&second);
+        assert_eq!(servers[0].state == LogServerState::Failed, is_failed, "at {second} s");
+        assert_eq!(servers[0].failure.as_ref().is_some_and(|it| it.contains("a1:1")), is_failed);
+        assert_eq!(servers[1].state, LogServerState::Active);
+        advance(Duration::from_secs(1)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn restarted_member_is_replaced_by_its_new_incarnation() {
     let mut registry = create_registry(&["a1", "b1", "c1"]);
     let current = place_log(&mut registry, 0, &None, &[]);
