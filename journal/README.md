@@ -111,6 +111,8 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [The SQLite write lock and its round trips](sqlite-write-lock.md)
 - [The latency of SQLite transactions](sqlite-latency.md)
 - [SQLite connections after a rename](sqlite-renamed-databases.md)
+- [The result code of a refused token](sqlite-token-errors.md)
+- [The sizes of commits in `db log`](commit-sizes.md)
 - [Encrypted SQLite files](sqlite-encrypted-files.md)
 
 ## Code structure and formats
@@ -130,6 +132,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [The soak test](soak.md)
 - [The workload runner](workload-runner.md)
 - [Two test harnesses](test-harnesses.md)
+- [Tests on a machine without free CPUs](slow-machines.md)
 - [The duration of CI](ci-duration.md)
 
 ## Measurements of releases

@@ -7,6 +7,7 @@ from .database import Database
 from .errors import PagestoreError
 from .models import (
     ChangeSet,
+    Commit,
     DatabaseInfo,
     DatabaseStatus,
     Defaults,
@@ -23,6 +24,7 @@ from .writer import Writer
 __all__ = [
     "ChangeSet",
     "Client",
+    "Commit",
     "Database",
     "DatabaseInfo",
     "DatabaseStatus",

@@ -8,12 +8,14 @@ from typing import Final
 from . import _native
 from .models import (
     ChangeSet,
+    Commit,
     DatabaseStatus,
     Limits,
     SettingUpdate,
     Version,
     create_update,
     encode_version_limit,
+    parse_commit,
     parse_model,
     parse_version,
 )
@@ -55,10 +57,10 @@ class Database:
         """Return the last commit at or before `limit`: an LSN, or a time with a time zone."""
         return parse_version(json.loads(self._database.find_version(encode_version_limit(limit))))
 
-    def list_commits(self, end: int | datetime | None = None, *, limit: int = 20) -> list[Version]:
+    def list_commits(self, end: int | datetime | None = None, *, limit: int = 20) -> list[Commit]:
         """Return up to `limit` commits at or before `end`, or the latest ones, newest first."""
         version = None if end is None else encode_version_limit(end)
-        return list(map(parse_version, json.loads(self._database.list_commits(version, limit))))
+        return [parse_commit(*it) for it in json.loads(self._database.list_commits(version, limit))]
 
     def rewind_to_version(self, limit: int | datetime, *, expected_lsn: int | None = None) -> int:
         """Restore the last commit at or before `limit`, as a new commit, and return its LSN.

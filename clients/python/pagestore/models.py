@@ -66,6 +66,13 @@ class Version:
 
 
 @dataclass(frozen=True, slots=True)
+class Commit(Version):
+    """A listed commit. `changed_page_count` needs the admin token, and can be None even then."""
+
+    changed_page_count: int | None
+
+
+@dataclass(frozen=True, slots=True)
 class ChangeSet:
     """What changed after one LSN through `lsn`."""
 
@@ -166,6 +173,10 @@ def parse_prefix_token(value: dict[str, Any]) -> PrefixToken:
 
 def parse_version(value: dict[str, Any]) -> Version:
     return Version(value["lsn"], _parse_time(value["time"]), value["page_count"])
+
+
+def parse_commit(value: dict[str, Any], changed_page_count: int | None) -> Commit:
+    return Commit(value["lsn"], _parse_time(value["time"]), value["page_count"], changed_page_count)
 
 
 def parse_deleted_database(value: dict[str, Any]) -> DeletedDatabase:

@@ -112,7 +112,11 @@ impl Database {
         end: Option<Version>,
         limit: usize,
     ) -> Result<String> {
-        let listing = self.database.list_commits(end.map(parse_version), limit);
+        let listing = async {
+            let commits = self.database.list_commits(end.map(parse_version), limit).await?;
+            let page_counts = self.database.count_changed_pages(&commits).await?;
+            Ok(Vec::from_iter(commits.into_iter().zip(page_counts)))
+        };
         self.executor.run_future(python, listing).map(encode_json)
     }
 

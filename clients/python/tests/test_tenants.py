@@ -1,6 +1,7 @@
 """The examples of a database-per-tenant application, from Python, the command line and HTTP."""
 
 import json
+import sqlite3
 import subprocess
 import urllib.error
 import urllib.request
@@ -46,6 +47,10 @@ def test_prefix_token_and_read_your_writes(client, name):
     for revoked_token in (token, read_token):
         with pytest.raises(UnauthenticatedError):
             pagestore.Client(token=revoked_token).open_database(f"{name}-1")
+    with pytest.raises(sqlite3.OperationalError, match="access permission denied"):
+        writer.execute("SELECT text FROM notes")
+    with pytest.raises(sqlite3.OperationalError, match=r"^pagestore: unauthenticated"):
+        pagestore.sqlite.connect(f"{name}-2", token=token)
     writer.close()
     replica.close()
 
@@ -78,8 +83,10 @@ def test_commit_log_and_relative_times(executable, cluster, client, name):
     assert [(it.lsn, it.page_count) for it in commits] == [(i, i + 1) for i in range(50, 0, -1)]
     listing = call_api(cluster, cluster["admin_token"], "GET", f"databases/{name}/commits?lsn=2")
     assert [commit["size_bytes"] for commit in listing["commits"]] == [12_288, 8192]
+    assert [commit["changed_page_count"] for commit in listing["commits"]] == [2, 2]
+    assert [commit.changed_page_count for commit in commits] == [2] * 50
     lines = run_command(executable, "db", "log", name, "--time", "0s ago", "-n", 2).splitlines()
-    assert [line.split()[0] for line in lines] == ["LSN", "50", "49"]
+    assert [line.split()[0:3:2] for line in lines[1:]] == [["50", "2"], ["49", "2"]]
     assert len(run_command(executable, "db", "log", name, "--time", "1h ago").splitlines()) == 1
     diagnostics = json.loads(run_command(executable, "db", "show", name, "--json"))["diagnostics"]
     assert diagnostics["commit_latency"]["p99_us"] > 0

@@ -6,8 +6,8 @@ use futures::{StreamExt, stream};
 use pagestore_protocol::{
     Access, ControllerLink, SharedSecret,
     control::{
-        ControllerRequest, DatabaseSelector, IssuedPrefixToken, IssuedToken, PrefixRights,
-        PrefixTokenInfo, PrefixTokenRequest, ServerRequest,
+        ControllerRequest, DatabaseInfo, DatabaseSelector, IssuedPrefixToken, IssuedToken,
+        PrefixRights, PrefixTokenInfo, PrefixTokenRequest, ServerRequest,
     },
     is_prefix_token,
 };
@@ -57,6 +57,15 @@ impl Client {
         self.call_controller(ControllerRequest::PrefixToken(request)).await
     }
 
+    /// Returns the database token that this client's prefix token gives for `database_id`. Open
+    /// databases obtain theirs by themselves.
+    pub async fn exchange_prefix_token(
+        &self,
+        database_id: DatabaseId,
+    ) -> Result<IssuedToken, ApiError> {
+        self.call_controller(ControllerRequest::ExchangeToken { database_id }).await
+    }
+
     pub async fn list_prefix_tokens(&self) -> Result<Vec<PrefixTokenInfo>, ApiError> {
         self.call_controller(ControllerRequest::PrefixToken(PrefixTokenRequest::List)).await
     }
@@ -68,7 +77,12 @@ impl Client {
         let request = ControllerRequest::PrefixToken(PrefixTokenRequest::Revoke { id });
         let token: PrefixTokenInfo = client.call_controller(request).await?;
         let mut databases = client.list_all_databases(false).await?;
-        databases.retain(|info| token.rights.access.is_some() && token.covers_name(&info.name));
+        // A recovery gives this name to a database whose own, which may have been covered, is lost.
+        let has_lost_name =
+            |info: &DatabaseInfo| info.name.as_str() == format!("recovered-{}", info.id);
+        databases.retain(|info| {
+            token.rights.access.is_some() && (token.covers_name(&info.name) || has_lost_name(info))
+        });
         // One unavailable database must not keep the tokens of the others valid.
         let revocations = stream::iter(databases).map(|info| client.revoke_tokens(info.id));
         for result in

@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use chrono::{DateTime, Utc};
 use futures::future::join_all;
+use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, CommitInfo, ErrorCode, Lsn, Timestamp, VersionQuery};
 
 use crate::Database;
@@ -13,6 +14,7 @@ const MAX_FORMATTED_TIME: Duration = Duration::from_secs(253_402_300_799);
 
 pub const MAX_LISTED_COMMIT_COUNT: usize = 10_000;
 const MAX_CONCURRENT_LOOKUPS: usize = 32;
+const MAX_COUNTED_COMMITS_PER_REQUEST: usize = 2000;
 
 /// Parses an RFC 3339 time, or a duration before the caller's clock, such as `10m ago`.
 pub fn parse_time(text: &str) -> Result<Timestamp, ApiError> {
@@ -67,6 +69,32 @@ impl Database {
             window = (2 * (commits.len() - previous_count)).min(MAX_CONCURRENT_LOOKUPS);
         }
         Ok(commits)
+    }
+
+    /// Returns the number of pages that each of `commits` has changed. The server reads their layers,
+    /// so a count is `None` without the admin token, and where those are too large or may be pruned.
+    pub async fn count_changed_pages(
+        &self,
+        commits: &[CommitInfo],
+    ) -> Result<Vec<Option<u64>>, ApiError> {
+        let mut page_counts = Vec::new();
+        for commits in commits.chunks(MAX_COUNTED_COMMITS_PER_REQUEST) {
+            let lsns = commits.iter().map(|commit| commit.lsn).collect();
+            let request = ServerRequest::CountChangedPages { lsns };
+            page_counts.extend(
+                match self.call_server(request, self.get_config().request_timeout).await {
+                    // The latter is the answer of a server of release 0.3.0.
+                    Err(ApiError {
+                        code: ErrorCode::PermissionDenied | ErrorCode::InvalidArgument,
+                        ..
+                    }) => {
+                        vec![None; commits.len()]
+                    }
+                    result => result?,
+                },
+            );
+        }
+        Ok(page_counts)
     }
 
     /// Returns the last commit at or before `query`, or the latest version.

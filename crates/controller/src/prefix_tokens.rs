@@ -16,7 +16,7 @@ use pagestore_protocol::{
 use pagestore_types::{ApiError, DatabaseName, Lsn, Timestamp};
 
 use crate::{
-    catalog::{CatalogState, Change, DatabaseRecord},
+    catalog::{CatalogState, Change, DatabaseRecord, delete_token_copies, store_token_copy},
     databases::describe_database,
     leader::Leader,
     listing::check_list_limit,
@@ -37,10 +37,12 @@ impl PrefixTokens<'_> {
         request: PrefixTokenRequest,
     ) -> Result<Response, ApiError> {
         let now = self.leader.environment.get_wall_time();
+        let (mut issued_token, mut removed_ids) = (None, Vec::new());
         let transaction = self.leader.catalog.transact(|state| {
             let (live, expired): (Vec<_>, Vec<_>) =
                 state.prefix_tokens.values().cloned().partition(|it| it.expires_at > now);
             expired.iter().for_each(|token| state.push(Change::RemovePrefixToken(token.id)));
+            removed_ids.extend(expired.iter().map(|token| token.id));
             let find_token = |id| live.iter().find(|token| token.id == id).cloned();
             Ok(match request {
                 PrefixTokenRequest::Issue { id, prefix, rights, ttl_s } => {
@@ -53,6 +55,7 @@ impl PrefixTokens<'_> {
                     }
                     check_issuance(state, rights)?;
                     state.push(Change::PutPrefixToken(info.clone()));
+                    issued_token = Some(info.clone());
                     let token = self.authenticator.issue_prefix_token(id, info.expires_at);
                     Response::encode_json(&IssuedPrefixToken { token, info })
                 }
@@ -70,12 +73,20 @@ impl PrefixTokens<'_> {
                 PrefixTokenRequest::Remove { id } => {
                     if find_token(id).is_some_and(|token| token.is_revoking) {
                         state.push(Change::RemovePrefixToken(id));
+                        removed_ids.push(id);
                     }
                     Response::encode_json(&())
                 }
             })
         });
-        transaction.await
+        let (response, bucket) = (transaction.await?, &self.leader.term.bucket);
+        if let Err(error) = delete_token_copies(bucket, &removed_ids).await {
+            tracing::warn!(%error, ?removed_ids, "cannot delete the copies of prefix tokens");
+        }
+        if let Some(token) = issued_token {
+            store_token_copy(bucket, token).await?;
+        }
+        Ok(response)
     }
 
     /// Serves a request of the token with `id` and `expires_at`. The caller has checked the lease.

@@ -96,13 +96,26 @@ impl Caller {
         }
     }
 
-    /// Refuses a read token before its commit takes memory that the database's writer needs.
-    pub(crate) fn ensure_write_access(&self) -> Result<(), ApiError> {
+    /// Opens a database for a commit. It refuses a read token before that commit takes memory which
+    /// the database's writer needs.
+    pub(crate) async fn open_writable_database(
+        &self,
+        selector: DatabaseSelector,
+    ) -> Result<Database, ApiError> {
+        self.check_database_token_can_write()?;
+        let database = self.open_database(selector).await?;
+        if let Principal::Prefix { .. } = self.principal {
+            let issued = self.client.exchange_prefix_token(database.get_id()).await?;
+            require_write_access(issued.grant.access)?;
+        }
+        Ok(database)
+    }
+
+    /// Only the catalog has the rights of a prefix token.
+    pub(crate) fn check_database_token_can_write(&self) -> Result<(), ApiError> {
         match self.principal {
-            Principal::Database(grant) if grant.access < Access::Write => {
-                Err(ApiError::permission_denied("the request requires write access"))
-            }
-            _ => Ok(()),
+            Principal::Database(grant) => require_write_access(grant.access),
+            Principal::Admin | Principal::Prefix { .. } => Ok(()),
         }
     }
 
@@ -155,6 +168,13 @@ impl FromRequestParts<ApiState> for Caller {
         let call_id = parts.headers.get("idempotency-key").map(|key| compute_id(key.as_bytes()));
         let client = call_id.map(|call_id| client.with_call_id(call_id)).unwrap_or(client);
         Ok(Self { client, call_id, principal, local_lookup: state.local_lookup.clone() })
+    }
+}
+
+fn require_write_access(access: Access) -> Result<(), ApiError> {
+    match access {
+        Access::Write => Ok(()),
+        Access::Read => Err(ApiError::permission_denied("the request requires write access")),
     }
 }
 

@@ -253,15 +253,26 @@ pub struct ListedCommit {
     pub version: Version,
     /// The size of the database after the commit.
     pub size_bytes: u64,
+    /// The number of pages that the commit has changed. It is null without the admin token, and if the
+    /// server would have to read more than 256 MiB for it.
+    pub changed_page_count: Option<u64>,
 }
 
 impl CommitList {
-    pub fn new(commits: Vec<CommitInfo>, page_size: usize) -> Self {
-        let describe_commit = |commit: CommitInfo| ListedCommit {
-            size_bytes: commit.page_count.saturating_mul(page_size as u64),
+    pub async fn fetch(
+        database: &pagestore_client::Database,
+        end: Option<pagestore_types::VersionQuery>,
+        limit: usize,
+    ) -> Result<Self, ApiError> {
+        let commits = database.list_commits(end, limit).await?;
+        let page_counts = database.count_changed_pages(&commits).await?;
+        let page_size = u64::from(database.get_page_size());
+        let describe_commit = |(commit, changed_page_count): (CommitInfo, _)| ListedCommit {
+            size_bytes: commit.page_count.saturating_mul(page_size),
+            changed_page_count,
             version: commit.into(),
         };
-        Self { commits: commits.into_iter().map(describe_commit).collect() }
+        Ok(Self { commits: commits.into_iter().zip(page_counts).map(describe_commit).collect() })
     }
 }
 

@@ -275,8 +275,14 @@ impl ClusterRecovery {
 }
 
 fn describe_catalog_repair(repair: &CatalogRepair) -> Vec<Finding> {
-    let CatalogRepair { damaged_key: key, reason, is_complete, renamed_databases, importing_ids } =
-        repair;
+    let CatalogRepair {
+        damaged_key: key,
+        reason,
+        is_complete,
+        renamed_databases,
+        importing_ids,
+        revoking_token_ids,
+    } = repair;
     let (outcome, detail) = match is_complete {
         true => (
             Outcome::Repaired,
@@ -305,7 +311,16 @@ fn describe_catalog_repair(repair: &CatalogRepair) -> Vec<Finding> {
         let detail = "it stays hidden and is protected from deletion; repeat its import or restore";
         Finding::new(Outcome::PossibleLoss, key, problem, detail).with_database(id, None)
     };
+    let describe_token = |id| {
+        let problem = format!("the revocation of prefix token {id} may be lost");
+        let detail = format!(
+            "it no longer works; run `pagestore token revoke {id}` to end the database tokens that \
+             were obtained with it, and issue a new one"
+        );
+        Finding::new(Outcome::PossibleLoss, key, problem, detail)
+    };
     std::iter::once(Finding::new(outcome, key, reason, detail))
+        .chain(revoking_token_ids.iter().map(describe_token))
         .chain(renamed_databases.iter().map(describe_renaming))
         .chain(importing_ids.iter().map(describe_import))
         .collect()

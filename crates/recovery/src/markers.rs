@@ -45,7 +45,12 @@ impl ClusterRecovery {
         }
         let (cluster_id, positions) = restored.ok_or(RecoveryError::NoCluster)?;
         let marker = read_cluster_marker(&self.bucket, &self.environment).await?;
-        migrate_cluster(&self.bucket, &self.environment, marker.format_level).await?;
+        if migrate_cluster(&self.bucket, &self.environment, marker.format_level).await? {
+            let (from, to) = (marker.format_level.0, FormatLevel::LATEST.0);
+            let action =
+                if self.is_dry_run { "without --dry-run, this would migrate" } else { "migrated" };
+            tracing::warn!(from, to, "{action} the format level");
+        }
         let findings = Vec::from_iter(positions.into_iter().map(|position| {
             let problem = format!("it is missing or unreadable in {position}");
             Finding::new(Outcome::Repaired, CLUSTER_KEY, problem, &detail)

@@ -356,6 +356,10 @@ async fn execute_request(
                 attachment.listings.list_readable_pages(first_page, lsn, hidden_lsn).await,
             )
         }
+        ServerRequest::CountChangedPages { lsns } => {
+            let attachment = get_attachment().await?;
+            encode_result(Box::pin(attachment.listings.count_changed_pages(&lsns)).await)
+        }
         ServerRequest::ReserveCommit(request) => {
             let (attachment, _permit) = get_writable_attachment().await?;
             let reservation = server.reservations.reserve_commit(&attachment, request, principal);

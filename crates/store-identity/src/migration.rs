@@ -25,14 +25,14 @@ use crate::{
 const OBSERVATION_DURATION: Duration = Duration::from_secs(2);
 
 /// Raises a cluster whose marker has `format_level` to the latest level, unless this release writes
-/// `format_level`. Fails, and changes nothing, if a controller is active.
+/// `format_level`. Returns whether it has done so. Fails, and changes nothing, if a controller is active.
 pub async fn migrate_cluster(
     bucket: &Bucket,
     environment: &Environment,
     format_level: FormatLevel,
-) -> Result<()> {
+) -> Result<bool> {
     if format_level >= FormatLevel::MIN_WRITABLE {
-        return Ok(());
+        return Ok(false);
     }
     let head_version = bucket.get(CATALOG_HEAD_KEY).await?.map(|object| object.version);
     sleep(OBSERVATION_DURATION).await;
@@ -40,11 +40,11 @@ pub async fn migrate_cluster(
         bucket.get(CATALOG_HEAD_KEY).await?.map(|object| object.version) != head_version;
     // Another node may have migrated or finalized the cluster meanwhile.
     if read_cluster_marker(bucket, environment).await?.format_level >= FormatLevel::MIN_WRITABLE {
-        return Ok(());
+        return Ok(false);
     }
     if is_active {
         return Err(VerificationError::RunningAtEarlierLevel { format_level });
     }
-    tracing::warn!(from = format_level.0, to = FormatLevel::LATEST.0, "migrating the format level");
-    raise_marker_levels(bucket, environment, FormatLevel::LATEST, FormatLevel::LATEST).await
+    raise_marker_levels(bucket, environment, FormatLevel::LATEST, FormatLevel::LATEST).await?;
+    Ok(true)
 }

@@ -21,19 +21,20 @@ pub struct LogArguments {
 impl LogArguments {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let database = self.database.open_database(client).await?;
-        let commits = database.list_commits(self.end.to_query(), self.limit).await?;
-        output.print(&CommitList::new(commits, database.get_page_size().as_usize()), |list| {
+        let commits = CommitList::fetch(&database, self.end.to_query(), self.limit).await?;
+        output.print(&commits, |list| {
             let rows = list.commits.iter().map(|commit| {
                 let (version, size) = (&commit.version, format_bytes(commit.size_bytes));
                 [
                     version.lsn.to_string(),
                     version.time.clone(),
+                    commit.changed_page_count.map_or("-".to_owned(), |count| count.to_string()),
                     version.page_count.to_string(),
                     size,
                 ]
             });
             format_table(
-                [["LSN", "TIME", "PAGE COUNT", "DATABASE SIZE"].map(String::from)]
+                [["LSN", "TIME", "CHANGED PAGES", "PAGE COUNT", "DATABASE SIZE"].map(String::from)]
                     .into_iter()
                     .chain(rows),
             )

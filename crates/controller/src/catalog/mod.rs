@@ -24,6 +24,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 mod token_check;
+mod token_copies;
 
 use std::{
     collections::BTreeMap,
@@ -47,6 +48,7 @@ pub(crate) use reader::list_server_addresses;
 pub use recovery::{CatalogRecovery, CatalogRepair, CounterFloors, ManifestSummary};
 pub(crate) use state::CatalogState;
 pub(crate) use store::CatalogStore;
+pub(crate) use token_copies::{delete_token_copies, store_token_copy};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep_until, timeout},

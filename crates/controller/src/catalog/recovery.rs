@@ -7,6 +7,7 @@ use std::{
 
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
 use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion};
+use pagestore_protocol::control::PrefixTokenInfo;
 use pagestore_types::{
     ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress,
     envelope::{FormatLevel, StoredFormat},
@@ -24,6 +25,7 @@ use super::{
     },
     reader::CatalogReader,
     store::encode_chunks,
+    token_copies::read_token_copies,
 };
 
 /// Lease renewals are not backed up. This exceeds decades of them, so a rebuilt head is newer than
@@ -60,6 +62,8 @@ pub struct CatalogRepair {
     pub renamed_databases: Vec<(DatabaseId, Option<DatabaseName>)>,
     /// The imports that may have finished after their last known record.
     pub importing_ids: Vec<DatabaseId>,
+    /// The prefix tokens that no longer work, and whose revocations the operator must finish.
+    pub revoking_token_ids: Vec<u64>,
 }
 
 /// What is left of a catalog.
@@ -223,6 +227,11 @@ impl CatalogRecovery {
             && applied_chunk_count == base.chunks.len()
             && !lacks_acknowledged_setting(&reader.bucket, base.version).await?;
         base.tail.into_iter().for_each(|change| state.apply(change));
+        for token in read_token_copies(&reader.bucket).await? {
+            if !state.prefix_tokens.contains_key(&token.id) {
+                state.apply(Change::PutPrefixToken(PrefixTokenInfo { is_revoking: true, ..token }));
+            }
+        }
         self.state = state;
         Ok(())
     }
@@ -400,7 +409,16 @@ impl CatalogRecovery {
             }
             self.state.apply(Change::PutDatabase(Arc::new(record)));
         }
-        Some(CatalogRepair { damaged_key, reason, is_complete, renamed_databases, importing_ids })
+        let tokens = self.state.prefix_tokens.values().filter(|token| token.is_revoking);
+        let revoking_token_ids = tokens.map(|token| token.id).collect();
+        Some(CatalogRepair {
+            damaged_key,
+            reason,
+            is_complete,
+            renamed_databases,
+            importing_ids,
+            revoking_token_ids,
+        })
     }
 
     /// Returns the known names of `ids`, except those that may belong to another database by now.

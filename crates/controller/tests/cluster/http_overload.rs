@@ -8,7 +8,7 @@ use axum::{
     http::{Request, StatusCode, header},
 };
 use futures::{StreamExt, future::join_all, stream};
-use pagestore_client::{ClientConfig, ReadOptions};
+use pagestore_client::{ClientConfig, PrefixRights, ReadOptions};
 use pagestore_controller::{ControllerConfig, RouterContext};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Access, Authenticator};
@@ -27,7 +27,7 @@ fn create_router(cluster: &Cluster) -> Router {
         environment: Environment::simulated(&cluster.network, "client"),
         ..ClientConfig::new(&format!("{CONTROLLER}:1"), "")
     };
-    let authenticator = Authenticator::parse(ADMIN_TOKEN).unwrap();
+    let authenticator = Authenticator::parse(ADMIN_TOKEN).unwrap().with_prefix_tokens();
     pagestore_http_api::create_router(config, authenticator, None, |_| None)
 }
 
@@ -71,6 +71,24 @@ async fn stalled_bodies_of_one_database_block_no_other_call() {
     assert_eq!(status, StatusCode::BAD_REQUEST);
     let status = send_post(&router, &tokens[1], "light/commits", create_stalled_body(1)).await;
     assert_eq!(status, StatusCode::FORBIDDEN);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prefix_token_that_cannot_commit_is_refused_before_its_body_arrives() {
+    let cluster = Cluster::start(1).await;
+    let router = create_router(&cluster);
+    cluster.create_counter("app-1", 0).await;
+    for (prefix, access) in [("app-", Access::Read), ("other-", Access::Write)] {
+        let rights = PrefixRights { access: Some(access), ..PrefixRights::default() };
+        let ttl = Duration::from_secs(600);
+        let issuance = cluster.client.issue_prefix_token(prefix.parse().unwrap(), rights, ttl);
+        let token = issuance.await.unwrap().token;
+        for path in ["commits", "streamed-commits?epoch=1&previous_lsn=1&lsn=2&page_count=1"] {
+            let path = format!("app-1/{path}");
+            let status = send_post(&router, token.expose(), &path, create_stalled_body(1));
+            assert_eq!(timeout(Duration::from_secs(1), status).await, Ok(StatusCode::FORBIDDEN));
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -6,6 +6,7 @@ mod blocked_failover;
 mod branches;
 mod cleanup;
 mod cluster_status;
+mod commit_sizes;
 mod damage;
 mod databases;
 mod delayed_requests;

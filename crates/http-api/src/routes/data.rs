@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::{
     Json,
-    body::Body,
+    body::{Body, BodyDataStream},
     http::header,
     response::{IntoResponse, Response},
 };
@@ -96,8 +96,7 @@ pub(super) async fn list_commits(
     let end = take_version_query(&mut parameters)?;
     let limit = parameters.take_optional("limit")?.unwrap_or(20);
     let database = open_database(caller, parameters).await?;
-    let commits = database.list_commits(end, limit).await?;
-    Ok(Json(CommitList::new(commits, database.get_page_size().as_usize())))
+    Ok(Json(CommitList::fetch(&database, end, limit).await?))
 }
 
 fn take_version_query(parameters: &mut Parameters) -> Result<Option<VersionQuery>, ApiError> {
@@ -197,12 +196,16 @@ pub(super) async fn append_commit(
     reservation: BodyReservation,
     body: Body,
 ) -> HttpResult<Json<Acknowledgement>> {
-    if let Err(error) = caller.ensure_write_access() {
-        discard_body(body.into_data_stream());
-        return Err(error.into());
-    }
+    let opening = async { caller.open_writable_database(parameters.into_database()?).await };
+    let database = match opening.await.map_err(HttpError::from) {
+        Ok(database) => database,
+        Err(error) => {
+            discard_commit_body(&caller, body.into_data_stream(), error.is_access_denied());
+            return Err(error);
+        }
+    };
     let ((epoch, commit), _reservation) = receive_commit(body, reservation).await?;
-    let durable_lsn = open_database(caller, parameters).await?.commit(epoch, commit).await?;
+    let durable_lsn = database.commit(epoch, commit).await?;
     Ok(Json(Acknowledgement { durable_lsn: durable_lsn.0 }))
 }
 
@@ -227,8 +230,6 @@ pub(super) async fn stream_commit(
     body: Body,
 ) -> HttpResult<Json<Acknowledgement>> {
     let mut body = body.into_data_stream();
-    let (has_write_access, token_end) =
-        (caller.ensure_write_access().is_ok(), caller.wait_for_token_end());
     let commit = async {
         let epoch = WriterEpoch(parameters.take_required("epoch")?);
         let header = CommitHeader {
@@ -236,7 +237,7 @@ pub(super) async fn stream_commit(
             lsn: Lsn(parameters.take_required("lsn")?),
             page_count: parameters.take_required("page_count")?,
         };
-        let database = open_database(caller, parameters).await?;
+        let database = caller.open_writable_database(parameters.into_database()?).await?;
         reservation.reserve_stream_buffer()?;
         let mut records = Some(decode_record_stream(&mut body).left_stream());
         let read_records = || {
@@ -250,11 +251,15 @@ pub(super) async fn stream_commit(
         HttpResult::Ok(Json(Acknowledgement { durable_lsn: durable_lsn.0 }))
     };
     let result = commit.await;
-    let is_denied = result.as_ref().is_err_and(HttpError::is_access_denied);
-    if has_write_access && !is_denied {
-        discard_stream_body(body, token_end)
-    } else {
-        discard_body(body)
-    }
+    discard_commit_body(&caller, body, result.as_ref().is_err_and(HttpError::is_access_denied));
     result
+}
+
+/// A client may read its response only after it has sent the body. Only a writer gets long for that.
+fn discard_commit_body(caller: &Caller, body: BodyDataStream, is_denied: bool) {
+    if is_denied || caller.check_database_token_can_write().is_err() {
+        discard_body(body)
+    } else {
+        discard_stream_body(body, caller.wait_for_token_end())
+    }
 }

@@ -165,6 +165,10 @@ pub enum ServerRequest {
         first_page: u64,
         lsn: Lsn,
     },
+    /// Result: for each of `lsns`, the number of pages that its commit has changed, or `null`.
+    CountChangedPages {
+        lsns: Vec<Lsn>,
+    },
     /// Result: [`ReservationReply`].
     ReserveCommit(ReservationRequest),
     /// Gives this server the reservation of a database that is about to move to it.
@@ -321,6 +325,7 @@ impl ServerRequest {
             Self::ExpireVersions { .. } => "expire_versions",
             Self::BeginStream { .. } => "begin_stream",
             Self::FinishStream { .. } => "finish_stream",
+            Self::CountChangedPages { .. } => "count_changed_pages",
             Self::ListWrittenPages { .. } => "list_written_pages",
             Self::ReserveCommit { .. } => "reserve_commit",
             Self::AdoptReservation { .. } => "adopt_reservation",

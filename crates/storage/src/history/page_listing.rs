@@ -10,6 +10,7 @@ use pagestore_layer_store::{BlockProvider, CacheProvider, LayerStore};
 use pagestore_types::{ErrorCode, Lsn, VersionQuery, WrittenPages};
 use tokio::time::Instant;
 
+use super::commit_sizes::count_changed_pages;
 use crate::{
     Result,
     context::DatabaseContext,
@@ -75,6 +76,16 @@ impl PageListings {
             true => self.list_nonzero_pages(first_page, lsn).await,
             false => self.search_written_pages(first_page, lsn).await,
         }
+    }
+
+    /// Returns the number of pages that the commit at each of `lsns` has changed, where that is known.
+    pub async fn count_changed_pages(&self, lsns: &[Lsn]) -> Result<Vec<Option<u64>>> {
+        let count = async {
+            let _guard = self.listing_lock.lock().await;
+            count_changed_pages(&self.store, &self.view, lsns).await
+        };
+        let counts = self.view.wait_while_active(count, Duration::MAX).await?;
+        counts.ok_or_else(|| self.store.create_refusal())?
     }
 
     /// The ranges of the result are empty only if its `end_page` is `u64::MAX`.

@@ -80,7 +80,10 @@ async fn open_cluster(
     };
     verify_pairing(bucket, marker.required_level).await?;
     bucket.raise_format_level(marker.format_level);
-    migrate_cluster(bucket, environment, marker.format_level).await?;
+    if migrate_cluster(bucket, environment, marker.format_level).await? {
+        let (from, to) = (marker.format_level.0, FormatLevel::LATEST.0);
+        tracing::warn!(from, to, "migrated the format level");
+    }
     Ok(marker.cluster_id)
 }
 

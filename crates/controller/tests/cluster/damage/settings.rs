@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, time::Duration};
 
 use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
-use pagestore_client::LimitsUpdate;
+use pagestore_client::{LimitsUpdate, PrefixRights};
 use pagestore_manifest::{get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_protocol::{
@@ -340,5 +340,41 @@ async fn a_recovery_revokes_every_token_exactly_if_a_revocation_may_be_lost() {
             let database = client.open_database_from_info(info.clone());
             assert_eq!(database.read_page(0, Lsn(1)).await.is_ok(), is_valid);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prefix_token_that_the_catalog_has_lost_can_still_be_revoked() {
+    for has_older_backup in [true, false] {
+        let cluster = Cluster::start(1).await;
+        let id = cluster.create_counter("app-1", 0).await.id;
+        let (mut earlier, mut snapshot) = (Snapshot::default(), Snapshot::default());
+        sleep(Duration::from_secs(2)).await;
+        earlier.capture_state(&cluster);
+        let rights = PrefixRights { access: Some(Access::Read), ..PrefixRights::default() };
+        let (prefix, ttl) = ("app-".parse().unwrap(), Duration::from_secs(3600));
+        let issued = cluster.client.issue_prefix_token(prefix, rights, ttl).await.unwrap();
+        let holder = create_client(&cluster.network, issued.token.expose());
+        let database_token = holder.exchange_prefix_token(id).await.unwrap().token;
+        snapshot.capture_state(&cluster);
+        snapshot.objects.retain(|key, _| !key.starts_with("catalog"));
+        earlier.objects.retain(|key, _| has_older_backup && key.starts_with("catalog-backup/"));
+        snapshot.objects.extend(earlier.objects);
+
+        let findings = snapshot.run_recovery(false).await.unwrap();
+        let command = format!("pagestore token revoke {}", issued.info.id);
+        assert!(findings.iter().any(|finding| finding.detail.contains(&command)), "{findings:?}");
+        let mut cluster = snapshot.create_cluster();
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        let holder = create_client(&cluster.network, issued.token.expose());
+        assert!(holder.exchange_prefix_token(id).await.is_err());
+        let info = cluster.client.get_database(id).await.unwrap();
+        let database =
+            create_client(&cluster.network, database_token.expose()).open_database_from_info(info);
+        database.read_page(0, Lsn(1)).await.unwrap();
+        cluster.client.revoke_prefix_token(issued.info.id).await.unwrap();
+        assert!(database.read_page(0, Lsn(1)).await.is_err());
+        snapshot.capture_state(&cluster);
+        assert!(!snapshot.objects.keys().any(|key| key.starts_with("prefix-tokens/")));
     }
 }
