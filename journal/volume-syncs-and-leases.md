@@ -16,7 +16,7 @@ and to privileged mounts that negotiate `FUSE_HAS_SYNCFS`. The test machine's Li
 - The guard first syncs the files of shared mappings, because the kernel has their dirty pages.
 - `sync` cannot fail, so a closed listener would look like success. The daemon therefore keeps a copy of it.
 
-Two gaps remain. A `sync` outside the command does not cover the command's changes, or dirty mappings. And a signal handler without `SA_RESTART` can interrupt a suspended call:
+This left two gaps, of which [tracing](volume-process-tree.md) has closed the second. A `sync` outside the command does not cover the command's changes, or dirty mappings. And a signal handler without `SA_RESTART` can interrupt a suspended call:
 until the guard has received it, or at any time before Linux 5.19. `syncfs` then reports `EINTR`, but `sync` reports nothing.
 
 ## The lease

@@ -10,6 +10,7 @@
 mod error;
 mod file_system;
 mod mount;
+mod process_status;
 mod storage;
 
 pub use error::{Result, VolumeError};

@@ -15,6 +15,7 @@ pub mod segment_copies;
 mod state;
 mod store;
 mod takeover;
+pub mod volume_lease;
 pub mod witnesses;
 
 use std::hash::Hash;

@@ -46,7 +46,7 @@ const GENERATION: Generation = Generation(0);
 pub struct FuseAdapter {
     /// Is set before the session starts.
     volume: Arc<OnceLock<Arc<Volume>>>,
-    sync_coverage: Arc<SyncCoverage>,
+    sync_coverage: SyncCoverage,
 }
 
 fn get_number(inode: INodeNo) -> InodeNumber {
@@ -81,8 +81,8 @@ fn send_attributes(reply: ReplyAttr, result: RequestResult<FileAttr>) {
 }
 
 impl FuseAdapter {
-    pub fn new(volume: Arc<OnceLock<Arc<Volume>>>, sync_coverage: Arc<SyncCoverage>) -> Self {
-        Self { volume, sync_coverage }
+    pub fn new(volume: Arc<OnceLock<Arc<Volume>>>, is_command_traced: bool) -> Self {
+        Self { volume, sync_coverage: SyncCoverage::new(is_command_traced) }
     }
 
     /// Returns whether a change must be durable before its reply, because the caller's `sync` would not wait.

@@ -13,6 +13,7 @@ mod seccomp;
 mod signals;
 mod supervisor;
 mod sync_calls;
+mod tracer;
 mod watchdog;
 
 use std::{
@@ -31,7 +32,7 @@ use self::{fuse::FuseAdapter, signals::Signals};
 use crate::{
     Result, VolumeError, VolumeOptions,
     file_system::format::{InstanceRecord, ROOT_INODE},
-    storage::{Backend, Volume, create_instance_lock, remove_instance_lock},
+    storage::{Backend, InstanceLock, Volume, remove_instance_lock},
 };
 
 /// Holds the pages of many concurrent requests.
@@ -45,6 +46,9 @@ pub struct RunOptions {
     pub user: Option<String>,
     /// A program that passes the user's command to [`run_guard`].
     pub guard: Command,
+    /// Whether the guard traces the command. Otherwise a debugger can, but each change waits until it is
+    /// durable, and processes survive a simultaneous kill of the supervisor and the guard.
+    pub is_traced: bool,
 }
 
 /// Mounts the volume, runs the command, makes its changes durable and unmounts. Returns the command's
@@ -52,7 +56,7 @@ pub struct RunOptions {
 ///
 /// It takes over the panics, signals and children of the process. Call it on the main thread of a
 /// multi-threaded runtime, because the command is killed when the calling thread ends.
-pub async fn run_command(database: &Database, options: RunOptions) -> Result<u8> {
+pub async fn run_command(database: &Database, mut options: RunOptions) -> Result<u8> {
     let cache_size_bytes = options.volume.cache_size_bytes;
     if cache_size_bytes < MIN_CACHE_SIZE {
         return Err(VolumeError::InvalidArgument(format!(
@@ -62,9 +66,13 @@ pub async fn run_command(database: &Database, options: RunOptions) -> Result<u8>
     }
     abort_on_panic();
     let user = options.user.as_deref().map(process_tree::find_user).transpose()?;
-    // The mount comes first, so that a node which cannot mount fences nobody.
-    let (volume_slot, sync_coverage) = (Arc::default(), Arc::default());
-    let adapter = FuseAdapter::new(Arc::clone(&volume_slot), Arc::clone(&sync_coverage));
+    // These checks and the mount come first, so that a node which cannot run the command fences nobody.
+    if options.is_traced {
+        tracer::check_tracing_support()?;
+        options.guard.env(guard::MOUNT_POINT_VARIABLE, &options.mount_point);
+    }
+    let volume_slot = Arc::default();
+    let adapter = FuseAdapter::new(Arc::clone(&volume_slot), options.is_traced);
     let session = mount_point::mount_file_system(adapter, &options.mount_point)?;
     let mut signals = Signals::install_handlers()?;
     let open_volume = async {
@@ -73,25 +81,24 @@ pub async fn run_command(database: &Database, options: RunOptions) -> Result<u8>
         prepare_volume(&volume, user.as_ref()).await?;
         let record = volume.backend.create_instance_record();
         // Without the lock, a successor waits for the lease to expire.
-        let instance_lock = record.map(|record| create_instance_lock(record.instance_id));
+        let instance_lock = record.and_then(|it| InstanceLock::create(it.instance_id).ok());
         if let Some(predecessor) = &volume.backend.predecessor {
             predecessor.wait_for_end().await;
         }
         store_record(&volume, record).await.map(|()| (volume, record, instance_lock))
     };
-    let (volume, record, _instance_lock) =
+    let (volume, record, instance_lock) =
         signals.run_until_terminated("open the volume", open_volume).await?;
     volume_slot.get_or_init(|| volume.clone());
     let session = session.spawn().map_err(VolumeError::wrap_io("start the FUSE threads"))?;
 
-    let result = supervisor::supervise_command(
-        &volume,
-        &mut signals,
-        options.guard,
-        options.mount_point,
-        sync_coverage,
-    )
-    .await;
+    let report_guard_id = |guard_id| {
+        if let Some(instance_lock) = instance_lock.as_ref().filter(|_| options.is_traced) {
+            _ = instance_lock.write_tracer_id(guard_id);
+        }
+    };
+    let result =
+        supervisor::supervise_command(&volume, &mut signals, options.guard, report_guard_id).await;
     // The kernel writes the dirty pages of memory mappings during the unmount at the latest.
     block_in_place(|| drop(session));
     let final_record = record.map(|it| InstanceRecord { instance_id: InstanceRecord::ENDED, ..it });

@@ -7,17 +7,18 @@ use std::{ffi::CString, fs, io, os::unix::process::CommandExt, process::Command,
 
 use nix::{
     errno::Errno,
+    libc,
     sys::{
         prctl,
         signal::{Signal, kill},
     },
-    unistd::{Pid, Uid, User, geteuid, getgrouplist, getpid, getppid, setgid, setgroups, setuid},
+    unistd::{Pid, Uid, User, geteuid, getpid, getppid, initgroups, setgid, setuid},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
-use rustix::process::{WaitOptions, wait};
+use rustix::process::{WaitOptions, WaitStatus, wait};
 use tokio::time::{Instant, sleep};
 
-use crate::{Result, VolumeError};
+use crate::{Result, VolumeError, process_status::read_process_status};
 
 /// The command needs no access to the cluster.
 const SECRET_VARIABLES: [&str; 2] = ["PAGESTORE_TOKEN", "PAGESTORE_TOKEN_FILE"];
@@ -38,37 +39,34 @@ pub fn find_user(name_or_id: &str) -> Result<User> {
     Err(VolumeError::InvalidArgument(message))
 }
 
-/// The command gets `exit_signal` when the calling thread ends. The caller reaps it.
-pub fn spawn_command(command: Command, user: Option<&User>, exit_signal: Signal) -> Result<Pid> {
-    let action = format!("run {}", command.get_program().display());
-    spawn_child(command, user, exit_signal).map_err(VolumeError::wrap_io(action))
-}
-
-fn spawn_child(mut command: Command, user: Option<&User>, exit_signal: Signal) -> io::Result<Pid> {
+/// The child gets `exit_signal` when the calling thread ends. The caller reaps it.
+pub fn spawn_child(mut command: Command, exit_signal: Signal) -> io::Result<Pid> {
     prctl::set_child_subreaper(true)?;
     for name in SECRET_VARIABLES {
         command.env_remove(name);
     }
-    let mut identity = None;
-    if let Some(user) = user.filter(|user| user.uid != geteuid()) {
-        command.env("HOME", &user.dir).env("USER", &user.name).env("LOGNAME", &user.name);
-        let groups = getgrouplist(&CString::new(user.name.as_str())?, user.gid)?;
-        identity = Some((user.uid, user.gid, groups));
-    }
     let parent_id = getpid();
-    let prepare_child = move || {
-        if let Some((user_id, group_id, groups)) = &identity {
-            setgroups(groups)?;
-            setgid(*group_id)?;
-            setuid(*user_id)?;
-        }
-        // A change of the user clears this setting, so it comes last.
-        prctl::set_pdeathsig(exit_signal)?;
-        if getppid() == parent_id { Ok(()) } else { Err(Errno::ESRCH.into()) }
-    };
-    // SAFETY: `prepare_child` only makes system calls, and allocates nothing.
-    let child = unsafe { command.pre_exec(prepare_child) }.spawn()?;
+    // SAFETY: `set_exit_signal` only makes system calls, and allocates nothing.
+    let child =
+        unsafe { command.pre_exec(move || set_exit_signal(parent_id, exit_signal)) }.spawn()?;
     Ok(Pid::from_raw(child.id() as i32))
+}
+
+/// Requests `exit_signal` for the end of the parent. Fails if that has already ended.
+pub fn set_exit_signal(parent_id: Pid, exit_signal: Signal) -> io::Result<()> {
+    prctl::set_pdeathsig(exit_signal)?;
+    if getppid() == parent_id { Ok(()) } else { Err(Errno::ESRCH.into()) }
+}
+
+/// Changes the identity of this process, and the environment of `command`.
+pub fn change_user(user: &User, command: &mut Command) -> io::Result<()> {
+    if user.uid != geteuid() {
+        command.env("HOME", &user.dir).env("USER", &user.name).env("LOGNAME", &user.name);
+        initgroups(&CString::new(user.name.as_str())?, user.gid)?;
+        setgid(user.gid)?;
+        setuid(user.uid)?;
+    }
+    Ok(())
 }
 
 /// Sends `signal` to each descendant, including those that are started meanwhile.
@@ -77,12 +75,30 @@ pub fn signal_descendants(signal: Signal) {
     loop {
         let mut process_ids = list_descendants();
         process_ids.retain(|&process_id| signalled_ids.insert(process_id));
-        process_ids.iter().for_each(|&process_id| _ = kill(process_id, signal));
+        process_ids.iter().for_each(|&process_id| signal_process(process_id, signal));
         // Resumed processes can start new ones without end, and those are not stopped.
         if process_ids.is_empty() || signal == Signal::SIGCONT {
             return;
         }
     }
+}
+
+fn signal_process(process_id: Pid, signal: Signal) {
+    _ = kill(process_id, signal);
+    if signal != Signal::SIGSTOP {
+        return;
+    }
+    // While the tracer is stalled, a stop signal stops only the thread that receives it.
+    for thread_id in list_ids(&format!("/proc/{process_id}/task")) {
+        // SAFETY: the call has no pointer argument.
+        unsafe { libc::syscall(libc::SYS_tgkill, process_id.as_raw(), thread_id, libc::SIGSTOP) };
+    }
+}
+
+/// Returns the process or thread ids in a directory of `/proc`.
+fn list_ids(path: &str) -> impl Iterator<Item = i32> + use<> {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
 pub fn is_descendant(thread_id: Pid) -> bool {
@@ -92,10 +108,8 @@ pub fn is_descendant(thread_id: Pid) -> bool {
 
 pub fn list_descendants() -> Vec<Pid> {
     let mut children = FxHashMap::<Pid, Vec<Pid>>::default();
-    for entry in fs::read_dir("/proc").into_iter().flatten().flatten() {
-        if let Some(process_id) = entry.file_name().to_str().and_then(|name| name.parse().ok())
-            && let Some(parent_id) = read_parent_id(process_id)
-        {
+    for process_id in list_ids("/proc") {
+        if let Some(parent_id) = read_parent_id(process_id) {
             children.entry(parent_id).or_default().push(Pid::from_raw(process_id));
         }
     }
@@ -109,15 +123,12 @@ pub fn list_descendants() -> Vec<Pid> {
 }
 
 fn read_parent_id(process_id: i32) -> Option<Pid> {
-    let status = fs::read(format!("/proc/{process_id}/stat")).ok()?;
-    // The state and the parent's id follow the name, which is in parentheses.
-    let fields = str::from_utf8(status.rsplit(|&byte| byte == b')').next()?).ok()?;
-    fields.split_whitespace().nth(1)?.parse().ok().map(Pid::from_raw)
+    read_process_status(process_id).ok().map(|status| status.parent_id)
 }
 
 pub async fn kill_descendants(command_id: Pid) {
     let start_time = Instant::now();
-    while let (_, true) = reap_children(command_id)
+    while let (_, true) = reap_children(command_id, |_, _| {})
         && start_time.elapsed() < EXIT_TIMEOUT
     {
         signal_descendants(Signal::SIGKILL);
@@ -126,10 +137,17 @@ pub async fn kill_descendants(command_id: Pid) {
 }
 
 /// Returns the command's exit code if it was among the ended children, and whether any child is left.
-pub fn reap_children(command_id: Pid) -> (Option<u8>, bool) {
+/// Calls `handle_stop` for each tracee that has stopped.
+pub fn reap_children(
+    command_id: Pid,
+    mut handle_stop: impl FnMut(Pid, WaitStatus),
+) -> (Option<u8>, bool) {
     let mut exit_code = None;
     loop {
         match wait(WaitOptions::NOHANG) {
+            Ok(Some((id, status))) if status.stopped() => {
+                handle_stop(Pid::from_raw(id.as_raw_pid()), status);
+            }
             Ok(Some((id, status))) if id.as_raw_pid() == command_id.as_raw() => {
                 let signal_code = status.terminating_signal().map(|signal| 128 + signal);
                 exit_code = status.exit_status().or(signal_code).map(|code| code as u8);

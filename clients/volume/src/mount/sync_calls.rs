@@ -8,34 +8,21 @@ use std::{
     fs::{self, File},
     io,
     num::NonZeroUsize,
-    os::{
-        fd::OwnedFd,
-        unix::{ffi::OsStrExt, fs::MetadataExt},
-    },
-    path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    thread,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::PathBuf,
+    sync::atomic::{AtomicBool, Ordering},
     time::{Duration, Instant},
 };
 
 use lru::LruCache;
 use nix::{
-    sys::{
-        signal::Signal,
-        stat::{major, minor},
-    },
+    sys::stat::{major, minor},
     unistd::Pid,
 };
 use parking_lot::Mutex;
 use rustc_hash::{FxBuildHasher, FxHashSet};
 
-use super::{
-    process_tree::{is_descendant, list_descendants, signal_descendants},
-    seccomp::{receive_call, resume_call},
-};
+use super::process_tree::{is_descendant, list_descendants};
 
 const MAX_CACHED_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 /// The kernel does not cycle through all thread ids within this time.
@@ -44,27 +31,25 @@ const CACHE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Knows whose `sync` and `syncfs` reach the volume.
 pub struct SyncCoverage {
     pub has_kernel_support: AtomicBool,
-    pub has_filter: AtomicBool,
+    is_command_traced: bool,
     /// Whether a thread belongs to the command, and the time of that result.
     threads: Mutex<LruCache<u32, (bool, Instant), FxBuildHasher>>,
 }
 
-impl Default for SyncCoverage {
-    fn default() -> Self {
+impl SyncCoverage {
+    pub fn new(is_command_traced: bool) -> Self {
         Self {
             has_kernel_support: false.into(),
-            has_filter: false.into(),
+            is_command_traced,
             threads: Mutex::new(LruCache::with_hasher(MAX_CACHED_THREAD_COUNT, FxBuildHasher)),
         }
     }
-}
 
-impl SyncCoverage {
     /// `thread_id` is 0 for the kernel's writeback, and for a process outside the PID namespace.
     pub fn includes_thread(&self, thread_id: u32) -> bool {
         if self.has_kernel_support.load(Ordering::Relaxed) {
             return true;
-        } else if !self.has_filter.load(Ordering::Relaxed) {
+        } else if !self.is_command_traced {
             return false;
         }
         let entry = self.threads.lock().get(&thread_id).copied();
@@ -77,30 +62,8 @@ impl SyncCoverage {
     }
 }
 
-/// Starts the guard's thread that handles the calls which `listener` reports.
-pub fn start_interception(listener: OwnedFd, mount_point: &Path) -> io::Result<()> {
-    let files = Arc::new((listener, File::open(mount_point)?));
-    // A signal can interrupt a call until it is received, so the receiving thread waits for no sync.
-    spawn_handler(move || {
-        loop {
-            let (call_id, files) = (receive_call(&files.0)?, files.clone());
-            spawn_handler(move || sync_volume(&files.1).map(|()| resume_call(&files.0, call_id)))?;
-        }
-    })
-}
-
-/// `sync` cannot return an error, so a failure of `handler` kills the command.
-fn spawn_handler(handler: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {
-    let run_handler = || {
-        if let Err(error) = handler() {
-            eprintln!("error: cannot sync the volume: {error}");
-            signal_descendants(Signal::SIGKILL);
-        }
-    };
-    thread::Builder::new().spawn(run_handler).map(drop)
-}
-
-fn sync_volume(root_directory: &File) -> io::Result<()> {
+/// Makes all changes of the command's processes durable.
+pub fn sync_volume(root_directory: &File) -> io::Result<()> {
     // Only shared mappings have dirty pages in the kernel. A deleted file cannot be opened.
     let paths = list_mapped_files(root_directory.metadata()?.dev());
     paths.iter().flat_map(File::open).try_for_each(|file| file.sync_all())?;

@@ -11,12 +11,15 @@ use std::{
     env,
     fs::{self, File},
     io,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{FileExt, OpenOptionsExt},
     path::PathBuf,
     time::Duration,
 };
 
-use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
+use nix::{
+    libc::{O_NOFOLLOW, O_NONBLOCK},
+    unistd::Pid,
+};
 use pagestore_client::{Database, DatabaseStatus, Lsn, WriterEpoch};
 use rustix::{
     io::{FdFlags, fcntl_setfd},
@@ -25,7 +28,10 @@ use rustix::{
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::file_system::format::{INSTANCE_PAGE, InstanceRecord, decode_value};
+use crate::{
+    file_system::format::{INSTANCE_PAGE, InstanceRecord, decode_value},
+    process_status::read_process_status,
+};
 
 /// It exceeds the duration of a failover, which therefore pauses no process.
 pub const LEASE_DURATION: Duration = Duration::from_secs(10);
@@ -76,7 +82,9 @@ impl Predecessor {
     pub async fn wait_for_end(&self) {
         let mut has_warned = false;
         while self.fence_time.elapsed() < LEASE_DURATION + LEASE_MARGIN {
-            if let Some(instance_id) = self.instance_id.filter(|&id| is_lock_released(id)) {
+            if let Some(instance_id) = self.instance_id
+                && has_instance_ended(instance_id).unwrap_or(false)
+            {
                 return remove_instance_lock(instance_id);
             }
             if !has_warned && self.fence_time.elapsed() > WARNING_DELAY {
@@ -101,22 +109,39 @@ pub fn create_instance_record(database: &Database, epoch: WriterEpoch) -> Instan
     }
 }
 
-/// Returns a locked file that child processes inherit. Its release shows a successor on the same machine
-/// that they have ended.
-pub fn create_instance_lock(instance_id: u64) -> io::Result<File> {
-    let file = File::create_new(get_lock_path(instance_id))?;
-    let result = file.lock().and_then(|()| Ok(fcntl_setfd(&file, FdFlags::empty())?));
-    result.map(|()| file).inspect_err(|_| remove_instance_lock(instance_id))
+/// A locked file with a random name, which shows a successor on the same machine that an instance has ended.
+pub struct InstanceLock(File);
+
+impl InstanceLock {
+    /// Child processes inherit the lock.
+    pub fn create(instance_id: u64) -> io::Result<Self> {
+        let file = File::create_new(get_lock_path(instance_id))?;
+        let result = file.lock().and_then(|()| Ok(fcntl_setfd(&file, FdFlags::empty())?));
+        result.map(|()| Self(file)).inspect_err(|_| remove_instance_lock(instance_id))
+    }
+
+    /// Names the process whose end kills all processes of the command. Without it, the release of the lock
+    /// proves nothing, because a process can close its descriptors.
+    pub fn write_tracer_id(&self, tracer_id: Pid) -> io::Result<()> {
+        self.0.write_all_at(&tracer_id.as_raw().to_le_bytes(), 0)
+    }
 }
 
 pub fn remove_instance_lock(instance_id: u64) {
     _ = fs::remove_file(get_lock_path(instance_id));
 }
 
-fn is_lock_released(instance_id: u64) -> bool {
+fn has_instance_ended(instance_id: u64) -> io::Result<bool> {
     let path = get_lock_path(instance_id);
-    let file = File::options().read(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path);
-    file.is_ok_and(|file| file.try_lock_shared().is_ok())
+    let file = File::options().read(true).custom_flags(O_NOFOLLOW | O_NONBLOCK).open(path)?;
+    file.try_lock_shared()?;
+    let mut tracer_id = [0; 4];
+    file.read_exact_at(&mut tracer_id, 0)?;
+    // An exiting process releases its locks first, then kills its tracees, and then becomes a zombie.
+    match read_process_status(i32::from_le_bytes(tracer_id)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+        result => result.map(|status| status.is_zombie),
+    }
 }
 
 fn get_lock_path(instance_id: u64) -> PathBuf {

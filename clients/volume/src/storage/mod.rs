@@ -9,5 +9,5 @@ mod volume;
 
 pub use backend::{Backend, VolumeOptions};
 pub use creation::create_volume;
-pub use lease::{create_instance_lock, get_boot_time, remove_instance_lock};
+pub use lease::{InstanceLock, get_boot_time, remove_instance_lock};
 pub use volume::{RequestResult, Volume, convert_to_nanoseconds};

@@ -164,7 +164,8 @@ impl Cli {
             Self::Token(ClientCommand { command, output, connection }) => {
                 run_async(async { command.run(&connection.connect().await?, output).await })?;
             }
-            Self::VolumeGuard(arguments) => return run_async(arguments.run_guard()),
+            // SAFETY: the parsing of the arguments starts no thread.
+            Self::VolumeGuard(arguments) => return unsafe { arguments.run_guard() },
             Self::Cluster(command) => return run_async(command.run()),
             Self::Backup(options) => {
                 return tokio::runtime::Runtime::new()?.block_on(options.run_command());

@@ -57,6 +57,10 @@ pub struct RunArguments {
     /// The memory for cached pages, in addition to the kernel's page cache
     #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     cache_size: ByteSize,
+    /// Do not trace the command, so that a debugger can. Each change then waits until it is durable,
+    /// and the command's processes can survive a SIGKILL of both pagestore processes
+    #[arg(long)]
+    no_trace: bool,
     #[command(flatten)]
     token_file: TokenFile,
     #[command(flatten)]
@@ -73,12 +77,15 @@ pub struct GuardArguments {
 }
 
 impl GuardArguments {
-    pub async fn run_guard(self) -> Result<ExitCode> {
+    /// # Safety
+    ///
+    /// The process must have no other thread.
+    pub unsafe fn run_guard(self) -> Result<ExitCode> {
         let mut command = Command::new(&self.command[0]);
         command.args(&self.command[1..]);
-        Ok(pagestore_volume::run_guard(self.supervisor_id, self.user.as_deref(), command)
-            .await?
-            .into())
+        let user = self.user.as_deref();
+        // SAFETY: the caller gives the same guarantee.
+        Ok(unsafe { pagestore_volume::run_guard(self.supervisor_id, user, command) }?.into())
     }
 }
 
@@ -146,6 +153,7 @@ async fn run_command(client: &Client, mut arguments: RunArguments) -> Result<Exi
         mount_point: arguments.mount_point,
         user: arguments.user,
         guard,
+        is_traced: !arguments.no_trace,
     };
     if let Some(path) = arguments.token_file.0.filter(|_| options.volume.is_token_renewable) {
         let client = client.clone();

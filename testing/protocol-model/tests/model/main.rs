@@ -4,3 +4,4 @@ mod check;
 mod followers;
 mod replication;
 mod segment_copies;
+mod volume_lease;

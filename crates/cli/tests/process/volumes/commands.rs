@@ -1,13 +1,20 @@
 //! The arguments, errors, signals and exit codes of the commands.
 
-use std::{fs, path::Path};
+use std::{fs, ops::Range, path::Path};
 
+use pagestore_client::{ChangeQuery, Client, ClientConfig, DatabaseName, Lsn};
 use rustix::process::Signal;
 use serde_json::json;
 use tokio::process::Command;
 
 use super::support::{ComputeNode, get_durable_lsn, start_cluster};
 use crate::support::{EXECUTABLE, TestCluster, expect_failure, wait_until};
+
+/// The size of a volume with little content.
+const PAGE_COUNT: u64 = 2048;
+const INSTANCE_PAGE: u64 = 1;
+/// The bytes between the instance record and the checksum.
+const INSTANCE_PAGE_PADDING: Range<usize> = 24..8184;
 
 async fn overwrite_page(cluster: &TestCluster, name: &str, page: u64, offset: u32) {
     let writer = cluster
@@ -18,7 +25,7 @@ async fn overwrite_page(cluster: &TestCluster, name: &str, page: u64, offset: u3
         .await;
     let lsn = get_durable_lsn(cluster, name).await;
     let commit = json!({
-        "epoch": writer["epoch"], "previous_lsn": lsn, "lsn": lsn + 1, "page_count": 2048,
+        "epoch": writer["epoch"], "previous_lsn": lsn, "lsn": lsn + 1, "page_count": PAGE_COUNT,
         "records": [{"op": "add", "page": page, "offset": offset, "value": 1}],
     });
     cluster.call(&format!("POST /v1/databases/{name}/commits"), commit).await;
@@ -74,6 +81,13 @@ async fn refused_start_fences_nobody() {
     without_device.env("PAGESTORE_URL", &cluster.url).env("PAGESTORE_TOKEN", &cluster.token);
     expect_failure(&mut without_device, "cannot open /dev/fuse").await;
 
+    let script = format!("exec {EXECUTABLE} volume run data inner -- true");
+    let mut below_tracer = node.create_command(
+        "data --lsn 1",
+        &format!("export PAGESTORE_TOKEN={}; {script}", cluster.token),
+    );
+    expect_failure(&mut below_tracer, "cannot trace the command").await;
+
     fs::write(node.mount_point.join("local"), "content").unwrap();
     expect_failure(&mut node.create_command("data", "true"), "Directory not empty").await;
     assert_eq!(cluster.get_writer_epoch("data").await, epochs[0]);
@@ -87,6 +101,8 @@ async fn damaged_volume_is_refused_until_it_is_rewound() {
     let node = ComputeNode::new(&cluster);
     node.run_script("data", "echo content | dd of=mount/file bs=1M seek=2").await;
     let valid_lsn = get_durable_lsn(&cluster, "data").await;
+    let client = Client::new(ClientConfig::new(&cluster.url, cluster.token.as_str())).unwrap();
+    let database = client.open_database("data".parse::<DatabaseName>().unwrap()).await.unwrap();
     for (page, offset, expected_text) in [
         (0, 16, "format version 2, which needs a later release"),
         (0, 20, "damaged: metadata page 0 has a wrong checksum"),
@@ -98,8 +114,16 @@ async fn damaged_volume_is_refused_until_it_is_rewound() {
         let damaged_lsn = get_durable_lsn(&cluster, "data").await;
         let script = "cat mount/file || echo other > mount/file || sleep infinity";
         expect_failure(&mut node.create_command("data", script), expected_text).await;
+        let final_lsn = get_durable_lsn(&cluster, "data").await;
         // An instance stores its record before it starts the command.
-        assert_eq!(get_durable_lsn(&cluster, "data").await, damaged_lsn + u64::from(page == 24));
+        assert_eq!(final_lsn, damaged_lsn + u64::from(page == 24));
+        let query = ChangeQuery { after_lsn: Lsn(damaged_lsn), ..ChangeQuery::default() };
+        let changes = database.query_changes(query).await.unwrap();
+        assert_eq!(changes.pages, Some(Vec::from_iter((page == 24).then_some(INSTANCE_PAGE))));
+        assert_eq!((changes.min_page_count, changes.page_count), (PAGE_COUNT, PAGE_COUNT));
+        let read_page = async |lsn| database.read_page(INSTANCE_PAGE, Lsn(lsn)).await.unwrap();
+        let (old_page, new_page) = (read_page(damaged_lsn).await, read_page(final_lsn).await);
+        assert_eq!(old_page[INSTANCE_PAGE_PADDING], new_page[INSTANCE_PAGE_PADDING]);
         cluster.run_command(&format!("db rewind data --lsn {valid_lsn}")).await;
         assert_eq!(node.run_script("data", "tail -c 8 mount/file").await, "content\n");
     }

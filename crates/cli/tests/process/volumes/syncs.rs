@@ -1,10 +1,15 @@
 //! A kill directly after a sync loses nothing.
 
-use std::fs::{self, File};
+use std::{
+    fs::{self, File},
+    time::Duration,
+};
 
 use rustix::process::Signal;
+use tokio::{process::Command, time::timeout};
 
 use super::support::{ComputeNode, start_cluster};
+use crate::support::expect_success;
 
 /// Writes its first argument to a file, executes the second, and kills the supervisor.
 const PROGRAM: &str = r#"
@@ -33,6 +38,7 @@ async fn each_kind_of_sync_makes_all_earlier_writes_durable() {
         "os.fsync(os.open(\"mount\", 0))",
         "libc.syncfs(file)",
         "libc.sync()",
+        "signal.signal(signal.SIGALRM, lambda *_: 0); signal.setitimer(0, 2e-4, 2e-4); libc.sync()",
         "os.system(\"setsid sync --file-system mount\")",
         "os.pwrite(file, bytes(1), 0); view = mmap.mmap(file, 1); view[:] = content; libc.syncfs(file)",
     ];
@@ -72,4 +78,38 @@ async fn changes_of_a_process_outside_the_command_are_durable_after_its_syncfs()
             expected
         );
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn changes_of_an_untraced_command_are_durable_after_its_sync() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    fs::write(node.directory.path().join("program.py"), PROGRAM).unwrap();
+    let script = "grep -x 'TracerPid:.0' /proc/$$/status; exec python3 program.py 1 'libc.sync()'";
+    node.spawn_process(node.create_command("data --no-trace", script));
+    assert_eq!(node.wait_for_exit().await, None);
+    let output = expect_success(&mut node.create_command("data", "cat mount/file")).await;
+    assert_eq!(output.stdout, b"1");
+    assert!(String::from_utf8(output.stderr).unwrap().contains("waiting for the lease"));
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+#[should_panic = "syncfs has returned"]
+async fn syncfs_outside_the_command_waits_for_the_changes_of_the_command() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    // The first write caches all pages that the second one needs.
+    let script = "exec 3> mount/file; trap 'echo second >&3; echo written' USR1; echo first >&3; \
+                  sync mount/file; echo started; while true; do sleep 0.05; done";
+    node.spawn_process(node.create_command("data", script));
+    node.wait_for_output("started").await;
+    cluster.kill_all_nodes().await;
+    node.send_signal(Signal::USR1);
+    node.wait_for_output("written").await;
+    let mut syncfs = Command::new("sync");
+    syncfs.arg("--file-system").arg(&node.mount_point).kill_on_drop(true);
+    let result = timeout(Duration::from_secs(30), syncfs.status()).await;
+    assert!(result.is_err(), "syncfs has returned although no commit was possible");
 }
