@@ -25,6 +25,8 @@ pub(crate) struct Context {
     pub store: MemoryStore,
     /// Every node has the disk with which it last ran, so a start must need no operator.
     pub has_intact_witnesses: Cell<bool>,
+    /// The cluster was created at the latest format level, or a finalization has returned.
+    pub is_finalized: Cell<bool>,
     /// The highest token generation whose revocation has returned. A deletion ends all of them.
     pub ended_token_generations: RefCell<BTreeMap<DatabaseId, u64>>,
     /// The databases to which damage has been reported, and `None` if it has stopped a process.
@@ -42,6 +44,7 @@ impl Context {
         let store = MemoryStore::with_seed(random.generate_u64());
         store.set_faults(scenario.store_faults.clone());
         Rc::new(Self {
+            is_finalized: Cell::new(scenario.finalization_delay.is_none()),
             random,
             scenario,
             recorder: Recorder::new(),

@@ -18,6 +18,7 @@ mod random;
 mod report;
 mod runner;
 mod scenario;
+mod upgrade;
 mod workload;
 
 pub use report::Report;

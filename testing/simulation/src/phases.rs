@@ -18,6 +18,7 @@ use crate::{
     model::Existence,
     monitor::monitor_cluster,
     report::{Violation, ensure},
+    upgrade::start_upgrade,
     workload::{
         BackupWorkload, TrackedDatabase, Workload, commit_once, create_client, verify_history,
     },
@@ -29,6 +30,7 @@ const RESTORE_FAULT_DURATION: Duration = Duration::from_secs(3);
 const VERIFIED_VERSION_COUNT: usize = 12;
 
 pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
+    let finalization = start_upgrade(context).await?;
     let (cluster, workload) = (Cluster::start(context), Workload::new(context.clone()));
     spawn_local(monitor_cluster(context.clone(), cluster.clone()));
     let mut clients = workload.start_clients();
@@ -42,6 +44,10 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     tokio::join!(biased; inject_faults(context, &cluster, end_time), stop_clients);
 
     run_check(context, "servers rejoin", activate_servers(context)).await?;
+    if let Some(finalization) = finalization {
+        let result = async { finalization.await.map_err(|error| error.to_string()) };
+        run_check(context, "the finalization finishes", result).await?;
+    }
     run_check(context, "deletions finish", workload.delete_databases(false)).await?;
     let mut databases = workload.list_databases();
     databases.retain(|database| database.get_knowledge().existence == Existence::Live);

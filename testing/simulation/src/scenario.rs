@@ -39,6 +39,8 @@ pub enum Profile {
     Eviction,
     /// Databases are deleted while their server is partitioned for longer than its lease
     Partition,
+    /// Like one of the other small profiles, on a cluster that starts at the previous format level and is finalized under faults
+    Upgrade,
 }
 
 #[derive(Debug)]
@@ -59,6 +61,8 @@ pub(crate) struct Scenario {
     pub max_size_bytes: Option<u64>,
     pub has_branches: bool,
     pub has_backups: bool,
+    /// When the finalization starts. With `None`, the cluster is created at the latest format level.
+    pub finalization_delay: Option<Duration>,
     pub deletion_grace_period: Duration,
     /// How long the workload and the faults run.
     pub duration: Duration,
@@ -151,6 +155,14 @@ impl Scenario {
                 faults: vec![Fault::LongPartition],
                 ..small
             },
+            Profile::Upgrade => {
+                use Profile::{Backups, Branching, Eviction, Replicated, Small, Streaming};
+                let base = [Small, Replicated, Streaming, Branching, Backups, Eviction];
+                let scenario = Self::generate(random.choose_one(&base), random);
+                let delay = scenario.duration * random.generate_in_range(0..=100) / 100;
+                let delay = random.choose_one(&[delay, delay, delay, LONG_GRACE_PERIOD]);
+                Self { finalization_delay: Some(delay), ..scenario }
+            }
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
                 Self { faults: [&small.faults[..], &write_faults].concat(), ..small }
@@ -180,6 +192,7 @@ impl Scenario {
             max_size_bytes: None,
             has_branches: false,
             has_backups: false,
+            finalization_delay: None,
             deletion_grace_period: LONG_GRACE_PERIOD,
             duration: random.generate_duration(3000..=30_000),
             request_timeout: random.generate_duration(1000..=30_000),

@@ -95,6 +95,11 @@ fn promises_hold_while_attachments_are_evicted() {
 }
 
 #[test]
+fn promises_hold_before_and_during_a_finalization() {
+    check_seeds(Profile::Upgrade, 24, &["cleanup verified", "cluster finalized", "move"]);
+}
+
+#[test]
 fn backups_restore_exact_versions_and_revoked_tokens_stay_refused() {
     let events = [
         "backup deleted",
