@@ -398,6 +398,38 @@ fn a_failed_commit_keeps_what_another_connection_has_written_to_a_shared_databas
 }
 
 #[test]
+fn a_failed_commit_keeps_no_first_table_of_a_temporary_database_beside_an_unfinished_query() {
+    for schema in ["main", "temp"] {
+        for table in ["other.items", "staging", "local.sqlite_schema"] {
+            let cluster = TestCluster::start(1);
+            let connection = open_with_empty_main_database(&cluster, MEMORY_URI);
+            let sql = format!(
+                "BEGIN IMMEDIATE; CREATE TABLE {schema}.staging AS SELECT 1;
+                 PRAGMA {schema}.user_version = 1; INSERT INTO items VALUES (1)"
+            );
+            connection.execute_batch(&sql).unwrap();
+            let mut query = connection.prepare(&format!("SELECT * FROM {table}")).unwrap();
+            let mut rows = query.query([]).unwrap();
+            rows.next().unwrap().unwrap();
+            cluster.runtime.block_on(cluster.open_database("first").open_writer()).unwrap();
+            connection.execute_batch("COMMIT").unwrap_err();
+            let read_value = |sql: &str| connection.query_row(sql, [], |row| row.get::<_, i64>(0));
+            let context = format!("schema {schema}, query of {table}");
+            assert!(read_value("SELECT * FROM staging").is_err(), "{context}");
+            assert_ne!(read_value(&format!("PRAGMA {schema}.user_version")), Ok(1), "{context}");
+            drop(rows);
+            let table_count = read_value(&format!("SELECT count(*) FROM {schema}.sqlite_schema"));
+            assert_eq!(table_count, Ok(0), "{context}");
+            connection.busy_timeout(Duration::from_secs(120)).unwrap();
+            connection
+                .execute_batch(&format!("{}; COMMIT", sql.replace(" IMMEDIATE", "")))
+                .unwrap();
+            assert_integrity(&connection);
+        }
+    }
+}
+
+#[test]
 fn a_prepared_pragma_reads_no_header_of_a_failed_commit_beside_an_unfinished_query() {
     let cluster = TestCluster::start(1);
     let main_path = format!("{}/main.db", cluster.directory.path().display());

@@ -67,6 +67,7 @@ fn packs_are_checkpointed_and_merged() {
         bulk_commit_count: 1,
         checkpoint_count: 2,
         merge_count: 1,
+        upload_count: 1,
         flush_count: 1,
         ..get_base_bounds()
     };
@@ -78,6 +79,7 @@ fn writer_epochs_survive_trim_and_attach() {
     let bounds = Bounds {
         inline_commit_count: 1,
         epoch_count: 1,
+        upload_count: 1,
         flush_count: 1,
         checkpoint_count: 1,
         sealed_trim_count: 1,
@@ -88,8 +90,13 @@ fn writer_epochs_survive_trim_and_attach() {
 
 #[test]
 fn flush_and_release_race_late_writes_and_attach() {
-    let bounds =
-        Bounds { flush_count: 1, release_count: 1, manifest_timeout_count: 1, ..get_base_bounds() };
+    let bounds = Bounds {
+        flush_count: 1,
+        release_count: 1,
+        manifest_timeout_count: 1,
+        upload_count: 1,
+        ..get_base_bounds()
+    };
     check_scenario(
         bounds,
         &[
@@ -103,8 +110,13 @@ fn flush_and_release_race_late_writes_and_attach() {
 
 #[test]
 fn delete_races_attach() {
-    let bounds =
-        Bounds { process_count: 3, inline_commit_count: 1, delete_count: 1, ..get_base_bounds() };
+    let bounds = Bounds {
+        process_count: 3,
+        inline_commit_count: 1,
+        delete_count: 1,
+        upload_count: 1,
+        ..get_base_bounds()
+    };
     check_scenario(bounds, &[AttachDeletedDatabase, DeleteWithoutRestart]);
 }
 
