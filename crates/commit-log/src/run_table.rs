@@ -56,11 +56,6 @@ impl RunTable {
         self.streams.is_empty()
     }
 
-    /// Includes the runs that have been removed.
-    pub fn count_appended_runs(&self) -> u64 {
-        self.next_number
-    }
-
     pub fn iter_streams(&self) -> impl Iterator<Item = (StreamId, &[NumberedRun])> {
         self.streams.iter().map(|(&stream, runs)| (stream, runs.as_slice()))
     }

@@ -185,7 +185,7 @@ impl Checkpointer {
 
     async fn write_checkpoint(&mut self, mut destination: Destination) -> Result<(), LogError> {
         let shared = &self.shared.clone();
-        let snapshot = Arc::new(shared.ledger.lock().begin_checkpoint(&shared.config));
+        let snapshot = Arc::new(shared.begin_checkpoint());
         let (trim_position, version) = (snapshot.trim_position, self.current.header.version + 1);
         let checkpoint = (!snapshot.runs.is_empty()).then_some(version);
         let retained_packs = tokio::select! {

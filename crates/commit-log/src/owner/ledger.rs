@@ -1,7 +1,7 @@
 //! What the owner knows about its durable entries: where each uncovered run is stored.
 //!
 //! Invariant: a pack is *pending* from the allocation of its sequence number until all runs that
-//! refer to it have entered the table. A pack that is neither pending nor referred to is therefore never
+//! refer to it are in the table or in `unindexed_runs`. A pack that is neither pending nor referred to is never
 //! referred to again, which is what makes it garbage after the next checkpoint.
 
 use std::{
@@ -128,7 +128,8 @@ impl CheckpointSnapshot {
 }
 
 pub(super) struct Ledger {
-    pub runs: RunTable,
+    /// The durable runs that are not in the run table yet, in log order.
+    pub unindexed_runs: Vec<Run>,
     pub packs: BTreeMap<u64, PackInfo>,
     pub statistics: LogStatistics,
     pending_packs: BTreeSet<u64>,
@@ -138,14 +139,14 @@ pub(super) struct Ledger {
     demand: watch::Sender<CheckpointDemand>,
     /// The segment count, segment bytes and bulk bytes at which a checkpoint is due immediately.
     checkpoint_thresholds: [u64; 3],
-    /// The runs that had been appended when the last checkpoint began.
-    checkpointed_run_count: u64,
+    /// The runs that have become durable since the last checkpoint began.
+    new_run_count: u64,
 }
 
 impl Ledger {
     pub fn new(config: &LogConfig) -> Self {
         Self {
-            runs: RunTable::default(),
+            unindexed_runs: Vec::new(),
             packs: BTreeMap::new(),
             statistics: LogStatistics::default(),
             pending_packs: BTreeSet::new(),
@@ -153,7 +154,7 @@ impl Ledger {
             next_pack_sequence: 0,
             demand: watch::Sender::new(CheckpointDemand::None),
             checkpoint_thresholds: LogStatistics::default().compute_checkpoint_thresholds(config),
-            checkpointed_run_count: 0,
+            new_run_count: 0,
         }
     }
 
@@ -175,7 +176,8 @@ impl Ledger {
 
     /// Records the next segment, and returns the position after it.
     pub fn record_segment(&mut self, segment: DurableSegment) -> u64 {
-        self.runs.append_runs(segment.runs);
+        self.new_run_count += segment.runs.len() as u64;
+        self.unindexed_runs.extend(segment.runs);
         for (sequence, info) in segment.packs {
             self.insert_pack(sequence, info);
             self.statistics.bulk_pack_count += 1;
@@ -202,19 +204,17 @@ impl Ledger {
         self.statistics.rewritten_bytes += info.byte_count;
     }
 
-    /// Returns the runs of `stream`, and their packs. None is deleted while that set exists.
-    pub fn pin_runs(&mut self, stream: StreamId) -> (Vec<Run>, Arc<BTreeSet<u64>>) {
-        let runs: Vec<_> = self.runs.iter_stream_runs(stream).cloned().collect();
+    /// Returns the runs of `stream` in `table`, and their packs. None is deleted while that set exists.
+    pub fn pin_runs(
+        &mut self,
+        table: &RunTable,
+        stream: StreamId,
+    ) -> (Vec<Run>, Arc<BTreeSet<u64>>) {
+        let runs: Vec<_> = table.iter_stream_runs(stream).cloned().collect();
         let packs = Arc::new(runs.iter().filter_map(Run::get_pack_sequence).collect());
         self.pinned_packs.retain(|packs| packs.strong_count() > 0);
         self.pinned_packs.push(Arc::downgrade(&packs));
         (runs, packs)
-    }
-
-    pub fn remove_covered_runs(&mut self, stream: StreamId, coverage: Coverage) {
-        if self.runs.remove_covered_runs(stream, coverage) {
-            self.request_checkpoint(CheckpointDemand::AfterInterval);
-        }
     }
 
     pub fn request_checkpoint(&mut self, demand: CheckpointDemand) {
@@ -225,12 +225,16 @@ impl Ledger {
     }
 
     pub fn estimate_checkpoint_bytes(&self) -> u64 {
-        let run_count = self.runs.count_appended_runs() - self.checkpointed_run_count;
-        run_count * CHECKPOINT_BYTES_PER_RUN as u64
+        self.new_run_count * CHECKPOINT_BYTES_PER_RUN as u64
     }
 
-    pub fn begin_checkpoint(&mut self, config: &LogConfig) -> CheckpointSnapshot {
-        self.checkpointed_run_count = self.runs.count_appended_runs();
+    pub fn begin_checkpoint(
+        &mut self,
+        runs: &mut RunTable,
+        config: &LogConfig,
+    ) -> CheckpointSnapshot {
+        runs.append_runs(std::mem::take(&mut self.unindexed_runs));
+        self.new_run_count = 0;
         self.demand.send_replace(CheckpointDemand::None);
         self.checkpoint_thresholds = self.statistics.compute_checkpoint_thresholds(config);
         let mut reserved_packs = self.pending_packs.clone();
@@ -241,7 +245,7 @@ impl Ledger {
         }
         CheckpointSnapshot {
             trim_position: self.statistics.segment_count,
-            runs: self.runs.clone(),
+            runs: runs.clone(),
             next_pack_sequence: self.next_pack_sequence,
             reserved_packs,
         }

@@ -73,8 +73,8 @@ pub(super) async fn run_merger(shared: Arc<SharedState>) {
             return;
         }
         let snapshot = {
-            let ledger = shared.ledger.lock();
-            Arc::new((ledger.runs.clone(), ledger.packs.clone()))
+            let runs = shared.lock_runs();
+            Arc::new((runs.clone(), shared.ledger.lock().packs.clone()))
         };
         let (config, now) = (shared.config.clone(), Instant::now());
         let analysis = shared.analyze_snapshot(&snapshot, move |(runs, packs)| {

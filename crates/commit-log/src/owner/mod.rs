@@ -12,6 +12,7 @@
 mod batcher;
 mod checkpointer;
 mod confirmer;
+mod indexer;
 mod large_window;
 mod ledger;
 mod merger;
@@ -43,7 +44,7 @@ use tokio::{
 };
 
 use self::{
-    checkpointer::run_checkpointer, confirmer::Confirmer, merger::run_merger,
+    checkpointer::run_checkpointer, confirmer::Confirmer, indexer::run_indexer, merger::run_merger,
     replication::run_placement, shared::SharedState, writer::Writer,
 };
 pub use self::{
@@ -121,6 +122,7 @@ impl CommitLog {
         let writer = Writer::new(shared.clone()).run(command_receiver);
         tasks.spawn_on(supervise_task(&shared, writer), &shared.runtimes.segments.runtime);
         tasks.spawn(supervise_task(&shared, run_checkpointer(shared.clone(), header, commands)));
+        tasks.spawn(supervise_task(&shared, run_indexer(shared.clone())));
         tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
         tasks.spawn(supervise_task(&shared, confirmer_task));
         Ok(Self(Arc::new(LogHandle { shared, confirmer, recovery, tasks: Mutex::new(tasks) })))
@@ -182,7 +184,7 @@ impl CommitLog {
         if coverage == Coverage::All {
             shared.update_batcher(|batcher| batcher.mark_covered(stream));
         }
-        shared.ledger.lock().remove_covered_runs(stream, coverage);
+        shared.remove_covered_runs(stream, coverage);
     }
 
     /// Allows the entries to be trimmed that `manifest`, which has been committed, does not need.
@@ -213,7 +215,10 @@ impl CommitLog {
             shared.stopped.run_until_cancelled(durable_position.changed()).await;
         }
 
-        let (runs, _pinned_packs) = shared.ledger.lock().pin_runs(stream);
+        let (runs, _pinned_packs) = {
+            let table = shared.lock_runs();
+            shared.ledger.lock().pin_runs(&table, stream)
+        };
         let source = RunSource::OwnLog { _pinned_packs };
         Ok(EntryReader::new(self.0.recovery.clone(), shared.log_id, source, &runs, above_lsn))
     }
@@ -285,7 +290,7 @@ impl CommitLog {
         _ = timeout(TASK_STOP_TIMEOUT, async { while tasks.join_next().await.is_some() {} }).await;
         drop(tasks);
 
-        let is_covered = is_backlog_covered && shared.ledger.lock().runs.is_empty();
+        let is_covered = is_backlog_covered && shared.lock_runs().is_empty();
         let mut recovery = self.0.recovery.clone();
         if let Some(replication) = shared.replication.get() {
             recovery = recovery.with_token(replication.token.clone());

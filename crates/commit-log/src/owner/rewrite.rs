@@ -47,7 +47,7 @@ async fn rewrite_pack(
     let info = PackInfo::new(byte_count, group, Duration::ZERO);
     shared.ledger.lock().record_rewritten_pack(sequence, info);
     for relocation in &relocations {
-        shared.ledger.lock().runs.relocate_runs(relocation.clone());
+        shared.indexed_runs.lock().relocate_runs(relocation.clone());
         // Commits share this thread, and a pack can have thousands of runs.
         consume_budget().await;
     }

@@ -1,7 +1,7 @@
 //! The state that the handle and the tasks of one log share.
 //!
-//! No lock is held across an await, and no two are held at once. The tasks on the background
-//! runtime take no lock, so their low priority cannot delay a commit.
+//! No lock is held across an await, and only `indexed_runs` is held together with another. The tasks on the
+//! background runtime take no lock, so their low priority cannot delay a commit.
 
 use std::{
     panic::resume_unwind,
@@ -26,7 +26,7 @@ use super::{
     replication::{Destination, MemberHealth, ReplicationServices, RequiredDestinations},
     store_check::StoreCheck,
 };
-use crate::{LogClosed, LogConfig};
+use crate::{LogClosed, LogConfig, run_table::RunTable};
 
 /// A job that takes longer is repeated in the foreground. Tasks of a stuck database can occupy
 /// every background thread, and must not stop the trim.
@@ -61,6 +61,9 @@ pub(super) struct SharedState {
     pub desired_destination: watch::Sender<Destination>,
     pub required_destinations: watch::Sender<RequiredDestinations>,
     pub ledger: Mutex<Ledger>,
+    /// It lacks the ledger's `unindexed_runs`, which [`Self::lock_runs`] adds.
+    pub indexed_runs: Mutex<RunTable>,
+    pub indexer_wakeup: Notify,
     /// Every position below this is durable.
     pub durable_position: watch::Sender<u64>,
     pub writer_wakeup: Notify,
@@ -93,6 +96,8 @@ impl SharedState {
             desired_destination: watch::Sender::default(),
             required_destinations: watch::Sender::default(),
             ledger: Mutex::new(Ledger::new(&config)),
+            indexed_runs: Mutex::default(),
+            indexer_wakeup: Notify::new(),
             durable_position: watch::Sender::new(0),
             writer_wakeup: Notify::new(),
             merger_wakeup: Notify::new(),

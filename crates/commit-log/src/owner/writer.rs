@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     batcher::{PendingFragment, SegmentItem, StoredPack},
+    indexer::INDEXING_BATCH_RUN_COUNT,
     ledger::{DurableSegment, PackInfo},
     replication::{Replicator, ReplicatorCommand},
     shared::SharedState,
@@ -146,17 +147,23 @@ impl Writer {
     fn complete_segment(&mut self) {
         let SegmentWrite { segment, mut fragments } =
             self.segment_writes.pop_front().expect("a durable segment was in flight");
-        let durable_position = self.shared.ledger.lock().record_segment(segment);
+        let (durable_position, unindexed_run_count) = {
+            let mut ledger = self.shared.ledger.lock();
+            (ledger.record_segment(segment), ledger.unindexed_runs.len())
+        };
         let now = Instant::now();
         let complete =
             self.shared.update_batcher(|batcher| batcher.complete_segment(&fragments, now));
         for stream in complete.unwrap_or_default() {
-            self.shared.ledger.lock().remove_covered_runs(stream, Coverage::All);
+            self.shared.remove_covered_runs(stream, Coverage::All);
         }
         complete_tickets(
             fragments.iter_mut().filter_map(|pending| pending.completer.take()).collect(),
         );
         self.shared.durable_position.send_replace(durable_position);
+        if unindexed_run_count >= INDEXING_BATCH_RUN_COUNT {
+            self.shared.indexer_wakeup.notify_one();
+        }
     }
 
     /// Uses another runtime, because checksumming and sending megabytes would delay the segments.
