@@ -36,16 +36,16 @@ use pagestore_manifest::Manifest;
 use pagestore_platform::Environment;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
 use parking_lot::Mutex;
-use tokio::{
-    runtime::Handle,
-    sync::mpsc,
-    task::JoinSet,
-    time::{Instant, timeout},
-};
+use tokio::{runtime::Handle, sync::mpsc, task::JoinSet, time::timeout};
 
 use self::{
-    checkpointer::run_checkpointer, confirmer::Confirmer, indexer::run_indexer, merger::run_merger,
-    replication::run_placement, shared::SharedState, writer::Writer,
+    checkpointer::run_checkpointer,
+    confirmer::Confirmer,
+    indexer::run_indexer,
+    merger::run_merger,
+    replication::run_placement,
+    shared::{Append, SharedState},
+    writer::Writer,
 };
 pub use self::{
     ledger::LogStatistics,
@@ -151,7 +151,7 @@ impl CommitLog {
     pub fn append(&self, mut entry: LogEntry) -> DurabilityTicket {
         let stream = StreamId { database_id: entry.database_id, generation: entry.generation };
         let (ticket, completer) = DurabilityTicket::new();
-        let (shared, now) = (&self.0.shared, Instant::now());
+        let shared = &self.0.shared;
         let LogConfig { large_fragment_bytes, max_awaited_bytes, .. } = shared.config;
         if let LogPayload::Commit { commit, .. } = &mut entry.payload
             && (2 * large_fragment_bytes..=max_awaited_bytes).contains(&commit.get_byte_count())
@@ -159,11 +159,7 @@ impl CommitLog {
         {
             *commit = Arc::new(split_batches(commit, large_fragment_bytes));
         }
-        let needs_wakeup =
-            shared.update_batcher(|batcher| batcher.append(stream, &entry.payload, completer, now));
-        if needs_wakeup == Some(true) {
-            shared.writer_wakeup.notify_one();
-        }
+        shared.append_entry(Append { stream, payload: entry.payload, completer });
         ticket
     }
 

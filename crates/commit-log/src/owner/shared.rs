@@ -1,6 +1,7 @@
 //! The state that the handle and the tasks of one log share.
 //!
-//! No lock is held across an await, and only `indexed_runs` is held together with another. The tasks on the
+//! No lock is held across an await. `indexed_runs` is taken before `ledger`, `batcher` before
+//! `deferred_appends`, and no others are held at once. The tasks on the
 //! background runtime take no lock, so their low priority cannot delay a commit.
 
 use std::{
@@ -16,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{Notify, watch},
-    time::sleep,
+    time::{Instant, sleep},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -25,8 +26,9 @@ use super::{
     ledger::Ledger,
     replication::{Destination, MemberHealth, ReplicationServices, RequiredDestinations},
     store_check::StoreCheck,
+    ticket::TicketCompleter,
 };
-use crate::{LogClosed, LogConfig, run_table::RunTable};
+use crate::{LogClosed, LogConfig, LogPayload, format::StreamId, run_table::RunTable};
 
 /// A job that takes longer is repeated in the foreground. Tasks of a stuck database can occupy
 /// every background thread, and must not stop the trim.
@@ -46,6 +48,19 @@ pub struct LogRuntimes {
     pub segments: IoRuntime,
     /// Copies the data of checkpoints and merges.
     pub background: IoRuntime,
+}
+
+pub(super) struct Append {
+    pub stream: StreamId,
+    pub payload: LogPayload,
+    pub completer: TicketCompleter,
+}
+
+impl Append {
+    /// Returns whether the writer must be woken.
+    fn add_to(self, batcher: &mut Batcher) -> bool {
+        batcher.append(self.stream, &self.payload, self.completer, Instant::now())
+    }
 }
 
 pub(super) struct SharedState {
@@ -75,6 +90,8 @@ pub(super) struct SharedState {
     pub store_check: StoreCheck,
     /// `None` once the log has stopped.
     batcher: Mutex<Option<Batcher>>,
+    /// The appends that found `batcher` locked. Its next user adds them first. `None` once the log has stopped.
+    deferred_appends: Mutex<Option<Vec<Append>>>,
 }
 
 impl SharedState {
@@ -106,6 +123,7 @@ impl SharedState {
             fence_reason: OnceLock::new(),
             store_check: StoreCheck::new(),
             batcher: Mutex::new(Some(Batcher::new(&config))),
+            deferred_appends: Mutex::new(Some(Vec::new())),
             config,
         }
     }
@@ -163,12 +181,37 @@ impl SharedState {
 
     /// Returns `None` if the log has stopped.
     pub fn update_batcher<T>(&self, update: impl FnOnce(&mut Batcher) -> T) -> Option<T> {
-        self.batcher.lock().as_mut().map(update)
+        let mut guard = self.batcher.lock();
+        let batcher = guard.as_mut()?;
+        self.add_deferred_appends(batcher);
+        Some(update(batcher))
+    }
+
+    /// Does not wait for the batcher, because a preempted holder would stop the caller's reads too.
+    /// The ticket fails if the log has stopped.
+    pub fn append_entry(&self, append: Append) {
+        let needs_wakeup = match self.batcher.try_lock() {
+            Some(mut guard) => guard.as_mut().is_some_and(|batcher| {
+                self.add_deferred_appends(batcher);
+                append.add_to(batcher)
+            }),
+            None => self.deferred_appends.lock().as_mut().map(|it| it.push(append)).is_some(),
+        };
+        if needs_wakeup {
+            self.writer_wakeup.notify_one();
+        }
+    }
+
+    /// Each of them wakes the writer itself.
+    fn add_deferred_appends(&self, batcher: &mut Batcher) {
+        let appends = self.deferred_appends.lock().as_mut().map(std::mem::take);
+        appends.into_iter().flatten().for_each(|append| _ = append.add_to(batcher));
     }
 
     /// Refuses further appends. The first call returns the batcher; dropping it fails its tickets.
     pub fn stop(&self) -> Option<Batcher> {
         let batcher = self.batcher.lock().take();
+        let _deferred_appends = self.deferred_appends.lock().take();
         self.stopped.cancel();
         batcher
     }
