@@ -43,6 +43,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [The path of a small commit](small-commits.md)
 - [Busy databases that wait for their commits](waiting-writers.md)
 - [A copy of each segment instead of a watermark](segment-copies.md)
+- [Rare flushes of small databases](rare-flushes.md)
 - [The log server](log-server.md)
 - [The owner and the sealer of a replicated log](log-replication.md)
 - [Streamed commits](streamed-commits.md)

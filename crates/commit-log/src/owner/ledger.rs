@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::{sync::watch, time::Instant};
 
 use crate::{
-    Coverage, LogConfig,
+    LogConfig,
     format::{Run, StreamId},
     run_table::{CHECKPOINT_BYTES_PER_RUN, RunTable},
 };
@@ -69,6 +69,8 @@ impl LogStatistics {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct PackInfo {
     pub byte_count: u64,
+    /// The bytes of its runs, including the covered ones.
+    pub run_bytes: u64,
     /// The packs of one checkpoint or merge share a group. Newer data has a higher group.
     pub group: u64,
     /// When a merge may first read the pack. `None` while it is pending, or if it is corrupt.
@@ -76,8 +78,19 @@ pub(super) struct PackInfo {
 }
 
 impl PackInfo {
-    pub fn new(byte_count: u64, group: u64, grace_period: Duration) -> Self {
-        Self { byte_count, group, earliest_merge_time: Some(Instant::now() + grace_period) }
+    pub fn new<'a>(
+        byte_count: u64,
+        runs: impl IntoIterator<Item = &'a Run>,
+        group: u64,
+        grace_period: Duration,
+    ) -> Self {
+        let run_bytes = runs.into_iter().map(Run::get_byte_count).sum();
+        Self {
+            byte_count,
+            run_bytes,
+            group,
+            earliest_merge_time: Some(Instant::now() + grace_period),
+        }
     }
 }
 
@@ -222,6 +235,12 @@ impl Ledger {
             let previous = std::mem::replace(current, demand.max(*current));
             previous != *current
         });
+    }
+
+    pub fn has_corrupt_pack(&self) -> bool {
+        self.packs.iter().any(|(sequence, info)| {
+            info.earliest_merge_time.is_none() && !self.pending_packs.contains(sequence)
+        })
     }
 
     pub fn estimate_checkpoint_bytes(&self) -> u64 {

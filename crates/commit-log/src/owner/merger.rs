@@ -33,6 +33,10 @@ const MIN_RECLAIMED_BYTES: u64 = 256 << 10;
 /// the grace period. The last commits of a few databases would otherwise retain a whole bulk load.
 const EARLY_SPACE_AMPLIFICATION: u64 = 16;
 
+/// A pack of this age is rewritten if any of its runs is covered. A database that flushes rarely would
+/// otherwise keep the deleted or expired data of others in the log.
+const ERASURE_AGE: Duration = Duration::from_secs(90);
+
 #[derive(Clone, Copy, Debug)]
 struct PackUsage {
     info: PackInfo,
@@ -44,6 +48,12 @@ impl PackUsage {
     fn is_sparse(&self) -> bool {
         self.info.byte_count > self.live_bytes * MAX_SPACE_AMPLIFICATION
             && self.info.byte_count >= self.live_bytes + MIN_RECLAIMED_BYTES
+    }
+
+    /// Returns `None` if no run is covered, or if the pack cannot be read.
+    fn get_erasure_time(&self) -> Option<Instant> {
+        let time = self.info.earliest_merge_time? + ERASURE_AGE;
+        (self.live_bytes < self.info.run_bytes).then_some(time)
     }
 
     fn is_mergeable(&self, now: Instant, grace_period: Duration) -> bool {
@@ -60,11 +70,11 @@ impl PackUsage {
 }
 
 pub(super) async fn run_merger(shared: Arc<SharedState>) {
-    let mut grace_period_end = None;
+    let mut next_check_time = None;
     loop {
         let wakeup = shared.merger_wakeup.notified();
         let wait_until_due = async {
-            match grace_period_end {
+            match next_check_time {
                 Some(deadline) => _ = timeout_at(deadline, wakeup).await,
                 None => wakeup.await,
             }
@@ -83,7 +93,7 @@ pub(super) async fn run_merger(shared: Arc<SharedState>) {
         let (Ok(plan), Ok(())) = (analysis.await, shared.drop_snapshot(snapshot).await) else {
             return;
         };
-        grace_period_end = plan.grace_period_end;
+        next_check_time = plan.next_check_time;
         if let Some(group) = plan.group {
             merge_packs(&shared, plan.packs, group).await;
         }
@@ -94,8 +104,8 @@ struct MergePlan {
     packs: Vec<PackPlan>,
     /// The group of the new packs, or `None` if no merge is due.
     group: Option<u64>,
-    /// When the last pack becomes mergeable, if that is in the future.
-    grace_period_end: Option<Instant>,
+    /// The next time at which the last pack becomes mergeable, or the erasure of one is due.
+    next_check_time: Option<Instant>,
 }
 
 fn plan_merge(
@@ -106,6 +116,7 @@ fn plan_merge(
 ) -> MergePlan {
     let usages = measure_packs(runs, packs);
     let merge_times = usages.values().filter_map(|usage| usage.info.earliest_merge_time);
+    let erasure_times = usages.values().filter_map(PackUsage::get_erasure_time);
     let sources = select_packs(&usages, now, config);
     let group = sources.iter().map(|sequence| packs[sequence].group).max();
     let is_selected = |run: &Run| run.get_pack_sequence().is_some_and(|id| sources.contains(&id));
@@ -113,7 +124,7 @@ fn plan_merge(
         packs: group
             .map_or(Vec::new(), |_| plan_packs(runs, is_selected, config.rewritten_pack_bytes)),
         group,
-        grace_period_end: merge_times.max().filter(|&time| time > now),
+        next_check_time: erasure_times.chain(merge_times.max()).filter(|&time| time > now).min(),
     }
 }
 
@@ -159,8 +170,8 @@ fn measure_packs(runs: &RunTable, packs: &BTreeMap<u64, PackInfo>) -> BTreeMap<u
     usages
 }
 
-/// Selects the sparse packs, and the oldest group that is no larger than all newer groups together,
-/// with those groups.
+/// Selects the sparse packs, those whose erasure is due, and the oldest group that is no larger than
+/// all newer groups together, with those groups.
 ///
 /// Each group that remains is larger than all newer ones together. The number of groups, and the
 /// number of times that a byte is copied, are therefore logarithmic in the uncovered bytes.
@@ -184,7 +195,9 @@ fn select_packs(
     }
     candidates()
         .filter(|(_, usage)| {
-            usage.is_sparse() || (usage.has_small_runs() && usage.info.group >= first_merged_group)
+            usage.is_sparse()
+                || usage.get_erasure_time().is_some_and(|time| time <= now)
+                || (usage.has_small_runs() && usage.info.group >= first_merged_group)
         })
         .map(|(&sequence, _)| sequence)
         .collect()

@@ -44,7 +44,8 @@ async fn rewrite_pack(
     let result = shared.run_job(copy).await?;
     let (byte_count, relocations) =
         result.inspect_err(|_| shared.ledger.lock().abandon_pack(sequence))?;
-    let info = PackInfo::new(byte_count, group, Duration::ZERO);
+    let info =
+        PackInfo::new(byte_count, relocations.iter().map(|it| &it.run), group, Duration::ZERO);
     shared.ledger.lock().record_rewritten_pack(sequence, info);
     for relocation in &relocations {
         shared.indexed_runs.lock().relocate_runs(relocation.clone());

@@ -134,7 +134,8 @@ impl Writer {
                 SegmentItem::Inline(pending) => fragments.push(pending),
                 SegmentItem::Pack(pack) => {
                     let grace_period = self.shared.config.bulk_grace_period;
-                    let info = PackInfo::new(pack.byte_count, pack.sequence, grace_period);
+                    let info =
+                        PackInfo::new(pack.byte_count, &pack.runs, pack.sequence, grace_period);
                     segment.packs.push((pack.sequence, info));
                     fragments.extend(pack.fragments);
                 }

@@ -34,6 +34,7 @@ mod outdated_manifests;
 mod overlap;
 mod progress;
 mod purges;
+mod rare_flushes;
 mod rebalance;
 mod resent_commits;
 mod retention_versions;

@@ -27,6 +27,7 @@ mod page_versions;
 mod panics;
 mod partial_erasure;
 mod random_histories;
+mod rare_flushes;
 mod read_period;
 mod request_memory;
 mod resends;

@@ -14,6 +14,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod commit_ticket;
+mod flush_deferral;
 mod inherited_entries;
 
 use std::{sync::Arc, time::Duration};
@@ -24,7 +25,7 @@ use pagestore_manifest::Manifest;
 use pagestore_platform::yield_after_time_slice;
 use pagestore_types::CommitInfo;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use self::{
     admission::{AdmissionState, AdmittedEntry, LoggedEntry, QueuedEntry},
@@ -238,15 +239,8 @@ impl IngestQueue {
                 self.view.get_traffic().ingested_bytes.add(commit.get_byte_count() as u64);
                 store.counters.ingested_bytes.add(commit.get_byte_count() as u64);
             }
-            let period = applied.open_period.get_or_insert_with(|| {
-                let max_age =
-                    store.process.environment.apply_jitter(store.config.max_unflushed_age);
-                OpenPeriod::start(
-                    &self.services.open_layers,
-                    self.store.database_id,
-                    Instant::now() + max_age,
-                )
-            });
+            let AppliedState { open_period, frozen, .. } = &mut *applied;
+            let period = open_period.get_or_insert_with(|| self.start_open_period(frozen));
             open_bytes.inspect(|&byte_count| period.set_byte_count(byte_count));
         }
 
