@@ -328,3 +328,48 @@ fn supervise_task<F: Future<Output = ()>>(
         drop(guard);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pagestore_bucket::MemoryStore;
+    use pagestore_platform::SimulatedNetwork;
+    use pagestore_types::{Commit, Timestamp};
+
+    use super::*;
+
+    async fn create_log() -> CommitLog {
+        let environment = Environment::simulated(&SimulatedNetwork::new(0), "owner");
+        let (bucket, server_id) = (MemoryStore::new().connect(), "server".parse().unwrap());
+        CommitLog::create(bucket, environment, server_id, LogConfig::default()).await.unwrap()
+    }
+
+    fn append_commit(log: &CommitLog, lsn: u64) -> DurabilityTicket {
+        let (previous_lsn, lsn) = (Lsn(lsn - 1), Lsn(lsn));
+        let commit = Arc::new(Commit { previous_lsn, lsn, page_count: 1, batches: Vec::new() });
+        let payload = LogPayload::Commit { commit, time: Timestamp(0) };
+        log.append(LogEntry { database_id: DatabaseId(1), generation: Generation::ZERO, payload })
+    }
+
+    fn append_while_batcher_is_locked(log: &CommitLog, lsn: u64) -> DurabilityTicket {
+        log.0.shared.update_batcher(|_| append_commit(log, lsn)).unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deferred_append_wakes_the_writer_and_precedes_later_appends() {
+        let log = create_log().await;
+        append_commit(&log, 1).await.unwrap();
+        let ticket = append_while_batcher_is_locked(&log, 2);
+        timeout(Duration::from_millis(100), ticket).await.unwrap().unwrap();
+        let ticket = append_while_batcher_is_locked(&log, 3);
+        append_commit(&log, 4).await.unwrap();
+        assert!(ticket.is_durable());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deferred_append_fails_when_the_log_stops() {
+        let log = create_log().await;
+        let ticket = append_while_batcher_is_locked(&log, 1);
+        log.0.shared.stop();
+        assert_eq!(timeout(Duration::ZERO, ticket).await, Ok(Err(LogClosed)));
+    }
+}

@@ -202,7 +202,7 @@ impl SharedState {
         }
     }
 
-    /// Each of them wakes the writer itself.
+    /// It wakes no task, because [`Self::append_entry`] wakes the writer for each deferred append.
     fn add_deferred_appends(&self, batcher: &mut Batcher) {
         let appends = self.deferred_appends.lock().as_mut().map(std::mem::take);
         appends.into_iter().flatten().for_each(|append| _ = append.add_to(batcher));
