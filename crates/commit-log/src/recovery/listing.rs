@@ -50,7 +50,7 @@ pub(super) struct LogListing {
     /// The positions that have a copy of their segment.
     pub copies: BTreeSet<u64>,
     pub checkpoints: BTreeSet<u64>,
-    packs: BTreeSet<u64>,
+    pub packs: BTreeSet<u64>,
     /// Every segment below this position has been durable.
     pub watermark: u64,
 }

@@ -4,6 +4,7 @@ mod entry_reader;
 mod erasure;
 mod final_checkpoint;
 mod listing;
+mod pack_scan;
 mod replicas;
 mod request_cache;
 mod salvage;

@@ -20,6 +20,7 @@ use super::{
     LogRecovery,
     final_checkpoint::{FinalCheckpoint, is_added_by_salvage},
     listing::LogListing,
+    pack_scan::prepend_pack_runs,
     replicas::FencedReplicas,
     seal::fence_store_writes,
     sealed_log::read_container,
@@ -65,11 +66,14 @@ pub struct SalvagedDatabase {
 
 /// The first reason for each damaged key.
 #[derive(Default)]
-struct DamageList(BTreeMap<String, String>);
+pub(super) struct DamageList(BTreeMap<String, String>);
 
 impl DamageList {
     /// Records corruption and returns `None` for it. Other errors end the salvage.
-    fn record_corruption<T>(&mut self, result: Result<T, LogError>) -> Result<Option<T>, LogError> {
+    pub fn record_corruption<T>(
+        &mut self,
+        result: Result<T, LogError>,
+    ) -> Result<Option<T>, LogError> {
         let Err(LogError::Corrupt { key, reason }) = result else { return result.map(Some) };
         self.0.entry(key).or_insert(reason);
         Ok(None)
@@ -316,6 +320,13 @@ impl LogRecovery {
                 result => result?,
             };
             index_replicas(replicas, header.trim_position, &mut candidates).await?;
+        }
+        if damage
+            .0
+            .keys()
+            .any(|key| matches!(ObjectName::parse(key), Some(ObjectName::Checkpoint(_))))
+        {
+            candidates = prepend_pack_runs(&self.bucket, log_id, &candidates, &mut damage).await?;
         }
         Ok(DamagedLog { recovery: self.clone(), current, end, candidates, damage: damage.0 })
     }

@@ -35,7 +35,8 @@ async fn each_database_keeps_its_intact_prefix() {
         ("header", true, [5, 5]),
         ("header", false, [5, 5]),
         (".pack", false, [5, 0]),
-        (".checkpoint", true, [0, 0]),
+        (".checkpoint", true, [5, 5]),
+        (".checkpoint", false, [5, 5]),
     ] {
         let fixture = create_log().await;
         let (store, key) = (&fixture.store, fixture.list_keys(suffix).remove(0));
@@ -55,6 +56,29 @@ async fn each_database_keeps_its_intact_prefix() {
         assert_eq!(fixture.append(FIRST, create_small_commit(6)).await, Err(LogClosed));
         assert_eq!(salvage_log(&fixture).await, None);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_checkpoint_loses_no_commit_of_merged_or_bulk_packs() {
+    let fixture = Fixture::new().await;
+    let create_payload = |lsn| match lsn % 10 {
+        3 => create_commit(lsn, &[1 << 20; 3]),
+        _ => create_small_commit(lsn),
+    };
+    for lsn in 1..=24 {
+        fixture.append(FIRST, create_payload(lsn)).await.unwrap();
+        fixture.write_commits(SECOND, lsn..=lsn).await;
+        // The last commits stay in segments.
+        if lsn < 22 {
+            advance_until_idle().await;
+        }
+    }
+    fixture.list_keys(".checkpoint").iter().for_each(|key| fixture.store.remove_object(key));
+    salvage_log(&fixture).await.unwrap();
+    assert!(
+        fixture.recover(FIRST, 0).await.unwrap() == Vec::from_iter((1..=24).map(create_payload))
+    );
+    assert_eq!(fixture.recover(SECOND, 0).await.unwrap(), create_small_commits(1..=24));
 }
 
 #[tokio::test(start_paused = true)]
