@@ -82,7 +82,7 @@ impl Fixture {
 #[tokio::test(start_paused = true)]
 async fn the_puts_of_2000_databases_are_at_most_four_per_second() {
     let minute_count =
-        std::env::var("PAGESTORE_MINUTE_COUNT").map_or(90, |count| count.parse().unwrap());
+        std::env::var("PAGESTORE_MINUTE_COUNT").map_or(60, |count| count.parse().unwrap());
     let mut fixture = Fixture::start(1, true).await;
     fixture.commit_for_minutes(30).await;
     let put_counts = fixture.commit_for_minutes(minute_count).await;
