@@ -140,7 +140,7 @@ async fn execute_request(
         ServerRequest::Claim { log_id } => {
             let claim = |fence: Fence| async move {
                 fence.record_change(Setting::Ownership(database_id))?;
-                engine.claim(database_id, log_id).await;
+                engine.start_claim(database_id, log_id).await;
                 encode_result(Ok(()))
             };
             sequencer.run_change(0, header, claim).await

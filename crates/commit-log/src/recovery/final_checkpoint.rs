@@ -97,6 +97,7 @@ impl<'a> FinalCheckpoint<'a> {
         end: u64,
     ) -> Result<HeaderCas, LogError> {
         self.store_packs().await?;
+        tracing::debug!(log_id = %self.log_id, "the tail has been stored");
         let checkpoint = (!self.runs.is_empty()).then_some(self.next_number);
         if let Some(number) = checkpoint {
             self.store_objects(vec![encode_checkpoint(self.log_id, number, &self.runs)]).await?;

@@ -60,6 +60,7 @@ impl LogRecovery {
         let Self { bucket, environment, .. } = self;
         let mut current = StoredHeader::read(bucket, log_id).await?;
         loop {
+            tracing::debug!(%log_id, state = ?current.header.state, "the sealer has a header");
             let outcome = match (current.header.state, &current.header.ensemble) {
                 (LogState::Sealed { .. }, _) => return Ok(current),
                 _ if current.header.checkpoint == Some(LOST_CHECKPOINT) => {
@@ -113,6 +114,7 @@ impl LogRecovery {
             LogListing::read(&self.bucket, log_id),
             read_checkpoint,
         )?;
+        tracing::debug!(%log_id, "the log servers are fenced");
         self.environment.failpoints.reach("log.seal.before_create", None).await?;
         let _permit =
             self.tail_copy_permits.acquire().await.expect("the semaphore is never closed");
@@ -141,6 +143,7 @@ impl LogRecovery {
                     checkpoint.append_runs(segment.runs).await?;
                 }
             }
+            tracing::debug!(%log_id, "the tail has been read");
             replicas.verify_end(end).await?;
             listing.check_header_is_current(header, end)?;
             if !next_checkpoint.is_contained_in_log() {

@@ -133,17 +133,15 @@ impl Attempt {
             && term.bucket.get_format_level().is_finalized()
             && term.catalog.get_state().has_log_ended(log_id);
         let claim = async {
-            if may_claim {
-                // The attach that follows repeats a claim that has failed.
-                _ = fleet
-                    .call_server::<()>(destination, record.id, ServerRequest::Claim { log_id })
-                    .await;
+            let request = ServerRequest::Claim { log_id };
+            // The attach that follows repeats a claim that has failed.
+            if may_claim && fleet.call_server::<()>(destination, record.id, request).await.is_ok() {
+                // Clients connect during the seal, and their requests tell which claims are urgent.
+                self.is_routable.store(true, Relaxed);
             }
             Ok(())
         };
-        tokio::try_join!(biased; seal, claim)?;
-        self.is_routable.store(may_claim, Relaxed);
-        Ok(())
+        tokio::try_join!(biased; seal, claim).map(drop)
     }
 
     async fn find_ownership(&self) -> Result<Ownership, ApiError> {

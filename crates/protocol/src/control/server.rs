@@ -17,7 +17,7 @@ pub enum ServerRequest {
     /// Makes this server the owner.
     Attach,
     /// Starts an `Attach` while the controller seals `log_id`, the log of the failed owner. It returns
-    /// when only the seal is missing. It needs format level 4.
+    /// as soon as requests wait for that attach. It needs format level 4.
     Claim {
         log_id: LogId,
     },

@@ -13,7 +13,7 @@ use pagestore_layers::{LayerIdentity, find_last_commit_lsn};
 use pagestore_manifest::{
     Manifest, ObjectName, RESTORED_GENERATION, get_manifest_key, parse_copy_version,
 };
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, Lsn};
 
 use super::attempt_error::AttemptError;
 use crate::view::DatabaseView;
@@ -22,14 +22,15 @@ use crate::view::DatabaseView;
 const TAIL_BYTES: u64 = 1 << 20;
 const MAX_CONCURRENT_READS: usize = 16;
 
-/// Fails if one of `objects` has a commit above those of `view`, which was built from `manifest`.
+/// Fails if one of `objects` has a commit above `end_lsn`. `view` was built from `manifest`.
 pub(super) async fn check_manifest_is_current(
     bucket: &Bucket,
     manifest: &Manifest,
     view: &DatabaseView,
+    end_lsn: Lsn,
     objects: Vec<ListedObject>,
 ) -> Result<(), AttemptError> {
-    let (&Manifest { database_id, page_size, .. }, end_lsn) = (manifest, view.get_durable_lsn());
+    let &Manifest { database_id, page_size, .. } = manifest;
     let is_later_copy =
         |object: &&ListedObject| parse_copy_version(&object.key) > Some(manifest.version);
     if let Some(ListedObject { key, .. }) = objects.iter().find(is_later_copy) {

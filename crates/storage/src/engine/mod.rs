@@ -10,6 +10,7 @@
 
 mod attempt_error;
 mod checks;
+mod claims;
 mod detach;
 mod eviction;
 mod followers;
@@ -36,16 +37,17 @@ use pagestore_layer_store::{FileServices, Priority, Process};
 use pagestore_lifecycle::{Gate, TaskScope};
 use pagestore_platform::{Disk, Environment, Executor};
 use pagestore_scheduler::{Consumer, Resource, Scheduler, WorkClass};
-use pagestore_types::{ApiError, DatabaseId, DatabaseLimits, LogId, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, DatabaseLimits, ServerAddress};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::{
-    sync::{Notify, oneshot, watch},
+    sync::{Notify, watch},
     task::coop::consume_budget,
     time::{Instant, timeout},
 };
 
 use self::{
+    claims::DEFERRABLE_CLAIM_DIVISOR,
     followers::FollowerPlanner,
     housekeeping::run_housekeeping,
     moves::Redirects,
@@ -108,6 +110,8 @@ struct Slot {
     client_attach_lock: Arc<tokio::sync::Mutex<()>>,
     /// Holds the number and error of the last failed attach.
     operation_lock: tokio::sync::Mutex<Option<(u64, ApiError)>>,
+    /// Notified by each request that needs the owner, and so cannot use a follower.
+    owner_request_signal: Notify,
     /// Each prefetch of a database that is not attached has a receiver.
     prefetches: watch::Sender<()>,
 }
@@ -150,6 +154,8 @@ pub struct StorageEngine {
     takeover: Takeover,
     slots: RwLock<FxHashMap<DatabaseId, Arc<Slot>>>,
     attaches: Resource,
+    /// Limits the share of `attaches` for the claims that no request waits for.
+    deferrable_claims: Resource,
     /// The slots that may have no active attachment.
     unattached_ids: Mutex<BTreeSet<DatabaseId>>,
     registry: Mutex<Registry>,
@@ -199,6 +205,10 @@ impl StorageEngine {
             attachments,
             slots: RwLock::default(),
             attaches: scheduler.create_resource("attaches", attach_limit),
+            deferrable_claims: Resource::new(
+                "deferrable_claims",
+                attach_limit / DEFERRABLE_CLAIM_DIVISOR,
+            ),
             scheduler,
             unattached_ids: Mutex::default(),
             registry: Mutex::default(),
@@ -314,22 +324,6 @@ impl StorageEngine {
         Ok(attachment)
     }
 
-    /// Starts to attach a database whose owner's log, `log_id`, the controller is sealing. Returns once the
-    /// attach waits only for that seal, or has ended. [`Self::attach`] then joins or repeats it.
-    pub async fn claim(self: &Arc<Self>, database_id: DatabaseId, log_id: LogId) {
-        let (_completion, completion) = oneshot::channel();
-        let claim = Some(Claim { log_id, permit: None, _completion });
-        let attach = self.run_operation(database_id, "attach", |engine, slot| async move {
-            let _operation = slot.operation_lock.lock().await;
-            engine.attach_locked(database_id, &slot, AttachMode::Ordered, claim).await
-        });
-        tokio::select! {
-            biased;
-            _ = attach => {}
-            _ = completion => {}
-        }
-    }
-
     async fn ensure_attached(
         self: &Arc<Self>,
         database_id: DatabaseId,
@@ -353,6 +347,9 @@ impl StorageEngine {
         }
         let slot = self.get_or_create_slot(database_id);
         let arrival_number = slot.attempt_count.load(Ordering::SeqCst);
+        if mode == AttachMode::OnDemand {
+            slot.owner_request_signal.notify_one();
+        }
         let client_guard = match mode {
             AttachMode::Ordered => None,
             _ => Some(slot.client_attach_lock.clone().lock_owned().await),
@@ -405,10 +402,14 @@ impl StorageEngine {
         self.remove_stopped_attachment(database_id);
         let memory = self.acquire_attachment_memory(database_id, mode).await?;
         // A database with a waiting request goes before the rest of a failover.
-        let class = if mode != AttachMode::Ordered { WorkClass::Read } else { WorkClass::Prefetch };
+        let is_urgent = match &mut claim {
+            Some(claim) => self.admit_claim(database_id, slot, claim).await,
+            None => mode != AttachMode::Ordered,
+        };
+        let class = if is_urgent { WorkClass::Read } else { WorkClass::Prefetch };
         let mut permit = Some(self.attaches.acquire(Consumer::new(class, database_id), 1).await);
         if let Some(claim) = &mut claim {
-            claim.permit = permit.take();
+            claim.permits.extend(permit.take());
         }
         let (priority, _foreground_permit) = self.attachments.select_handover_priority(database_id);
         let engine = self.clone();

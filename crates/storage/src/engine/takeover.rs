@@ -34,9 +34,8 @@ use pagestore_manifest::{
     get_layer_prefix, read_existing_manifest, replace_manifest,
 };
 use pagestore_scheduler::Permit;
-use pagestore_types::{ApiError, DatabaseId, ErrorCode, LogId, ServerAddress};
+use pagestore_types::{ApiError, Commit, DatabaseId, ErrorCode, LogId, ServerAddress, Timestamp};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 
 use super::{
     attempt_error::{AttemptError, create_log_error},
@@ -90,12 +89,25 @@ fn select_replay_priority(byte_count: u64, attach_priority: Priority) -> Option<
     }
 }
 
+/// Applies the `commits` of a follower, which saves their download.
+async fn replay_followed_commits(
+    store: &Arc<LayerStore>,
+    replay: Replay,
+    commits: Vec<(Arc<Commit>, Timestamp)>,
+    priority: Priority,
+) -> Result<Replay, AttemptError> {
+    let byte_count = commits.iter().map(|(commit, _)| commit.get_byte_count() as u64).sum();
+    let Some(priority) = select_replay_priority(byte_count, priority) else { return Ok(replay) };
+    let task_store = store.clone();
+    let task = async move { Ok(replay.apply_commits(&task_store, commits, byte_count).await) };
+    store.run_task(&store.scope, priority, "promotion", task).await?
+}
+
 /// The part of an attach that runs while the controller is sealing `log_id`.
 pub(crate) struct Claim {
     pub log_id: LogId,
-    /// Both are released when the attach has nothing to do but wait for the seal.
-    pub permit: Option<Permit>,
-    pub _completion: oneshot::Sender<()>,
+    /// They are released when the attach has nothing to do but wait for the seal.
+    pub permits: Vec<Permit>,
 }
 
 pub(crate) struct Takeover {
@@ -298,10 +310,10 @@ impl Takeover {
         manifest.may_have_followers |= matches!(previous.ownership, Ownership::Owned { .. });
         let applier = LogApplier::new(store.clone(), map, previous.writer_epochs.clone());
         let view = applier.get_view().clone();
-        let verify_manifest = async || {
+        let verify_manifest = async |end_lsn| {
             let objects = listing.clone().await?;
             store.record_manifest_copies(&objects);
-            check_manifest_is_current(bucket, previous, &view, objects).await?;
+            check_manifest_is_current(bucket, previous, &view, end_lsn, objects).await?;
             // The last owner may have stopped between the CAS of a streamed commit and its copy.
             if layers
                 .iter()
@@ -315,20 +327,25 @@ impl Takeover {
         let may_inherit =
             store.get_format_level().is_finalized() && streams.len() <= MAX_INHERITED_LOG_COUNT;
 
-        let mut replay = Replay::new(applier, previous);
-        if may_inherit && !streams.is_empty() {
-            replay = self.replay_followed_commits(store, replay, priority).await?;
-        }
-
-        let mut claimed = None;
-        if let Some(&mut Claim { log_id, .. }) = claim.as_mut() {
+        let followed_commits = match may_inherit && !streams.is_empty() {
+            true => self.list_followed_commits(previous),
+            false => Vec::new(),
+        };
+        let confirmed_lsn = followed_commits.last().map_or(previous.flushed.lsn, |it| it.0.lsn);
+        let store_claim = async {
             // Only the log tells the layers of an unfinished flush from those of a later manifest.
-            if may_inherit && verify_manifest().await.is_ok() {
-                manifest.inherited_logs.clone_from(&streams);
-                claimed =
-                    Some(self.store_manifest(store, current, manifest.clone(), priority).await?);
+            if claim.is_none() || !may_inherit || verify_manifest(confirmed_lsn).await.is_err() {
+                return Ok(None);
             }
-            *claim = None;
+            let manifest = Manifest { inherited_logs: streams.clone(), ..manifest.clone() };
+            self.store_manifest(store, current, manifest, priority).await.map(Some)
+        };
+        let replay = Replay::new(applier, previous);
+        let replay = replay_followed_commits(store, replay, followed_commits, priority);
+        // A failed replay must not abandon the CAS.
+        let (claimed, replay) = tokio::join!(biased; store_claim, replay);
+        let (claimed, replay) = (claimed?, replay?);
+        if let Some(log_id) = claim.take().map(|claim| claim.log_id) {
             tracing::debug!(%database_id, is_claimed = claimed.is_some(), "attach awaits the seal");
             store.reach_failpoint("attach.after_claim").await?;
             // The search for the entries reports the cause of a failure.
@@ -341,14 +358,14 @@ impl Takeover {
         manifest.inherited_logs =
             streams.into_iter().zip(&readers).filter_map(select_nonempty).collect();
         tracing::debug!(%database_id, "attach reads the log");
-        let followed_lsn = view.get_durable_lsn();
-        if followed_lsn > previous.flushed.lsn
-            && readers.iter().all(|it| it.get_max_lsn() < followed_lsn)
+        if confirmed_lsn > previous.flushed.lsn
+            && readers.iter().all(|it| it.get_max_lsn() < confirmed_lsn)
         {
             return Err(AttemptError::Suspect(format!(
-                "its log ends below the durable lsn {followed_lsn}"
+                "its log ends below the durable lsn {confirmed_lsn}"
             )));
         }
+        let followed_lsn = view.get_durable_lsn();
         readers.iter_mut().for_each(|reader| reader.skip_through(followed_lsn));
         let log_bytes: u64 = readers.iter().map(EntryReader::get_byte_count).sum();
         let followed_bytes = replay.unflushed_memory.as_ref().map_or(0, Permit::get_cost);
@@ -363,7 +380,7 @@ impl Takeover {
             Some(stored) if !has_entries || unflushed_memory.is_some() => stored,
             _ => {
                 if claimed.is_none() {
-                    verify_manifest().await?;
+                    verify_manifest(durable.commit.lsn).await?;
                 }
                 if unflushed_memory.is_none() {
                     manifest.inherited_logs.clear();
@@ -529,27 +546,14 @@ impl Takeover {
         })
     }
 
-    /// Applies the durable commits that this server has as a follower, which saves their download.
-    async fn replay_followed_commits(
-        &self,
-        store: &Arc<LayerStore>,
-        replay: Replay,
-        priority: Priority,
-    ) -> Result<Replay, AttemptError> {
-        let flushed_lsn = replay.applier.get_view().get_durable_lsn();
-        let entries =
-            self.attachments.followers.list_confirmed_entries(store.database_id, flushed_lsn);
-        let commits = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
+    /// Returns the durable commits above the layers of `manifest` that this server has as a follower.
+    fn list_followed_commits(&self, manifest: &Manifest) -> Vec<(Arc<Commit>, Timestamp)> {
+        let followers = &self.attachments.followers;
+        let entries = followers.list_confirmed_entries(manifest.database_id, manifest.flushed.lsn);
+        Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
             LogPayload::Commit { commit, time } => Some((commit, time)),
             LogPayload::WriterEpoch(_) => None,
-        }));
-        let byte_count = commits.iter().map(|(commit, _)| commit.get_byte_count() as u64).sum();
-        let Some(priority) = select_replay_priority(byte_count, priority) else {
-            return Ok(replay);
-        };
-        let task_store = store.clone();
-        let task = async move { Ok(replay.apply_commits(&task_store, commits, byte_count).await) };
-        store.run_task(&store.scope, priority, "promotion", task).await?
+        }))
     }
 
     async fn replay_logs(

@@ -189,7 +189,7 @@ impl FollowerRegistry {
 }
 
 impl Follower {
-    fn get_memory_bytes(&self) -> u64 {
+    pub(crate) fn get_memory_bytes(&self) -> u64 {
         let state = self.state.lock();
         state.memory.get_cost() + state.tail.get_memory_bytes()
     }

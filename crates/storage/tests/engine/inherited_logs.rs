@@ -22,6 +22,12 @@ async fn trim_log(cluster: &Cluster, server: &Server) -> bool {
     recovery.trim_sealed_log(server.log.get_id()).await.unwrap()
 }
 
+/// Returns once the attach on `successor` waits only for the seal of the log of `owner`.
+async fn claim_database(successor: &Server, database: &Database, owner: &Server) {
+    successor.engine.start_claim(database.id, owner.log.get_id()).await;
+    sleep(Duration::from_millis(100)).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_failover_uploads_nothing_and_the_sealed_log_is_trimmed_after_the_flush() {
     for (has_claim, has_commit) in [(false, false), (false, true), (true, false), (true, true)] {
@@ -30,7 +36,7 @@ async fn a_failover_uploads_nothing_and_the_sealed_log_is_trimmed_after_the_flus
             database.commit_additions(4).await;
         }
         if has_claim {
-            b.engine.claim(database.id, a.log.get_id()).await;
+            claim_database(&b, &database, &a).await;
         }
         cluster.fail_over(&mut database, &a, &b).await;
         database.verify(&[0, 3]).await;
@@ -65,7 +71,7 @@ async fn an_owner_that_finds_a_claim_keeps_its_commits_in_its_open_log() {
         let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
         database.commit_additions(4).await;
         let pause = b.pause_at("attach.after_claim", &database);
-        b.engine.claim(database.id, a.log.get_id()).await;
+        claim_database(&b, &database, &a).await;
         assert_eq!(cluster.read_manifest(&database).await.ownership.get_server(), Some(&b.address));
         database.commit_additions(4).await;
         if is_released {
@@ -86,7 +92,7 @@ async fn an_attach_and_a_deletion_seal_the_log_that_a_failed_claim_has_inherited
     for is_deleted in [false, true] {
         let (mut cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
         let _pause = b.pause_at("attach.after_claim", &database);
-        b.engine.claim(database.id, a.log.get_id()).await;
+        claim_database(&b, &database, &a).await;
         let restarted = cluster.crash_and_restart(&b, false).await;
         database.commit_additions(4).await;
         let former = database.attachment.clone();
@@ -131,8 +137,7 @@ async fn commits_are_uploaded_at_format_level_3_and_if_unflushed_memory_is_short
         let b = cluster.start_server("b", MemoryDisk::new()).await;
         let mut database = cluster.create_database(&a).await;
         database.commit_additions(4).await;
-        b.engine.claim(database.id, a.log.get_id()).await;
-        sleep(Duration::from_millis(100)).await;
+        claim_database(&b, &database, &a).await;
         assert_eq!(cluster.list_layer_keys(&database).len(), 0);
         cluster.fail_over(&mut database, &a, &b).await;
         assert_eq!(list_inherited_logs(&cluster, &database).await, []);
@@ -161,7 +166,7 @@ async fn an_incomplete_commit_is_neither_replayed_nor_keeps_the_sealed_log() {
         assert!((1..12 << 20).contains(&a.log.get_statistics().backlog_bytes));
 
         if has_claim {
-            b.engine.claim(database.id, a.log.get_id()).await;
+            claim_database(&b, &database, &a).await;
         }
         cluster.fail_over(&mut database, &a, &b).await;
         if has_later_commit {
