@@ -67,6 +67,15 @@ impl Client {
         ))
     }
 
+    /// Creates a client with `token` and its own connections. It shares only what both learn about
+    /// followers, so it hedges its first read of a database that this one has been reading.
+    pub fn create_sibling(&self, token: impl Into<Secret>) -> Result<Self, ApiError> {
+        let config = ClientConfig { token: token.into(), ..ClientConfig::clone(&self.0.config) };
+        let sibling = Self::new(config)?;
+        *sibling.0.known_databases.lock() = self.0.known_databases.lock().create_sibling();
+        Ok(sibling)
+    }
+
     /// Returns a clone whose calls to the controller have `call_id` instead of a random one. A leader that
     /// has completed or refused the same request with that id does not run it again.
     #[must_use]

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector, DatabaseState};
 use pagestore_types::{DatabaseId, DatabaseName, ServerAddress};
+use parking_lot::Mutex;
 
 use crate::followers::directory::FollowerDirectory;
 
@@ -17,7 +18,8 @@ const MAX_ENTRY_COUNT: usize = 1 << 16;
 pub(crate) struct KnownDatabases {
     entries: BTreeMap<DatabaseId, DatabaseInfo>,
     ids: BTreeMap<DatabaseName, DatabaseId>,
-    followers: BTreeMap<DatabaseId, Arc<FollowerDirectory>>,
+    /// Sibling clients share it.
+    followers: Arc<Mutex<BTreeMap<DatabaseId, Arc<FollowerDirectory>>>>,
 }
 
 impl KnownDatabases {
@@ -40,14 +42,20 @@ impl KnownDatabases {
         }
     }
 
-    pub fn get_followers(&mut self, id: DatabaseId) -> Arc<FollowerDirectory> {
-        if self.followers.len() >= MAX_ENTRY_COUNT
-            && let Some((&other_id, _)) = self.followers.range(id..).chain(&self.followers).next()
+    /// Returns a table without entries that has the same followers.
+    pub fn create_sibling(&self) -> Self {
+        Self { followers: self.followers.clone(), ..Self::default() }
+    }
+
+    pub fn get_followers(&self, id: DatabaseId) -> Arc<FollowerDirectory> {
+        let mut followers = self.followers.lock();
+        if followers.len() >= MAX_ENTRY_COUNT
+            && let Some((&other_id, _)) = followers.range(id..).chain(&*followers).next()
             && other_id != id
         {
-            self.followers.remove(&other_id);
+            followers.remove(&other_id);
         }
-        self.followers.entry(id).or_default().clone()
+        followers.entry(id).or_default().clone()
     }
 
     pub fn set_server(&mut self, id: DatabaseId, server: &ServerAddress) {

@@ -30,6 +30,8 @@ const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) struct ClientCache {
     config: ClientConfig,
+    /// All `clients` are its siblings, so a read is hedged whatever its token and its thread are.
+    base_client: Result<Client, ApiError>,
     authenticator: Authenticator,
     /// The key has the hash of the token. A client per thread keeps a call's I/O on that thread.
     clients: Cache<(blake3::Hash, ThreadId), Client>,
@@ -42,16 +44,17 @@ impl ClientCache {
             databases_per_connection: REQUESTS_PER_CONNECTION,
             ..config
         };
-        Self { config, authenticator, clients: Cache::new(MAX_CLIENT_COUNT) }
+        let base_client = Client::new(config.clone());
+        Self { config, base_client, authenticator, clients: Cache::new(MAX_CLIENT_COUNT) }
     }
 
     fn get_client(&self, token: &str) -> Result<(Client, Principal), ApiError> {
         // An invalid token is refused here, before it can cost a connection or a request body.
         let principal = self.authenticator.authenticate(token, &self.config.environment)?;
         let key = (blake3::hash(token.as_bytes()), thread::current().id());
-        let client = self.clients.get_or_insert_with(&key, || {
-            Client::new(ClientConfig { token: token.into(), ..self.config.clone() })
-        })?;
+        let client = self
+            .clients
+            .get_or_insert_with(&key, || self.base_client.clone()?.create_sibling(token))?;
         Ok((client, principal))
     }
 }

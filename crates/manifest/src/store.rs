@@ -1,5 +1,6 @@
 //! Reads and conditional writes of manifests.
 
+use futures::future::try_join_all;
 use pagestore_bucket::{Bucket, BucketError, ObjectVersion, StoredObject, WriteOutcome};
 use pagestore_types::{
     ApiError, DatabaseId, LogId, PageSize, ServerAddress,
@@ -181,8 +182,8 @@ pub async fn replace_manifest(
 
 /// Marks a database as purged, even one whose creation has not reached its manifest.
 ///
-/// While the database is owned, `ensure_owner_stopped` gets the owner with each inherited log, and then
-/// with its own. It must return `Ok` only if no further commit of the database can be acknowledged from
+/// While the database is owned, `ensure_owner_stopped` gets the owner with each inherited log and with
+/// its own, concurrently. It must return `Ok` only if no further commit of the database can be acknowledged from
 /// that log: it is sealed, or the attachment has shut down. The followers of that owner and of earlier
 /// ones must have ended too.
 pub async fn write_tombstone<E, F>(
@@ -215,9 +216,10 @@ where
                     }
                     Ownership::Deleted | Ownership::Released { .. } => {}
                     Ownership::Owned { server, .. } => {
-                        for stream in stored.manifest.list_log_streams() {
-                            ensure_owner_stopped(server.clone(), stream.log_id).await?;
-                        }
+                        let streams = stored.manifest.list_log_streams().into_iter();
+                        let stops =
+                            streams.map(|it| ensure_owner_stopped(server.clone(), it.log_id));
+                        try_join_all(stops).await?;
                     }
                 }
                 let mut tombstone = stored.manifest.clone();

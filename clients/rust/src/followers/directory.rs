@@ -1,6 +1,6 @@
 //! The followers of one database, as its owner has listed them.
 //!
-//! All handles of the database in one client share it, and so do those that were reopened from them. A
+//! All handles of the database in a client and its siblings share it, and so do those that were reopened from them. A
 //! handle that lives for one request therefore hedges too, and a reader gets the receipts of a writer.
 
 use std::{sync::Arc, time::Duration};

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use axum::{body::Body, http::Request as HttpRequest};
 use pagestore_bucket::MemoryFaults;
 use pagestore_client::{Access, FollowerState, LimitsUpdate};
+use pagestore_manifest::FOLLOWER_LEASE_DURATION;
 use pagestore_platform::Environment;
-use pagestore_protocol::{Connection, ReadRequest, Request, Response};
+use pagestore_protocol::{Connection, ReadRequest, Request, Response, control::DatabaseState};
 use pagestore_types::{ErrorCode, Lsn, ReadTarget, Receipt};
 use tokio::time::{Instant, sleep};
+use tower::ServiceExt;
 
 use crate::harness::*;
 
@@ -261,4 +264,87 @@ async fn the_reads_of_a_hot_database_are_divided_among_its_replicas() {
         owner_read_count += u32::from(start_time.elapsed() >= owner_delay);
     }
     assert_eq!(owner_read_count, 10);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_back_starts_no_follower_on_its_source_if_follower_count_is_0() {
+    let (cluster, mut counter, _) = start_followed_counter(2).await;
+    let update = LimitsUpdate { follower_count: Some(Some(0)), ..Default::default() };
+    counter.database.update_limits(update).await.unwrap();
+    wait_for_followers(&mut counter, 0).await;
+    for server_index in [1, 0, 1, 0] {
+        cluster.client.move_database(counter.id, get_server_id(server_index)).await.unwrap();
+    }
+    for _ in 0..30 {
+        assert_eq!(counter.database.describe().await.unwrap().followers, []);
+        sleep(ONE_TENTH_SECOND).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_http_read_of_a_token_is_hedged_if_another_token_has_been_reading() {
+    let (cluster, counter, _) = start_followed_counter(2).await;
+    let issued = cluster.client.issue_token(counter.id, Access::Read, Duration::from_secs(3600));
+    let read_token = issued.await.unwrap().token;
+    let read_page = async |token: &str| {
+        let request = HttpRequest::get("/v1/databases/followed/pages/0?lsn=1")
+            .header("Authorization", format!("Bearer {token}"));
+        let response = cluster.get_router(CONTROLLER).oneshot(request.body(Body::empty()).unwrap());
+        assert!(response.await.unwrap().status().is_success());
+    };
+    for _ in 0..30 {
+        read_page(ADMIN_TOKEN).await;
+        sleep(ONE_TENTH_SECOND).await;
+    }
+    cluster.network.isolate_host("server-0");
+    cluster.set_store_disconnected(0, true);
+    let start_time = Instant::now();
+    read_page(read_token.expose()).await;
+    assert!(start_time.elapsed() <= MAX_HEDGED_LATENCY, "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_waits_for_the_leases_of_all_inherited_logs_at_once() {
+    let mut cluster = Cluster::start(3).await;
+    let mut counter = cluster.create_counter("inherited", 0).await;
+    for _ in 0..2 {
+        let owner = cluster.client.get_database(counter.id).await.unwrap().server.id;
+        cluster.kill_server(parse_server_index(&owner)).await;
+        counter.verify().await;
+        wait_until(async || {
+            cluster.client.get_database(counter.id).await.unwrap().state == DatabaseState::Active
+        })
+        .await;
+    }
+    let manifest = cluster.get_manifest(counter.id).await;
+    assert_eq!(manifest.inherited_logs.len(), 2);
+    cluster.kill_server(parse_server_index(&manifest.ownership.get_server().unwrap().id)).await;
+    let start_time = Instant::now();
+    cluster.client.purge_database(counter.id).await.unwrap();
+    // The controller fences the last server only after 5 s.
+    let max_duration = Duration::from_secs(5) + 2 * FOLLOWER_LEASE_DURATION;
+    assert!(start_time.elapsed() < max_duration, "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn claims_with_a_waiting_commit_precede_those_of_databases_that_are_only_read() {
+    let mut cluster = Cluster::start(2).await;
+    let mut counters = cluster.create_counters(600, 0).await;
+    for _ in 0..8 {
+        verify_all(&mut counters).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+    counters.sort_by_key(|counter| counter.id);
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(30)));
+    cluster.kill_server(0).await;
+    let (writer, readers) = counters.split_last_mut().unwrap();
+    let reads = futures::future::try_join_all(readers.iter().map(Counter::check_value));
+    tokio::try_join!(reads, writer.increment()).unwrap();
+    let is_unclaimed = async |counter: &Counter| {
+        cluster.get_manifest(counter.id).await.ownership.get_server().unwrap().id
+            == get_server_id(0)
+    };
+    let results = futures::future::join_all(readers.iter().map(is_unclaimed)).await;
+    assert!(results.contains(&true), "the commit has waited for all other claims");
+    verify_all(&mut counters).await;
 }

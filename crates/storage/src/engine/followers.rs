@@ -145,6 +145,13 @@ impl FollowerPlanner {
         plan.request_time = Instant::now();
     }
 
+    /// Precedes a new attachment, which must not start a follower for the move of an earlier one.
+    pub fn clear_move_destination(&self, database_id: DatabaseId) {
+        if let Some(plan) = self.plans.lock().get_mut(&database_id) {
+            plan.move_destination = None;
+        }
+    }
+
     fn get_or_create_link(&self, peer: &FollowerCandidate) -> Arc<FollowerLink> {
         let create_link = || {
             let link = FollowerLink::new(peer.clone(), self.services.clone());

@@ -418,6 +418,7 @@ impl StorageEngine {
         let attachment = self.run_task(priority, database_id, "takeover", attach).await?;
         let followers = &self.attachments.followers;
         let promotion = followers.promote_follower(&attachment.store, &attachment.view).await;
+        self.follower_planner.clear_move_destination(database_id);
         self.registry.lock().add_attachment(attachment.clone(), memory);
         slot.attachment.store(Some(attachment.clone()));
         if promotion.map(drop).is_some() {
