@@ -268,7 +268,8 @@ impl CommitSender {
     /// the other databases on the connection.
     fn fill_pipeline(&self, connection: &Connection, pipeline: &mut Pipeline, is_probing: bool) {
         let limits = connection.get_limits();
-        let max_commit_count = limits.get_class_credit() / 2;
+        // The window limits how fast the backlog of a failover drains.
+        let max_commit_count = limits.get_class_credit() * if pipeline.is_bulk { 3 } else { 2 } / 4;
         let max_bytes = if is_probing {
             PROBE_WINDOW_BYTES
         } else {
