@@ -8,8 +8,6 @@ use crate::{ObjectServer, ObjectServerConfig, StartError};
 /// Serves until SIGTERM or SIGINT.
 pub fn run(config: ObjectServerConfig) -> Result<(), StartError> {
     raise_descriptor_limit().map_err(StartError::Process)?;
-    // A burst of new connection threads would wait for the kernel to zero huge pages that they hardly use.
-    _ = rustix::thread::disable_transparent_huge_pages(true);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     runtime.map_err(StartError::Process)?.block_on(async {
         let mut signals = ProcessSignals::install().map_err(StartError::Process)?;

@@ -32,6 +32,8 @@ const MIN_AVOIDANCE_PERIOD: Duration = Duration::from_secs(20);
 const MAX_AVOIDANCE_PERIOD: Duration = Duration::from_secs(320);
 /// It leaves a process time to restart, and the failure detector time to act first.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The kernel frees the memory of a killed process first, and then closes its sockets one by one.
+const MAX_EXIT_DURATION: Duration = Duration::from_millis(300);
 /// A server that has this many databases to attach at once is in a takeover.
 const MIN_TAKEOVER_DATABASE_COUNT: usize = 32;
 /// For this long after a takeover, clients may be waiting in the server's accept queue.
@@ -147,12 +149,15 @@ impl HealthMonitor {
     }
 
     /// Records that the connection that carried the process's heartbeats has ended. Returns whether
-    /// the process was reachable until then, without which a refusal would not show an exit.
+    /// the process was reachable until just before, without which a refusal would not show an exit.
     pub fn record_disconnection(&mut self, log_id: LogId) -> bool {
         let now = self.now;
         let observation = self.observe_process(log_id);
-        let was_reachable = !observation.is_overdue(now)
-            && observation.measure_link_failure(now).is_none_or(|it| it <= TICK_INTERVAL);
+        let exit_start_time = now.saturating_sub(MAX_EXIT_DURATION).max(observation.heartbeat_time);
+        let was_reachable = !observation.is_overdue(exit_start_time)
+            && observation
+                .measure_link_failure(now)
+                .is_none_or(|it| it <= TICK_INTERVAL + MAX_EXIT_DURATION);
         if was_reachable {
             observation.exit_evidence = ExitEvidence::Disconnected;
         }

@@ -54,6 +54,8 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 const MAX_PRELOADED_BYTES: u64 = 2 << 20;
 const MAX_PRELOADED_LAYER_COUNT: usize = 16;
 const MAX_FOREGROUND_REPLAY_BYTES: u64 = 1 << 20;
+/// The log replay of a promotion runs in the foreground up to this size.
+const MAX_PROMOTION_REPLAY_BYTES: u64 = 16 << 20;
 /// If owners keep failing before their first flush, an attach uploads the replayed commits.
 const MAX_INHERITED_LOG_COUNT: usize = 4;
 
@@ -81,10 +83,20 @@ async fn run_beside_listing<T>(step: impl Future<Output = T>, listing: Listing<'
 }
 
 /// Returns `None` if there is nothing to replay.
-fn select_replay_priority(byte_count: u64, attach_priority: Priority) -> Option<Priority> {
-    match byte_count {
+///
+/// Databases share the CPU time of a priority equally, so a long replay at that of all other attaches
+/// ends after the last of them. That of a promotion therefore runs in the foreground.
+fn select_replay_priority(
+    log_bytes: u64,
+    followed_bytes: u64,
+    attach_priority: Priority,
+) -> Option<Priority> {
+    match log_bytes + followed_bytes {
         0 => None,
         1..=MAX_FOREGROUND_REPLAY_BYTES => Some(attach_priority),
+        _ if followed_bytes > 0 && log_bytes <= MAX_PROMOTION_REPLAY_BYTES => {
+            Some(Priority::Foreground)
+        }
         _ => Some(Priority::Handover),
     }
 }
@@ -97,7 +109,7 @@ async fn replay_followed_commits(
     priority: Priority,
 ) -> Result<Replay, AttemptError> {
     let byte_count = commits.iter().map(|(commit, _)| commit.get_byte_count() as u64).sum();
-    let Some(priority) = select_replay_priority(byte_count, priority) else { return Ok(replay) };
+    let Some(priority) = select_replay_priority(0, byte_count, priority) else { return Ok(replay) };
     let task_store = store.clone();
     let task = async move { Ok(replay.apply_commits(&task_store, commits, byte_count).await) };
     store.run_task(&store.scope, priority, "promotion", task).await?
@@ -565,7 +577,9 @@ impl Takeover {
         priority: Priority,
     ) -> Result<Replay, AttemptError> {
         let byte_count = readers.iter().map(EntryReader::get_byte_count).sum();
-        let Some(priority) = select_replay_priority(byte_count, priority) else {
+        let followed_bytes = replay.unflushed_memory.as_ref().map_or(0, Permit::get_cost);
+        let priority = select_replay_priority(byte_count, followed_bytes, priority);
+        let Some(priority) = priority.filter(|_| byte_count > 0) else {
             return Ok(replay);
         };
         let recovery = self.get_recovery(priority);
