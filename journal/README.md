@@ -68,6 +68,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Failure detection and the order of recovery](failure-detection.md)
 - [Inherited logs and claims](inherited-logs.md)
 - [A backlog that never drained, and where a failover spends its time](backlog-after-a-failover.md)
+- [The order of claims](claim-order.md)
 - [Exits and gray failures](gray-failures.md)
 - [Keeping the fleet stable under correlated failures](correlated-failures.md)
 - [What the first fleet runs changed](fleet-runs.md)

@@ -19,7 +19,7 @@ up to 64 s at a time. The log servers carried less than the writers' rate, so th
 |---|---|
 | A flag in the protocol that says that the client has a backlog | Not built. Existing clients would not send it. |
 | Limit the exemption by bytes alone | Not built. A few large commits that callers wait for would then wait for the store. |
-| No exemption from 256 commits and 2 MiB in flight, unless the store is failing | Chosen. Its gain has not been measured. |
+| No exemption from 256 commits and 2 MiB in flight, unless the store is failing | Chosen. The longest pause fell from 4.9, 10.3 and 11.4 s to 4.3, 4.6 and 4.9 s, in a build that also paced the writes of followers. |
 
 ## The rest of the pause
 
@@ -35,10 +35,8 @@ up to 64 s at a time. The log servers carried less than the writers' rate, so th
 
 The copy of the tail takes most of the seal. That tail probably had the heavy writers' commits too. The survivor's workers were 72% to 100% busy in the first second, with a flat profile: follower reads, cache inserts and sockets.
 
-Not built yet:
+The claims are now [ordered](claim-order.md), and their CAS overlaps the replay. Not built:
 
-- Start the heaviest writers first. The controller starts attempts by arrival and id.
-- Run the claim's CAS during the replay of the follower's commits. The two take 0.5 to 1.25 s in sequence for a heavy writer.
 - Take over the follower's indexed memory layers, instead of indexing its commits again.
 - Let the sealed header name the successors. A claim is a GET, a LIST and two PUTs, and the survivor finished only about 1,200 per second. One claim per database thus cannot reach 1 s for 2,000 databases.
 
