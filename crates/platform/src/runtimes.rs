@@ -45,7 +45,7 @@ impl Default for RuntimeConfig {
 ///   runtimes have the executors' timers and sockets. The other workers run those tasks while idle.
 /// - The *foreground* executor is for short, latency-sensitive work that belongs to no connection.
 /// - The *background* executor has other runtimes, so that its transfers do not delay that work.
-/// - The *log* runtime is one thread that writes segments. It shares the CPUs of the service workers.
+/// - The *log* runtime is one thread that writes segments. It shares the first service worker's CPU.
 pub struct Runtimes {
     pool: Arc<WorkerPool>,
     reactors: Vec<Handle>,
@@ -72,18 +72,25 @@ impl Runtimes {
         service_cpus.sort_unstable();
         service_cpus.dedup();
 
-        let log_cpus = service_cpus.clone();
+        // The last CPU has the long tasks and the first touches of memory, which the kernel does not
+        // preempt. The log thread therefore gets the first service CPU, and priority over its worker.
+        // See `journal/segment-thread-placement.md`.
+        let has_log_cpu = config.pins_threads && service_cpus.len() > 1;
+        let mut other_cpus = service_cpus.clone();
+        let log_cpus = if has_log_cpu { vec![other_cpus.remove(0)] } else { service_cpus.clone() };
+        let thread_cpus = log_cpus.clone();
         let log_thread = Reactors::start_single("segments", move || {
-            set_affinity(None, &log_cpus);
+            set_affinity(None, &thread_cpus);
             shorten_time_slice();
         })?;
         let configs = (0..worker_count).map(|index| {
             let is_service_worker = index >= primary_count;
             let role = if is_service_worker { "service" } else { "reactor" };
             let (thread_name, cpus) = (format!("{role}-{index}"), select_cpus(index));
-            WorkerConfig { thread_name, cpus, is_service_worker }
+            let has_low_priority = has_log_cpu && cpus == log_cpus;
+            WorkerConfig { thread_name, cpus, is_service_worker, has_low_priority }
         });
-        let (pool, runtimes) = start_workers(configs.collect(), service_cpus.clone())?;
+        let (pool, runtimes) = start_workers(configs.collect(), other_cpus)?;
         Ok(Self {
             pool,
             reactors: runtimes[..config.reactor_count].to_vec(),
