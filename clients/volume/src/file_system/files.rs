@@ -13,6 +13,9 @@ use super::{
     transaction::{Abort, Outcome, PageKind, Transaction},
 };
 
+/// The pages of a write of this size, as to a log or a copy, are unlikely to be changed in part.
+const MIN_STREAMING_WRITE_SIZE: usize = 128 << 10;
+
 /// The result of a read, which shares the cache's pages.
 pub struct FileContent(Vec<(Page, Range<usize>)>);
 
@@ -54,14 +57,25 @@ impl Transaction<'_> {
             .collect()
     }
 
+    /// Lets the cache evict `range` of a file soon.
+    pub fn release_range(&mut self, number: InodeNumber, range: Range<u64>) -> Outcome<()> {
+        let pages = self.list_file_pages(number, range)?;
+        self.released_pages.extend(pages);
+        Ok(())
+    }
+
     pub fn write_file(&mut self, number: InodeNumber, offset: u64, mut data: &[u8]) -> Outcome<()> {
         if data.is_empty() {
             return Ok(());
         }
         let range = offset..offset.saturating_add(data.len() as u64);
         let mut inode = self.read_extended_inode(number, range.end)?;
+        let is_streaming = data.len() >= MIN_STREAMING_WRITE_SIZE;
         for (page_index, part) in split_into_pages(range) {
             let page = self.map_page(&mut inode.extents, page_index, PageKind::Data)?;
+            if is_streaming && part.len() == PAGE_SIZE {
+                self.released_pages.push(page);
+            }
             let (bytes, remainder) = data.split_at(part.len());
             self.write_data(page, part, bytes)?;
             data = remainder;

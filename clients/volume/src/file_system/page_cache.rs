@@ -7,6 +7,7 @@
 //! - At most one commit is in flight.
 
 use std::{
+    collections::VecDeque,
     num::NonZeroUsize,
     sync::{Arc, LazyLock},
 };
@@ -21,6 +22,10 @@ use super::format::PAGE_SIZE;
 
 /// After this many records, a page is sent whole, which bounds the server's replay of it.
 const MAX_DELTA_COUNT: usize = 1024;
+
+/// A released page stays cached until this many others have been released, because the next request
+/// can overlap it.
+const MAX_RELEASED_PAGE_COUNT: usize = 512;
 
 pub static ZERO_PAGE: LazyLock<Page> = LazyLock::new(|| [0; PAGE_SIZE].into());
 
@@ -51,6 +56,8 @@ pub struct PageCache {
     /// With the LSN of the last change.
     dirty_pages: FxHashMap<u64, (CachedPage, Lsn)>,
     fetches: FxHashMap<u64, FetchSignal>,
+    /// The oldest is first.
+    released_pages: VecDeque<u64>,
     open_records: RecordBatchBuilder,
     open_lsn: Lsn,
     durable_lsn: Lsn,
@@ -66,6 +73,7 @@ impl PageCache {
             clean_pages,
             dirty_pages: FxHashMap::default(),
             fetches: FxHashMap::default(),
+            released_pages: VecDeque::new(),
             open_records: RecordBatchBuilder::default(),
             open_lsn: durable_lsn.next(),
             durable_lsn,
@@ -102,6 +110,15 @@ impl PageCache {
         match self.dirty_pages.get_mut(&page) {
             Some((entry, _)) => Some(entry),
             None => self.clean_pages.get_mut(&page),
+        }
+    }
+
+    /// Evicts `pages` soon unless they are dirty, so that streamed data reuses its memory and evicts nothing else.
+    pub(super) fn release_pages(&mut self, pages: Vec<u64>) {
+        self.released_pages.extend(pages);
+        let excess_count = self.released_pages.len().saturating_sub(MAX_RELEASED_PAGE_COUNT);
+        for page in self.released_pages.drain(..excess_count) {
+            self.clean_pages.pop(&page);
         }
     }
 

@@ -52,6 +52,8 @@ pub struct Transaction<'a> {
     pub time_ns: i64,
     /// The pages of newly allocated extents, which are zeros.
     pub(super) allocated_pages: Vec<u64>,
+    /// The pages that the cache should evict soon.
+    pub(super) released_pages: Vec<u64>,
     /// The inode to which the reply gives the kernel a reference.
     pub(super) referenced_inode: Option<InodeNumber>,
     pub(super) written_inode: Option<InodeNumber>,
@@ -68,6 +70,7 @@ impl<'a> Transaction<'a> {
             max_extent_count,
             time_ns,
             allocated_pages: Vec::new(),
+            released_pages: Vec::new(),
             referenced_inode: None,
             written_inode: None,
             original_superblock: Superblock::default(),
@@ -104,6 +107,7 @@ impl<'a> Transaction<'a> {
             }
             self.cache.write_page(page, &content, kind == PageKind::Metadata);
         }
+        self.cache.release_pages(self.released_pages);
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! Translates FUSE requests into transactions.
 //!
-//! A FUSE thread never waits for I/O: a request that cannot complete at once moves to a task. The kernel
+//! The FUSE thread never waits for I/O: a request that cannot complete at once moves to a task. The kernel
 //! caches names, attributes and content indefinitely, because nobody else changes the volume. Its cache
 //! is write-through, so requests arrive in the order in which the application observes them.
 
@@ -353,13 +353,19 @@ impl Filesystem for FuseAdapter {
         _: FileHandle,
         offset: u64,
         size: u32,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyData,
     ) {
         let (number, range) = (get_number(inode), offset..offset + u64::from(size));
-        self.get_volume().start_read_ahead(number, &range);
-        self.execute(reply, send_content, move |it| it.read_file(number, range.clone()));
+        let is_scan = self.get_volume().start_read_ahead(number, &range);
+        let has_kernel_copy = flags.0 & O_DIRECT == 0;
+        self.execute(reply, send_content, move |transaction| {
+            if is_scan && has_kernel_copy {
+                transaction.release_range(number, range.clone())?;
+            }
+            transaction.read_file(number, range.clone())
+        });
     }
 
     fn write(

@@ -90,7 +90,7 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
     let (volume, record, instance_lock) =
         signals.run_until_terminated("open the volume", open_volume).await?;
     volume_slot.get_or_init(|| volume.clone());
-    let session = session.spawn().map_err(VolumeError::wrap_io("start the FUSE threads"))?;
+    let session = session.spawn().map_err(VolumeError::wrap_io("start the FUSE thread"))?;
 
     let report_guard_id = |guard_id| {
         if let Some(instance_lock) = instance_lock.as_ref().filter(|_| options.is_traced) {

@@ -6,7 +6,6 @@ use std::{
     os::unix::fs::MetadataExt,
     path::Path,
     process::Command,
-    thread::available_parallelism,
 };
 
 use fuser::{Config, MountOption, Session, SessionACL};
@@ -21,7 +20,6 @@ use super::fuse::FuseAdapter;
 use crate::{Result, VolumeError};
 
 const DEVICE_PATH: &str = "/dev/fuse";
-const MAX_THREAD_COUNT: usize = 4;
 
 /// The session answers no request until it is started, and unmounts when it is dropped.
 pub fn mount_file_system(adapter: FuseAdapter, path: &Path) -> Result<Session<FuseAdapter>> {
@@ -41,7 +39,8 @@ pub fn mount_file_system(adapter: FuseAdapter, path: &Path) -> Result<Session<Fu
         MountOption::NoSuid,
     ];
     config.acl = if geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
-    config.n_threads = Some(available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT));
+    // Transactions run under one lock, and the kernel would send each request to the coldest thread.
+    config.n_threads = Some(1);
     Session::new(adapter, path, &config).map_err(VolumeError::wrap_io(format!(
         "mount {} (this needs CAP_SYS_ADMIN or fusermount3)",
         path.display()

@@ -7,12 +7,16 @@ use rustc_hash::FxBuildHasher;
 
 use crate::file_system::format::InodeNumber;
 
+/// A longer sequence is a scan.
+const MIN_SCAN_SIZE: u64 = 4 << 20;
 /// The size of one read-ahead request.
 pub const CHUNK_SIZE: u64 = 512 << 10;
 const MAX_WINDOW_SIZE: u64 = 16 << 20;
 /// The kernel's concurrent requests arrive out of order by up to this distance.
 const MAX_REORDER_DISTANCE: u64 = 512 << 10;
-/// A shorter read is sequential only if it starts exactly at the end of the previous one.
+/// The workers of a parallel scan are further apart. A sequence tolerates its own size, up to this limit.
+const MAX_SCAN_REORDER_DISTANCE: u64 = 4 << 20;
+/// A shorter read continues a shorter sequence only if it starts exactly at its end.
 const MIN_REORDERED_READ_SIZE: u64 = 64 << 10;
 const MAX_FILE_COUNT: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 const STREAMS_PER_FILE: usize = 8;
@@ -38,12 +42,23 @@ impl ReadAhead {
         }
     }
 
+    /// Returns whether the last read of the file has continued a scan.
+    pub fn is_scanning(&self, number: InodeNumber) -> bool {
+        self.streams.peek(&number).is_some_and(|streams| streams[0].read_size >= MIN_SCAN_SIZE)
+    }
+
     /// Returns the range to fetch in advance. The window is as large as the sequence so far.
     pub fn record_read(&mut self, number: InodeNumber, range: &Range<u64>) -> Option<Range<u64>> {
         let streams = self.streams.get_or_insert_mut(number, Default::default);
         let size = range.end - range.start;
-        let max_distance = if size < MIN_REORDERED_READ_SIZE { 0 } else { MAX_REORDER_DISTANCE };
-        let is_continued = |stream: &Stream| range.start.abs_diff(stream.read_end) <= max_distance;
+        let is_continued = |stream: &Stream| {
+            let max_distance = if size.max(stream.read_size) < MIN_REORDERED_READ_SIZE {
+                0
+            } else {
+                stream.read_size.clamp(MAX_REORDER_DISTANCE, MAX_SCAN_REORDER_DISTANCE)
+            };
+            range.start.abs_diff(stream.read_end) <= max_distance
+        };
         let index = streams.iter().position(is_continued).unwrap_or_else(|| {
             // Random reads replace each other, and so evict no scan.
             let index = streams.iter().rposition(|it| it.read_size < MIN_REORDERED_READ_SIZE);
@@ -88,6 +103,24 @@ mod tests {
         for next_index in [300, 10_300, 20_300] {
             assert!(requests.iter().any(|range| range.contains(&(next_index * READ_SIZE))));
         }
+    }
+
+    #[test]
+    fn parallel_scan_with_small_reads_is_one_sequence() {
+        const CHUNK_COUNT: u64 = 1200;
+        let (mut read_ahead, mut requests) = (ReadAhead::new(1 << 30), Vec::new());
+        // Three workers take chunks of 256 KiB, and the kernel restarts with small reads in each.
+        for first_chunk in (0..CHUNK_COUNT).step_by(3) {
+            for (start, end) in [(0, 8), (8, 40), (40, 104), (104, 256)] {
+                for offset in (first_chunk..first_chunk + 3).map(|chunk| chunk * 256) {
+                    let range = (offset + start) << 10..(offset + end) << 10;
+                    requests.extend(read_ahead.record_read(2, &range));
+                }
+            }
+        }
+        assert!(read_ahead.is_scanning(2));
+        assert!(requests.windows(2).skip(10).all(|pair| pair[0].end == pair[1].start));
+        assert!(requests.last().unwrap().end >= (CHUNK_COUNT << 18) + MAX_WINDOW_SIZE - CHUNK_SIZE);
     }
 
     #[test]

@@ -37,7 +37,7 @@ use crate::{
 
 /// Changes that no sync follows are committed after this time, or at this size.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
-const EARLY_COMMIT_SIZE: usize = 128 << 10;
+const EARLY_COMMIT_SIZE: usize = 512 << 10;
 const EPOCH_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 /// The kernel releases a deleted file asynchronously, so `ENOSPC` is final only after this time.
 const RELEASE_DELAY: Duration = Duration::from_millis(100);
@@ -141,9 +141,20 @@ impl Volume {
         self.describe_result("sync the volume", receiver.await.unwrap_or(Err(Errno::EIO)))
     }
 
-    /// Fetches the content after `range` if the file is being read sequentially.
-    pub fn start_read_ahead(self: &Arc<Self>, number: InodeNumber, range: &Range<u64>) {
-        let Some(range) = self.read_ahead.lock().record_read(number, range) else { return };
+    /// Fetches the content after `range` if the file is being read sequentially. Returns whether `range`
+    /// is part of a long scan.
+    pub fn start_read_ahead(self: &Arc<Self>, number: InodeNumber, range: &Range<u64>) -> bool {
+        let mut read_ahead = self.read_ahead.lock();
+        let (next_range, is_scan) =
+            (read_ahead.record_read(number, range), read_ahead.is_scanning(number));
+        drop(read_ahead);
+        if let Some(next_range) = next_range {
+            self.prefetch_range(number, next_range);
+        }
+        is_scan
+    }
+
+    fn prefetch_range(self: &Arc<Self>, number: InodeNumber, range: Range<u64>) {
         // The task can outlive the read, and the file must not be reclaimed meanwhile.
         let Some(Ok(_)) = self.try_execute(|it| it.reference_inode(number)) else { return };
         let volume = self.clone();

@@ -21,8 +21,8 @@ use crate::{
     connection::ConnectionOptions, logging::LogOptions, options::read_secret_file, output::Output,
 };
 
-/// The threads that send commits and receive pages.
-const IO_THREAD_COUNT: usize = 4;
+/// The threads that send commits and receive pages. More of them mainly wake each other.
+const IO_THREAD_COUNT: usize = 2;
 const TOKEN_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(clap::Subcommand)]

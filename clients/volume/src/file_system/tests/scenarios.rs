@@ -192,3 +192,25 @@ fn damage_to_any_metadata_page_is_reported() {
     let expected = Err(Abort::Damaged("it uses 40 pages, but page_count is 32".to_owned()));
     assert_eq!(read_file(volume.version), expected);
 }
+
+#[test]
+fn large_writes_and_scans_evict_no_other_pages() {
+    const CHUNK_SIZE: u64 = 256 << 10;
+    const CHUNK_COUNT: u64 = 256;
+    let mut volume = TestVolume::create(2048);
+    let [hot_file, streamed_file] = ["hot", "streamed"].map(|name| volume.create_file(name));
+    volume.write_file(hot_file, 0, &[1; PAGE_SIZE]);
+    let create_chunk = |index: u64| vec![index as u8; CHUNK_SIZE as usize];
+    for index in 0..CHUNK_COUNT {
+        volume.write_file(streamed_file, index * CHUNK_SIZE, &create_chunk(index));
+    }
+    volume.sync_changes();
+    for index in 0..CHUNK_COUNT {
+        let offset = index * CHUNK_SIZE;
+        assert_eq!(volume.read_file(streamed_file, offset, CHUNK_SIZE), create_chunk(index));
+        volume.execute(|it| it.release_range(streamed_file, offset..offset + CHUNK_SIZE)).unwrap();
+    }
+    let fetched_page_count = volume.fetched_page_count;
+    assert_eq!(volume.read_file(hot_file, 0, 1), [1]);
+    assert_eq!(volume.fetched_page_count, fetched_page_count);
+}
