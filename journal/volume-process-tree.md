@@ -18,7 +18,8 @@ Only the kernel can act after both processes are gone. None of the rejected opti
 | A socket with `F_SETSIG` of `SIGKILL` for each process group | It needs an interception of `setsid`, and takes the command out of the terminal's foreground group. |
 | `ptrace` with `PTRACE_O_EXITKILL` | Chosen. It needs no privilege, and keeps the ids. |
 
-The cost is that no debugger can attach, and that each fork and each delivered signal takes a round trip to the guard. `--no-trace` is the way out. It is no automatic fallback,
+The cost is that no debugger can attach, and that each fork and each delivered signal takes a round trip to the guard, so a timer
+that fires faster than that can starve its process. `--no-trace` is the way out. It is no automatic fallback,
 because it reopens the gap. A probe before the fence reports a machine that forbids tracing.
 
 Tracing also replaces the seccomp listener for `sync`. A signal could interrupt a call that waited for the listener, and `sync` then returned as if it had succeeded.

@@ -13,11 +13,27 @@ use crate::support::expect_success;
 
 /// Writes its first argument to a file, executes the second, and kills the supervisor.
 const PROGRAM: &str = r#"
-import ctypes, mmap, os, signal, sys
+import ctypes, mmap, os, signal, sys, threading, time
 libc, content = ctypes.CDLL(None), sys.argv[1].encode()
 supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
 file = os.open("mount/file", os.O_RDWR | os.O_CREAT)
 open_log = lambda flags: os.open("mount/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT | flags)
+
+def call_syncfs_with_signal():
+    """The signal arrives before the guard has seen the call."""
+    guard_stop = threading.Event()
+    def send_signals():
+        guard_stop.wait()
+        time.sleep(0.2)
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGALRM)
+        time.sleep(0.2)
+        os.kill(os.getppid(), signal.SIGCONT)
+    signal.signal(signal.SIGALRM, lambda *_: None)
+    threading.Thread(target=send_signals).start()
+    os.kill(os.getppid(), signal.SIGSTOP)
+    guard_stop.set()
+    assert libc.syncfs(file) == 0
+
 os.write(file, content)
 exec(sys.argv[2])
 os.kill(supervisor_id, signal.SIGKILL)
@@ -38,7 +54,7 @@ async fn each_kind_of_sync_makes_all_earlier_writes_durable() {
         "os.fsync(os.open(\"mount\", 0))",
         "libc.syncfs(file)",
         "libc.sync()",
-        "signal.signal(signal.SIGALRM, lambda *_: 0); signal.setitimer(0, 2e-4, 2e-4); libc.sync()",
+        "call_syncfs_with_signal()",
         "os.system(\"setsid sync --file-system mount\")",
         "os.pwrite(file, bytes(1), 0); view = mmap.mmap(file, 1); view[:] = content; libc.syncfs(file)",
     ];
