@@ -230,9 +230,10 @@ impl SnapshotReader {
             let is_chained = self.next_overflow_page == Some(page);
             let predicted_run =
                 self.sequential_predictor.predict_pages(page, is_chained, max_window as u64);
-            let get_cached_page = |page| self.database.get_store().get_page(self.snapshot, page);
+            let mut predictor = std::mem::take(&mut self.tree_predictor);
             let predicted_children =
-                self.tree_predictor.predict_pages(page, max_window, get_cached_page);
+                predictor.predict_pages(page, max_window, |page| self.find_arrived_page(page));
+            self.tree_predictor = predictor;
             self.prefetch_pages(predicted_run, None)?;
             self.prefetch_pages(predicted_children, None)?;
         }
@@ -243,6 +244,18 @@ impl SnapshotReader {
         }
         let fetch = fetch.map_or_else(start_fetch, Ok)?;
         Ok(self.connection.wait_interruptibly(fetch)??.swap_remove(0))
+    }
+
+    /// Returns `page` if that needs no wait. A full cache evicts a prefetched page before its use, so
+    /// the batches come first.
+    fn find_arrived_page(&mut self, page: u64) -> Option<Page> {
+        let Some(&position) = self.unread_pages.get(&page) else {
+            return self.database.get_store().get_page(self.snapshot, page);
+        };
+        let pending = self.get_batch(position.0)?.pending.as_ref();
+        pending
+            .is_none_or(PendingResult::is_complete)
+            .then(|| self.wait_for_page(position).ok()?)?
     }
 
     fn get_batch(&mut self, batch_number: usize) -> Option<&mut Batch> {

@@ -22,6 +22,8 @@ struct Parent {
     last_index: Option<usize>,
     /// How many pages have been predicted, in scan order from the first child.
     predicted_count: usize,
+    /// The sibling whose children are needed next, and that had not arrived at the last prediction.
+    awaited_sibling: Option<u64>,
     /// How many adjacent children have been read in a row.
     run_length: usize,
 }
@@ -48,6 +50,7 @@ impl TreePredictor {
             children: None,
             last_index: None,
             predicted_count: 0,
+            awaited_sibling: None,
             run_length: 0,
         };
         self.parents.insert(0, parent);
@@ -68,7 +71,7 @@ impl TreePredictor {
         &mut self,
         page: u64,
         max_window: usize,
-        get_cached_page: impl Fn(u64) -> Option<Page>,
+        mut get_cached_page: impl FnMut(u64) -> Option<Page>,
     ) -> Vec<u64> {
         let Some((parent_index, index)) = self.find_parent(page) else {
             return Vec::new();
@@ -83,7 +86,7 @@ impl TreePredictor {
             // The gap is a child that was cached.
             Some(last_index) if index.abs_diff(last_index) <= 2 => parent.run_length += 1,
             None if position == 0 => parent.run_length = self.finished_run_length + 1,
-            _ => (parent.run_length, parent.predicted_count) = (1, 0),
+            _ => (parent.run_length, parent.predicted_count, parent.awaited_sibling) = (1, 0, None),
         }
         if position + 1 == children.len() {
             self.finished_run_length = parent.run_length;
@@ -93,7 +96,10 @@ impl TreePredictor {
 
         let window = (parent.run_length * WINDOW_FACTOR).min(max_window);
         let (start, end) = (parent.predicted_count.max(position + 1), position + 1 + window);
-        if parent.run_length < MIN_RUN_LENGTH || end < start + window / 4 {
+        if parent.run_length < MIN_RUN_LENGTH
+            || end < start + window / 4
+            || parent.awaited_sibling.is_some_and(|sibling| get_cached_page(sibling).is_none())
+        {
             return Vec::new();
         }
         parent.predicted_count = end;
@@ -111,6 +117,8 @@ impl TreePredictor {
             }
         }
         // What lies beyond a missing parent is predicted once that parent has arrived.
+        self.parents[0].awaited_sibling =
+            missing_parents.first().copied().filter(|_| sequence.len() < end);
         if !missing_parents.is_empty() {
             self.parents[0].predicted_count = end.min(sequence.len());
         }
