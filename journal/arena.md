@@ -52,4 +52,4 @@ The reads still missed their threshold: most seconds had a p99 of 2 to 10 ms, wi
 ## Small limits
 
 Servers with a limit of 256 MiB ran 120 databases for 60 s under random faults, with 2% large commits, as release builds on a saturated host. The highest resident sizes of the runs were 215, 219, 212, 215 and 213 MiB,
-and no answer was wrong. The fourth run failed its check of recovery, and so had no final audit: no server had a sentinel file left, and the cluster waited for `cluster accept-store`. The [earlier runs](heap-limit.md#small-limits) that reached 257 MiB had debug builds, and have not been repeated.
+and no answer was wrong. The fourth run failed its check of recovery, and so had no final audit: no server had a sentinel file left, and the cluster waited for `cluster accept-store`. The [earlier runs](heap-limit.md#small-limits) that reached 257 MiB had debug builds, and the cache on the heap. The known issue was removed on that evidence.

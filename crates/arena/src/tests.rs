@@ -133,6 +133,23 @@ fn slabs_that_readers_hold_above_the_limit_are_taken_from_the_cache() {
     assert!(neighbors.iter().all(|extent| extent.iter().all(|&byte| byte == 0)));
 }
 
+/// A known issue: a slab with one held extent counts in full, although its other extents are returned.
+#[test]
+#[should_panic(expected = "the held extents have emptied the cache")]
+fn one_held_extent_in_each_slab_above_the_limit_leaves_most_of_the_cache() {
+    let arena = Arena::new(8 * MIB);
+    let cache = TestCache::new(&arena);
+    cache.fill_arena(&arena, 0, 8192);
+    let remove_entry = |key| cache.0.lock().unwrap().remove(&key).unwrap();
+    let _held_entries = Vec::from_iter((512..1024).step_by(32).map(remove_entry));
+    for _ in 0..2 {
+        arena.set_limit_bytes(4 * MIB);
+        arena.evict_excess_slabs();
+    }
+    let entry_count = cache.fill_arena(&arena, 1024, 8192) + cache.0.lock().unwrap().len();
+    assert!(entry_count > 256, "the held extents have emptied the cache: {entry_count} entries");
+}
+
 #[test]
 fn frozen_ranges_keep_their_extent() {
     let arena = Arena::new(MIB);

@@ -2,12 +2,18 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, Barrier, mpsc},
+    sync::{
+        Arc, Barrier, Weak,
+        atomic::{AtomicUsize, Ordering::SeqCst},
+        mpsc,
+    },
     time::Duration,
 };
 
-use pagestore_lifecycle::{Spawner, TaskError};
-use pagestore_platform::{RuntimeConfig, Runtimes, move_to_service_worker, yield_after_time_slice};
+use pagestore_lifecycle::{Gate, Spawner, TaskError, TaskScope};
+use pagestore_platform::{
+    Executor, RuntimeConfig, Runtimes, move_to_service_worker, yield_after_time_slice,
+};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::DatabaseId;
 use tokio::{
@@ -73,6 +79,45 @@ async fn task_overtakes_the_backlog_of_another_database() {
     });
     let position = receiver.iter().position(|database_index| database_index == 2).unwrap();
     assert!(position < BACKLOG_TASK_COUNT / 2, "{position} tasks ran first");
+}
+
+/// Keeps a commit task in the run queue while `commit_count` has another owner. Each is a new task, so
+/// that its charge does not depend on the machine's speed.
+fn spawn_commit_chain(executor: Executor, commit_count: Weak<AtomicUsize>) {
+    executor.clone().create_spawner(create_consumer(1)).spawn_detached(async move {
+        if let Some(count) = commit_count.upgrade() {
+            count.fetch_add(1, SeqCst);
+            spawn_commit_chain(executor, commit_count);
+        }
+    });
+}
+
+/// A known issue: a cancelled task ends only at its next poll, which still has the low share of its class.
+#[tokio::test]
+#[should_panic(expected = "the cancelled downloads have waited behind other work")]
+async fn cancelled_downloads_get_the_share_of_commits() {
+    const DOWNLOAD_COUNT: usize = 1000;
+    let runtimes = start_runtimes(1);
+    let (executor, commit_count) = (runtimes.get_background(), Arc::<AtomicUsize>::default());
+    (0..16).for_each(|_| spawn_commit_chain(executor.clone(), Arc::downgrade(&commit_count)));
+    let shutdown =
+        runtimes.get_background().create_spawner(create_consumer(2)).spawn_task(async move {
+            let (scope, initial_count) = (TaskScope::new(Gate::new()), commit_count.load(SeqCst));
+            for _ in 0..DOWNLOAD_COUNT {
+                let spawner =
+                    executor.create_spawner(Consumer::new(WorkClass::Prefetch, DatabaseId(2)));
+                scope.spawn(spawner, "download", std::future::pending::<()>()).unwrap();
+            }
+            scope.cancel();
+            scope.get_gate().close();
+            scope.get_gate().wait_until_empty().await;
+            commit_count.load(SeqCst) - initial_count
+        });
+    let commit_count = timeout(HANG_TIMEOUT, shutdown).await.unwrap().unwrap();
+    assert!(
+        commit_count <= 2 * DOWNLOAD_COUNT,
+        "the cancelled downloads have waited behind other work: {commit_count} commits"
+    );
 }
 
 #[tokio::test]
