@@ -42,6 +42,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Commit log checkpoints](log-checkpoints.md)
 - [The path of a small commit](small-commits.md)
 - [Busy databases that wait for their commits](waiting-writers.md)
+- [The CPU of the segment thread](segment-thread-placement.md)
 - [A copy of each segment instead of a watermark](segment-copies.md)
 - [Rare flushes of small databases](rare-flushes.md)
 - [The log server](log-server.md)

@@ -64,7 +64,7 @@ These are single runs of 16 s with both, without LTO, on a shared machine. None 
 | A CPU without a worker for it | 24.0 | 7.6 | 7.7 | 59%, 24% |
 
 The guess was that service workers keep the thread waiting, but it waits as long on a CPU without one. In every run, the thread that first touches fresh memory was always runnable, and ran for 32% to 49% of the time.
-Try next: the same runs after that thread has finished, and all CPUs for the segment thread. At 50,000 commits/s the p99 was still 92 ms, with other programs on the log servers' CPUs.
+At 50,000 commits/s the p99 was still 92 ms, with other programs on the log servers' CPUs. [Runs on an idle machine](segment-thread-placement.md) settled the placement, and both changes to the locks were kept.
 
 ## Outage tests in real processes
 

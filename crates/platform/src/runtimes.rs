@@ -8,7 +8,7 @@ use crate::{
     Executor, Reactors,
     executor::{WorkerConfig, WorkerPool, start_workers},
     list_allowed_cpus, set_affinity,
-    thread_priority::shorten_time_slice,
+    thread_priority::{raise_thread_priority, shorten_time_slice},
 };
 
 /// One worker in this many is a service worker.
@@ -73,24 +73,23 @@ impl Runtimes {
         service_cpus.dedup();
 
         // The last CPU has the long tasks and the first touches of memory, which the kernel does not
-        // preempt. The log thread therefore gets the first service CPU, and priority over its worker.
-        // See `journal/segment-thread-placement.md`.
+        // preempt. See `journal/segment-thread-placement.md`.
         let has_log_cpu = config.pins_threads && service_cpus.len() > 1;
-        let mut other_cpus = service_cpus.clone();
-        let log_cpus = if has_log_cpu { vec![other_cpus.remove(0)] } else { service_cpus.clone() };
-        let thread_cpus = log_cpus.clone();
+        let log_cpus = if has_log_cpu { vec![service_cpus[0]] } else { service_cpus.clone() };
         let log_thread = Reactors::start_single("segments", move || {
-            set_affinity(None, &thread_cpus);
+            set_affinity(None, &log_cpus);
+            if has_log_cpu {
+                raise_thread_priority();
+            }
             shorten_time_slice();
         })?;
         let configs = (0..worker_count).map(|index| {
             let is_service_worker = index >= primary_count;
             let role = if is_service_worker { "service" } else { "reactor" };
             let (thread_name, cpus) = (format!("{role}-{index}"), select_cpus(index));
-            let has_low_priority = has_log_cpu && cpus == log_cpus;
-            WorkerConfig { thread_name, cpus, is_service_worker, has_low_priority }
+            WorkerConfig { thread_name, cpus, is_service_worker }
         });
-        let (pool, runtimes) = start_workers(configs.collect(), other_cpus)?;
+        let (pool, runtimes) = start_workers(configs.collect(), service_cpus.clone())?;
         Ok(Self {
             pool,
             reactors: runtimes[..config.reactor_count].to_vec(),
@@ -134,5 +133,21 @@ impl Runtimes {
 impl Drop for Runtimes {
     fn drop(&mut self) {
         self.pool.stop_workers();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn log_thread_uses_only_the_first_service_cpu() {
+        let config = RuntimeConfig { reactor_count: 1, worker_count: 16, pins_threads: true };
+        let runtimes = Runtimes::start(config).unwrap();
+        let (sender, receiver) = mpsc::channel();
+        runtimes.get_log_runtime().spawn(async move { sender.send(list_allowed_cpus().unwrap()) });
+        assert_eq!(receiver.recv().unwrap(), runtimes.get_service_cpus()[..1]);
     }
 }

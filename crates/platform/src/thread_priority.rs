@@ -15,6 +15,18 @@ pub(crate) fn lower_thread_priority(thread_id: rustix::thread::Pid) {
     }
 }
 
+/// Gives the calling thread about nine times the CPU share of a worker. That needs `CAP_SYS_NICE`, or an
+/// `RLIMIT_NICE` of 30. Lowering the worker's priority would not, but the disk threads would inherit it.
+pub(crate) fn raise_thread_priority() {
+    const NICE_DECREMENT: i32 = 10;
+    let thread_id = Some(rustix::thread::gettid());
+    let result = getpriority_process(thread_id)
+        .and_then(|nice_value| setpriority_process(thread_id, nice_value - NICE_DECREMENT));
+    if let Err(error) = result {
+        tracing::debug!(%error, "kept the nice value of a thread");
+    }
+}
+
 /// Lets any other thread preempt the calling one. It must hold no lock that others wait for.
 pub fn set_idle_thread_priority() {
     // SAFETY: `sched_param` is plain data, for which zero is the value that this policy requires.

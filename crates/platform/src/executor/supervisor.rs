@@ -1,6 +1,6 @@
 //! Starts the threads of the workers, and replaces those whose task is stuck.
 //!
-//! A replaced thread finishes its poll on the CPUs of the service workers that have normal priority, and then exits.
+//! A replaced thread finishes its poll on the CPUs of the service workers, and then exits.
 
 use std::{
     collections::BTreeMap,
@@ -75,11 +75,7 @@ impl Supervisor {
         let run_thread = move || {
             let Self { pool, runtimes, threads, .. } = &*supervisor;
             let Some(key) = acquire_key(&supervisor) else { return };
-            let config = &pool.workers[worker_index].config;
-            set_affinity(None, &config.cpus);
-            if config.has_low_priority {
-                lower_thread_priority(gettid());
-            }
+            set_affinity(None, &pool.workers[worker_index].config.cpus);
             threads
                 .lock()
                 .insert(key, ThreadEntry { thread_id: gettid(), low_priority_time: None });

@@ -54,8 +54,6 @@ pub(crate) struct WorkerConfig {
     pub thread_name: String,
     pub cpus: Vec<usize>,
     pub is_service_worker: bool,
-    /// Whether the other threads on `cpus` take precedence.
-    pub has_low_priority: bool,
 }
 
 pub(super) struct Worker {
