@@ -1,8 +1,9 @@
 //! Sends a read to a follower while the owner does not respond, or if the database's reads are divided.
 //!
 //! Slowness is no reason to hedge, because an overload would then double itself. Only silence or a
-//! failure is: the owner answers no ping, or its route is failing. The reads in flight at that moment are
-//! sent twice. Later ones go to the follower alone, while a single read looks for the owner.
+//! failure is: the owner answers neither a ping nor another database, or its route is failing. The reads in
+//! flight at that moment are sent twice. Later ones go to the follower alone, while a single read looks for
+//! the owner.
 
 use std::{sync::Arc, time::Duration};
 
@@ -84,7 +85,7 @@ impl Route {
         tokio::select! {
             biased;
             result = owner_call => {
-                replicas.record_owner_answer();
+                replicas.record_owner_answer(result.is_ok().then_some(start_time));
                 result
             }
             response = hedge => Ok(response),

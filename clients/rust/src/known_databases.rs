@@ -9,7 +9,7 @@ use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector, DatabaseState}
 use pagestore_types::{DatabaseId, DatabaseName, ServerAddress};
 use parking_lot::Mutex;
 
-use crate::followers::directory::FollowerDirectory;
+use crate::followers::{directory::FollowerDirectory, server_activity::ServerActivities};
 
 /// About 30 MB.
 const MAX_ENTRY_COUNT: usize = 1 << 16;
@@ -20,6 +20,7 @@ pub(crate) struct KnownDatabases {
     ids: BTreeMap<DatabaseName, DatabaseId>,
     /// Sibling clients share it.
     followers: Arc<Mutex<BTreeMap<DatabaseId, Arc<FollowerDirectory>>>>,
+    pub server_activities: ServerActivities,
 }
 
 impl KnownDatabases {

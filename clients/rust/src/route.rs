@@ -136,10 +136,12 @@ impl Route {
             token_refusal: None,
         };
         let followers = known_databases.lock().get_followers(database_id);
+        let address = &state.server.address;
+        let owner_activity = known_databases.lock().server_activities.get_activity(address);
         Self {
             database_id,
             followers,
-            replicas: Replicas::default(),
+            replicas: Replicas::new(owner_activity),
             controller,
             _pool_membership: pool.membership.clone(),
             pool,
@@ -497,7 +499,9 @@ impl Route {
                 self.pool.get_overflow_pool().release_endpoint(link.endpoint);
             }
             state.connection = None;
-            self.replicas.cancel_probe();
+            let activity =
+                self.known_databases.lock().server_activities.get_activity(&server.address);
+            self.replicas.replace_owner(activity);
             state.last_failure_time = Some(Instant::now());
             state.round.0 += 1;
             self.change_signal.notify_waiters();

@@ -5,3 +5,4 @@
 
 pub(crate) mod directory;
 pub(crate) mod replicas;
+pub(crate) mod server_activity;

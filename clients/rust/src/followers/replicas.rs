@@ -14,13 +14,15 @@ use pagestore_types::{ApiError, FollowerInfo, FollowerState};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::directory::Listing;
+use super::{directory::Listing, server_activity::ServerActivity};
 use crate::endpoint_pool::EndpointPool;
 
 /// It outlasts the time after which a connection closes itself.
 const PING_TIMEOUT: Duration = Duration::from_secs(5);
 /// An overloaded server answers pings late, so it does not count as silent for this long after `throttled`.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
+/// A connection counts as silent after this long even if its server answers other connections.
+const MAX_CONNECTION_SILENCE: Duration = Duration::from_millis(250);
 /// A longer backlog waits, instead of moving to a follower at once.
 const MAX_SUBSTITUTED_READ_COUNT: u32 = 1024;
 
@@ -80,6 +82,8 @@ struct Probe {
     start_time: Instant,
     /// The value of [`Replicas::owner_answer_count`] at `start_time`.
     answer_count: u32,
+    /// When the server was last found to answer any connection, or `start_time`.
+    activity_check_time: Instant,
 }
 
 #[derive(Default)]
@@ -88,8 +92,8 @@ struct Peers {
     followers: Vec<Arc<FollowerPeer>>,
 }
 
-#[derive(Default)]
 pub(crate) struct Replicas {
+    owner_activity: Mutex<Arc<ServerActivity>>,
     peers: Mutex<Peers>,
     pub owner_reads: ReadCounter,
     owner_answer_count: AtomicU32,
@@ -117,6 +121,12 @@ impl Peers {
 }
 
 impl Replicas {
+    pub fn new(owner_activity: Arc<ServerActivity>) -> Self {
+        let (peers, owner_reads, owner_answer_count, probe, throttling_time) = Default::default();
+        let owner_activity = Mutex::new(owner_activity);
+        Self { owner_activity, peers, owner_reads, owner_answer_count, probe, throttling_time }
+    }
+
     pub fn list_peers(
         &self,
         listing: &Arc<Listing>,
@@ -167,8 +177,10 @@ impl Replicas {
             .cloned()
     }
 
-    pub fn record_owner_answer(&self) {
+    /// `read_start_time` is `None` for an error, which may not have come from the owner.
+    pub fn record_owner_answer(&self, read_start_time: Option<Instant>) {
         self.owner_answer_count.fetch_add(1, Relaxed);
+        read_start_time.inspect(|&time| self.owner_activity.lock().record_answer(time));
     }
 
     pub fn record_throttling(&self) {
@@ -184,26 +196,35 @@ impl Replicas {
         let (mut probe, answer_count) = (self.probe.lock(), self.owner_answer_count.load(Relaxed));
         if let Some(probe) = &mut *probe {
             probe.response.take_if(|response| response.now_or_never().is_some());
-            if probe.start_time.elapsed() < timeout {
+            if probe.activity_check_time.elapsed() < timeout {
                 return false;
             }
             if probe.response.is_some() {
-                let is_silent =
-                    std::mem::replace(&mut probe.answer_count, answer_count) == answer_count;
-                if !is_silent {
+                if std::mem::replace(&mut probe.answer_count, answer_count) != answer_count {
                     probe.start_time = Instant::now();
+                } else if probe.start_time.elapsed() >= MAX_CONNECTION_SILENCE
+                    || !self.owner_activity.lock().has_answered_after(probe.activity_check_time)
+                {
+                    return true;
                 }
-                return is_silent;
+                probe.activity_check_time = Instant::now();
+                return false;
             }
         }
         let start_time = Instant::now();
         let response = Some(connection.send(&Request::Ping, start_time + PING_TIMEOUT));
-        *probe = Some(Box::new(Probe { response, start_time, answer_count }));
+        *probe = Some(Box::new(Probe {
+            response,
+            start_time,
+            answer_count,
+            activity_check_time: start_time,
+        }));
         false
     }
 
-    /// Lets the connection to a former owner close.
-    pub fn cancel_probe(&self) {
+    /// Also lets the connection to the former owner close.
+    pub fn replace_owner(&self, owner_activity: Arc<ServerActivity>) {
+        *self.owner_activity.lock() = owner_activity;
         *self.probe.lock() = None;
     }
 }
