@@ -49,7 +49,8 @@ const BATCH_LAYER_COUNT: u64 = 4;
 const MAX_JOBS_PER_BATCH: usize = 256;
 const INDEX_BLOCKS_PER_STEP: usize = 512;
 /// How long a step waits for a flush, after which its images read their pages from the files.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
+/// That takes several times the CPU time, so it must outlast a flush on a saturated server.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(super) type Jobs<'a> = Box<dyn Iterator<Item = CompactionJob<Layer>> + 'a>;
 
@@ -119,6 +120,10 @@ impl Compactor {
         // A job reads only files, and would keep these allocated after their flush.
         Arc::make_mut(&mut map).memory_layers.clear();
         let (mut batches, spare_jobs) = self.create_batches(&map, plan(&map), permit);
+        if flush_guard.is_some() {
+            // A spare job would have no pinned versions, and would read all deltas of its partition.
+            *spare_jobs.lock() = Default::default();
+        }
         let run_batch = |batch| {
             let task = self.clone().run_batch(map.clone(), batch, spare_jobs.clone());
             self.tasks.run_task(

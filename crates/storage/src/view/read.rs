@@ -87,7 +87,7 @@ impl DatabaseView {
                 let Ok(result) = read.await else { return };
                 entry.insert_maintained_version(&result, lsn, reads_per_s);
             }
-            tokio::task::coop::consume_budget().await;
+            pagestore_platform::yield_after_time_slice().await;
         }
     }
 
