@@ -110,8 +110,14 @@ impl VersionEntry<'_> {
     }
 
     /// Caches a version that flushes will maintain, unless the page has one, or it would displace
-    /// more useful entries. One that was replayed in place displaces nothing.
-    pub fn insert_maintained_version(&self, page: &Reconstruction, lsn: Lsn, reads_per_s: f32) {
+    /// more useful entries. One that was replayed in place displaces nothing. Returns whether it was offered
+    /// to the cache.
+    pub fn insert_maintained_version(
+        &self,
+        page: &Reconstruction,
+        lsn: Lsn,
+        reads_per_s: f32,
+    ) -> bool {
         let entries = &self.cache.entries;
         let estimate = entries.create_estimate(page.content.len(), reads_per_s);
         // Otherwise the page may be above the page count.
@@ -123,7 +129,9 @@ impl VersionEntry<'_> {
         {
             let entry = create_entry((content, false), page.start_lsn, lsn);
             entries.table.insert(self.key, entry, Estimate { is_irreplaceable: true, ..estimate });
+            return true;
         }
+        false
     }
 
     pub fn reaches_lsn(&self, lsn: Lsn) -> bool {

@@ -196,7 +196,7 @@ impl Layer {
             if self.remote_read_count.fetch_add(1, Ordering::Relaxed) == 0 {
                 store.counters.remote_block_reads.add(1);
                 let content = self.read_whole_object(priority).await?;
-                self.fill_block_cache(&content.clone().into()).await;
+                self.fill_block_cache(&content.clone().into(), &[]).await;
                 let block = self.decode_block(0, &content, address);
                 // On a full disk, only repeated reads earn a layer a local copy.
                 let consumer = self.store.get_consumer(Priority::Prefetch);

@@ -195,10 +195,13 @@ impl Layer {
 
     /// Offers the blocks of the whole file to the cache. A corrupt block is reported to the read
     /// that needs it.
-    async fn fill_block_cache(&self, content: &FileContent) {
+    /// The sorted `maintained_pages` have just got a cached version above this layer, and need no lookup.
+    async fn fill_block_cache(&self, content: &FileContent, maintained_pages: &[u64]) {
         let store = &self.store;
-        let has_version =
-            |page| store.find_version_entry(page).reaches_lsn(self.descriptor.end_lsn);
+        let has_version = |page| {
+            maintained_pages.binary_search(&page).is_ok()
+                || store.find_version_entry(page).reaches_lsn(self.descriptor.end_lsn)
+        };
         _ = store
             .block_cache
             .insert_file(self, content, store.get_page_reads_per_s(), has_version)
@@ -298,7 +301,7 @@ impl EvictableLayer for Layer {
     }
 
     fn end_write_delay(self: Arc<Self>) {
-        self.start_write();
+        self.start_write(Vec::new());
     }
 }
 

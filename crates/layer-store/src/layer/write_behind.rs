@@ -28,28 +28,33 @@ pub(super) struct LayerBuffer {
 
 impl Layer {
     /// Makes a layer that was just built readable without object storage.
-    pub(crate) async fn cache_content(self: &Arc<Self>, content: FileContent) {
+    /// `maintained_pages` is as for [`Self::fill_block_cache`].
+    pub(crate) async fn cache_content(
+        self: &Arc<Self>,
+        content: FileContent,
+        maintained_pages: Vec<u64>,
+    ) {
         let (store, byte_count) = (&self.store, content.get_byte_count());
         let consumer = store.get_consumer(Priority::Flush);
         let memory_bytes = byte_count + NEW_FILE_OVERHEAD_BYTES;
         let Ok(_memory) =
             store.memory.new_files.acquire_within(consumer, memory_bytes, BUFFER_TIMEOUT).await
         else {
-            return self.cache_new_blocks(&content).await;
+            return self.cache_new_blocks(&content, &maintained_pages).await;
         };
         self.record_access(store.disk_cache.get_clock_s());
         self.buffer.store(Some(Arc::new(LayerBuffer { content, _memory })));
         if byte_count <= store.config.buffer_cache_bytes && store.has_short_lived_layers() {
             store.disk_cache.delayed_layers.add_layer(Arc::<Self>::downgrade(self));
         } else {
-            self.clone().start_write();
+            self.clone().start_write(maintained_pages);
         }
     }
 
     /// The files of a commit that does not fit in memory would only displace other blocks.
-    async fn cache_new_blocks(&self, content: &FileContent) {
+    async fn cache_new_blocks(&self, content: &FileContent, maintained_pages: &[u64]) {
         if !self.descriptor.name.is_provisional() {
-            self.fill_block_cache(content).await;
+            self.fill_block_cache(content, maintained_pages).await;
         }
     }
 
@@ -62,14 +67,14 @@ impl Layer {
     }
 
     /// Drops the buffer. Unless the layer is obsolete, the other caches get it first.
-    pub(super) fn start_write(self: Arc<Self>) {
+    pub(super) fn start_write(self: Arc<Self>, maintained_pages: Vec<u64>) {
         let store = self.store.clone();
         let write = async move {
             if let Some(buffer) = self.buffer.load_full()
                 && !self.is_obsolete(self.store.disk_cache.get_clock_s())
             {
                 let write = self.write_local_file(buffer.content.clone(), Priority::Flush);
-                tokio::join!(biased; write, self.cache_new_blocks(&buffer.content));
+                tokio::join!(biased; write, self.cache_new_blocks(&buffer.content, &maintained_pages));
             }
             self.buffer.store(None);
         };

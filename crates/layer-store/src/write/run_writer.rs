@@ -54,6 +54,8 @@ pub struct Uploader<'a> {
     is_provisional: bool,
     /// The upload of the next file takes over as much of each permit as that file occupies.
     pub(super) next_file_memory: Vec<Permit>,
+    /// The pages of the next file whose cached versions the job has advanced, in ascending order.
+    maintained_pages: Vec<u64>,
 }
 
 impl<'a> Uploader<'a> {
@@ -65,6 +67,7 @@ impl<'a> Uploader<'a> {
             layers: Vec::new(),
             is_provisional: false,
             next_file_memory: Vec::new(),
+            maintained_pages: Vec::new(),
         }
     }
 
@@ -91,7 +94,9 @@ impl<'a> Uploader<'a> {
         self.layers.push(layer.clone());
         let permits = std::mem::take(&mut self.next_file_memory).into_iter();
         let permits = Vec::from_iter(permits.map(|mut it| it.split_off(content.get_byte_count())));
-        let upload = upload_layer(layer, content, *priority, *is_cached).inspect(|_| drop(permits));
+        let maintained_pages = std::mem::take(&mut self.maintained_pages);
+        let upload = upload_layer(layer, content, maintained_pages, *priority, *is_cached)
+            .inspect(|_| drop(permits));
         self.uploads.push_back(self.store.spawn(scope, *priority, UPLOAD_TASK, upload)?);
         self.wait_for_uploads(Self::is_memory_full).await
     }
@@ -130,6 +135,7 @@ impl<'a> Uploader<'a> {
 async fn upload_layer(
     layer: Arc<Layer>,
     content: FileContent,
+    maintained_pages: Vec<u64>,
     priority: Priority,
     is_cached: bool,
 ) -> Result<()> {
@@ -141,7 +147,7 @@ async fn upload_layer(
     };
     let cache = async {
         if is_cached {
-            layer.cache_content(content.clone()).await;
+            layer.cache_content(content.clone(), maintained_pages).await;
         }
         Ok(())
     };
@@ -246,7 +252,7 @@ impl<'a, 'store> RunWriter<'a, 'store> {
 
     /// Advances the cached version of `page` to the end of the run, while its records are in the CPU
     /// cache. If the run `has_image` of the page, a version can also start from that.
-    fn maintain_version(&self, page: u64, has_image: bool, reads_per_s: f32) {
+    fn maintain_version(&mut self, page: u64, has_image: bool, reads_per_s: f32) {
         let (store, lsn) = (self.uploader.store, self.lsn_range.1);
         let entry = store.find_version_entry(page);
         let version = entry.take_older_version(lsn);
@@ -255,7 +261,9 @@ impl<'a, 'store> RunWriter<'a, 'store> {
                 source.keeps_bases = false;
                 self.map.reconstruct_from_version(source, page, lsn, version)
             });
-            result.inspect(|result| entry.insert_maintained_version(result, lsn, reads_per_s));
+            if result.is_some_and(|it| entry.insert_maintained_version(&it, lsn, reads_per_s)) {
+                self.uploader.maintained_pages.push(page);
+            }
         }
     }
 
