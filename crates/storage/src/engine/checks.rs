@@ -3,9 +3,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use pagestore_platform::yield_after_time_slice;
 use pagestore_scheduler::WorkClass;
 use pagestore_types::{DatabaseId, DatabaseLoad};
-use tokio::{task::coop::consume_budget, time::Instant};
+use tokio::time::Instant;
 
 use super::StorageEngine;
 use crate::attachment::Attachment;
@@ -34,14 +35,14 @@ impl StorageEngine {
         let mut databases = Vec::with_capacity(database_ids.len());
         for id in database_ids {
             databases.extend(self.registry.lock().sample_load(id).map(|load| (id, load)));
-            consume_budget().await;
+            yield_after_time_slice().await;
         }
         DatabaseLoads { databases, stored_bytes: self.registry.lock().stored_bytes }
     }
 
     async fn list_busy_ids(&self) -> BTreeSet<DatabaseId> {
         for id in self.files.check_queue.take_database_ids() {
-            consume_budget().await;
+            yield_after_time_slice().await;
             let mut registry = self.registry.lock();
             if registry.get_entry(id).is_some_and(|entry| entry.check_time.is_some()) {
                 registry.update_entry(id, |entry| entry.check_time = None);
@@ -64,7 +65,7 @@ impl StorageEngine {
             if let Some(attachment) = attachment.filter(|it| it.is_active()) {
                 read_depth = read_depth.max(self.check_attachment(&attachment));
             }
-            consume_budget().await;
+            yield_after_time_slice().await;
         }
         let backlog = read_depth as f64 / self.files.config.compaction.get_max_read_depth() as f64;
         self.scheduler.set_backlog(WorkClass::Compaction, backlog);

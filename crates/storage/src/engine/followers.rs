@@ -13,6 +13,7 @@ use std::{
 use arc_swap::ArcSwap;
 use pagestore_layer_store::{Priority, StorageConfig};
 use pagestore_lifecycle::TaskHandle;
+use pagestore_platform::yield_after_time_slice;
 use pagestore_types::{
     DatabaseId, DatabaseLoad, FollowerCandidate, FollowerList, FollowerState, LogId, ReadTarget,
     Zone, envelope::FormatLevel, select_followers,
@@ -21,7 +22,6 @@ use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::{
     sync::Notify,
-    task::coop::consume_budget,
     time::{Instant, sleep},
 };
 
@@ -372,7 +372,7 @@ impl StorageEngine {
         let mut unused_links = planner.links.lock().clone();
         let database_ids = Vec::from_iter(planner.plans.lock().keys().copied());
         for database_id in database_ids {
-            consume_budget().await;
+            yield_after_time_slice().await;
             let attachment = self.get_attachment(database_id).filter(|it| it.is_active());
             let has_traffic = {
                 let mut plans = planner.plans.lock();

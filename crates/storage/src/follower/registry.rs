@@ -12,11 +12,11 @@ use futures::future::join_all;
 use pagestore_commit_log::LogPayload;
 use pagestore_layer_store::{FileServices, LayerStore, Priority};
 use pagestore_lifecycle::Spawner;
+use pagestore_platform::yield_after_time_slice;
 use pagestore_scheduler::{Consumer, Resource, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits, Lsn};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::task::coop::consume_budget;
 
 use super::{Follower, Source, pacing::WritePacer};
 use crate::{feed::message::FeedStart, view::DatabaseView};
@@ -160,7 +160,7 @@ impl FollowerRegistry {
             if !follower.check_follower(default_limits, interval) {
                 self.remove_follower(follower);
             }
-            consume_budget().await;
+            yield_after_time_slice().await;
         }
         let mut excess_bytes = self.memory.get_usage().saturating_sub(free_bytes / 4 * 3);
         if excess_bytes > 0 {
