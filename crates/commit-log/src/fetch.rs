@@ -31,6 +31,26 @@ struct RangeRequest {
     parts: Vec<(ObjectRange, usize)>,
 }
 
+/// Divides a pass over the runs of a pack, which would delay the commits on its thread for milliseconds.
+#[derive(Default)]
+pub(crate) struct RunSlicer {
+    slice_bytes: usize,
+}
+
+impl RunSlicer {
+    const MAX_SLICE_BYTES: usize = 256 << 10;
+    /// Handling a run takes as long as copying this much.
+    const RUN_COST_BYTES: usize = 1 << 10;
+
+    pub async fn yield_after_run(&mut self, content: &[u8]) {
+        self.slice_bytes += content.len() + Self::RUN_COST_BYTES;
+        if self.slice_bytes >= Self::MAX_SLICE_BYTES {
+            self.slice_bytes = 0;
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
 #[derive(Clone)]
 pub(crate) struct RunFetcher {
     bucket: Bucket,
@@ -82,7 +102,9 @@ impl RunFetcher {
                 };
             }
         }
+        let mut slicer = RunSlicer::default();
         for (run, content) in runs.iter().zip(&contents) {
+            slicer.yield_after_run(content).await;
             if compute_checksum(content) != run.checksum {
                 let key = run.range.object.get_key(log_id);
                 return Err(LogError::corrupt(key, FormatError::ChecksumMismatch));

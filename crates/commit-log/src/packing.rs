@@ -7,7 +7,7 @@ use pagestore_types::LogId;
 
 use crate::{
     LogError,
-    fetch::RunFetcher,
+    fetch::{RunFetcher, RunSlicer},
     format::{ContainerBuilder, ContainerKind, EncodedContainer, Run},
     run_table::{NumberedRun, Relocation, RunTable},
 };
@@ -67,10 +67,11 @@ pub(crate) async fn encode_pack(
     let contents = RunFetcher::new(bucket.clone()).fetch_runs(log_id, &sources).await?;
 
     let mut builder = ContainerBuilder::new(log_id, ContainerKind::Pack { sequence }, 0);
-    let mut contents = contents.into_iter();
+    let (mut contents, mut slicer) = (contents.into_iter(), RunSlicer::default());
     for group in plan.iter() {
         for (NumberedRun { run, .. }, content) in group.iter().zip(&mut contents) {
             builder.add_encoded_fragments(run.stream, run.bounds, &content);
+            slicer.yield_after_run(&content).await;
         }
         builder.end_run();
     }
