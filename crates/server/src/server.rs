@@ -261,7 +261,8 @@ impl Server {
             match Box::pin(admit).await {
                 Ok(()) if connection.is_follower_link => {
                     let session = server.engine.open_follower_session();
-                    Box::pin(serve_link(session, connection.stream)).await
+                    let load = &server.reactors[connection.runtime_index].load;
+                    Box::pin(load.measure_future(serve_link(session, connection.stream))).await
                 }
                 Ok(()) => serve_connection(server, connection).await,
                 Err(error) => {

@@ -62,7 +62,8 @@ pub(crate) async fn run_links(server: Arc<ServerState>) {
     for reactor in server.reactors.iter().cycle() {
         let link = OpenLink(server.engine.wait_for_new_link().await);
         while tasks.try_join_next().is_some() {}
-        tasks.spawn_on(link.run(server.clone()), &reactor.runtime);
+        let (load, run_link) = (reactor.load.clone(), link.run(server.clone()));
+        tasks.spawn_on(async move { load.measure_future(run_link).await }, &reactor.runtime);
     }
 }
 

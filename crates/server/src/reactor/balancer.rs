@@ -12,6 +12,8 @@
 //! interval, and a connection that has moved stays for [`MIGRATION_COOLDOWN`].
 
 use std::{
+    future::poll_fn,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -68,6 +70,18 @@ impl ReactorLoad {
     #[inline]
     pub fn record_busy_time(&self, duration: Duration) {
         self.busy_ns.fetch_add(duration.as_nanos() as u64, Relaxed);
+    }
+
+    /// Adds the polls of `future`, which must run on this reactor, to its load. Connections then make room for it.
+    pub async fn measure_future<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        poll_fn(|context| {
+            let start_time = Instant::now();
+            let poll = future.as_mut().poll(context);
+            self.record_busy_time(start_time.elapsed());
+            poll
+        })
+        .await
     }
 
     /// Returns the index of a reactor that is much less busy than this one, round robin.
@@ -322,6 +336,17 @@ mod tests {
         assign_delegates(&reactors, &[0.1, 0.9, 0.8, 0.3], 0.25);
         assert_eq!([(); 3].map(|()| reactors[1].select_delegate()), [Some(3), Some(0), Some(3)]);
         assert_eq!(reactors[3].select_delegate(), None);
+    }
+
+    #[tokio::test]
+    async fn polls_of_a_measured_future_count_as_load() {
+        let (load, poll_duration) = (ReactorLoad::default(), Duration::from_millis(2));
+        load.measure_future(async {
+            let start_time = Instant::now();
+            while start_time.elapsed() < poll_duration {}
+        })
+        .await;
+        assert!(Duration::from_nanos(load.busy_ns.load(Relaxed)) >= poll_duration);
     }
 
     #[test]
