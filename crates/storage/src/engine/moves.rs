@@ -101,15 +101,19 @@ impl StorageEngine {
     }
 
     /// Ends the prefetches and the read period of a database, if it has any, and waits for the end of
-    /// its shutdown.
+    /// its shutdown, or of an attach that has lost to the destination.
     pub async fn finish_release(&self, database_id: DatabaseId) {
         let slot = self.slots.read().get(&database_id).cloned();
-        if let Some(slot) = slot {
+        if let Some(slot) = &slot {
             slot.end_prefetches().await;
         }
         if let Some(attachment) = self.get_attachment(database_id).filter(|it| !it.is_active()) {
             attachment.end_read_period();
             _ = attachment.wait_for_shutdown().await;
+        }
+        // An attach loads layers until it learns that its CAS has failed.
+        if let Some(slot) = slot {
+            drop(slot.operation_lock.lock().await);
         }
     }
 }

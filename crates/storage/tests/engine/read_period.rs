@@ -1,11 +1,11 @@
 //! The reads that the source of a move serves until its destination is ready.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use pagestore_manifest::MAX_READ_PERIOD;
 use pagestore_storage::AttachMode;
 use pagestore_types::{Lsn, WriterToken};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::support::*;
 
@@ -97,4 +97,24 @@ async fn a_stuck_final_flush_does_not_extend_the_read_period() {
     };
     let release = expect_timely(a.engine.begin_release(database.id, b.address.clone()));
     assert_retryable(tokio::join!(release, check_reads).0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_end_of_a_move_waits_for_an_attach_that_loses_to_the_destination() {
+    let (cluster, a, b, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(2).await;
+    a.start_release(&database, &a).await.unwrap().unwrap();
+    // This attach preloads both layers during its CAS.
+    let pause = a.pause_at("attach.before_manifest", &database);
+    let (engine, id) = (a.engine.clone(), database.id);
+    let attach = tokio::spawn(async move { engine.attach(id, AttachMode::ForRead).await });
+    pause.wait_until_reached().await;
+    b.engine.attach(id, AttachMode::Ordered).await.unwrap();
+
+    let mut finish_release = pin!(a.engine.finish_release(id));
+    assert!(timeout(Duration::from_secs(1), &mut finish_release).await.is_err());
+    drop(pause);
+    expect_prompt(finish_release).await;
+    cluster.expect_no_operations(&a, &database, || {}).await;
+    assert_retryable(attach.await.unwrap());
 }
