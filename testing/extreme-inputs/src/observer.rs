@@ -55,8 +55,7 @@ impl fmt::Display for Delays {
 pub(crate) struct Observer {
     config: ClientConfig,
     database_id: DatabaseId,
-    /// The `schedstat` file of the reactor thread.
-    reactor_statistics: PathBuf,
+    server_pid: u32,
     idle_medians: [Duration; 3],
 }
 
@@ -65,14 +64,7 @@ impl Observer {
         let client = Client::connect(config.clone()).await?;
         let database_id =
             client.create_database("observed".parse()?, CreateOptions::default()).await?.id;
-        let mut threads =
-            fs::read_dir(format!("/proc/{server_pid}/task"))?.flatten().map(|it| it.path());
-        let reactor = threads
-            .find(|path| fs::read(path.join("comm")).is_ok_and(|name| name == b"reactor-0\n"));
-        let reactor_statistics =
-            reactor.context("the server has no reactor thread")?.join("schedstat");
-        let observer =
-            Self { config, database_id, reactor_statistics, idle_medians: Default::default() };
+        let observer = Self { config, database_id, server_pid, idle_medians: Default::default() };
         let ((), latencies) =
             observer.observe_during(async { sleep(IDLE_MEASUREMENT_DURATION).await }).await?;
         Ok(Self { idle_medians: latencies.map(|sorted| sorted[sorted.len() / 2]), ..observer })
@@ -122,16 +114,25 @@ impl Observer {
             Ok(())
         };
         let reactor_times = RefCell::new(Vec::new());
+        let reactor_statistics = RefCell::new(find_reactor_statistics(self.server_pid)?);
+        let read_reactor_time =
+            || read_scheduler_times(&reactor_statistics.borrow()).map(|it| it[0]);
         let check_counter = async || {
             let lsn = writer.get_durable_lsn();
             let [_, earlier_wait] = read_scheduler_times(OWN_STATISTICS.as_ref())?;
-            let [earlier_time, _] = read_scheduler_times(&self.reactor_statistics)?;
+            let earlier_time = read_reactor_time();
             let page = database.read_page(0, lsn).await?;
-            let [time, _] = read_scheduler_times(&self.reactor_statistics)?;
+            let time = read_reactor_time();
             let [_, wait] = read_scheduler_times(OWN_STATISTICS.as_ref())?;
-            reactor_times
-                .borrow_mut()
-                .push((time - earlier_time).saturating_sub(wait - earlier_wait));
+            let reactor_time = match (earlier_time, time) {
+                (Ok(earlier_time), Ok(time)) => time - earlier_time,
+                // The server replaces a thread that is preempted, or stuck, in a task for 12 ms.
+                _ => {
+                    reactor_statistics.replace(find_reactor_statistics(self.server_pid)?);
+                    Duration::ZERO
+                }
+            };
+            reactor_times.borrow_mut().push(reactor_time.saturating_sub(wait - earlier_wait));
             ensure!(page[..8] == lsn.0.to_le_bytes(), "the observed page is wrong at lsn {lsn}");
             Ok(())
         };
@@ -145,6 +146,15 @@ impl Observer {
         reactor_times.sort_unstable();
         Ok([reads, commits, reactor_times])
     }
+}
+
+/// Returns the `schedstat` file of the newest reactor thread.
+fn find_reactor_statistics(server_pid: u32) -> Result<PathBuf> {
+    let threads = fs::read_dir(format!("/proc/{server_pid}/task"))?.flatten().map(|it| it.path());
+    let is_reactor =
+        |path: &PathBuf| fs::read(path.join("comm")).is_ok_and(|name| name == b"reactor-0\n");
+    let reactor = threads.filter(is_reactor).last();
+    Ok(reactor.context("the server has no reactor thread")?.join("schedstat"))
 }
 
 /// Returns the CPU time of a thread, and the time for which it has waited for a CPU.
