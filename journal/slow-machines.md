@@ -13,3 +13,14 @@ Eight tests failed in one CI run in which processes stalled for up to 24 s.
 | `ci_workload_passes` | A read took 30.03 s, of which the generator had stalled for 24 s. | The workload allows 300 s. The test keeps the 30 s unless the runner's own probes show a stall above 1 s. |
 
 SQLite's write lock expires after 3 s of real time, so a test that holds one can still fail if its process stalls for that long.
+
+After these changes, the eight tests passed three times at a nice value of 12 and a load average of 50 to 67 on 32 CPUs. The stalls of the failing run were not reproduced.
+
+## Two known issues that did not recur
+
+| Former entry | Evidence, at a load average of 150 to 260 on 32 CPUs |
+|---|---|
+| A server took over 30 s to exit, and reads waited for 181 ms of its CPU time ([report](bugs/saturated-host.md)). | The shutdown test passed 8 of 8 runs. In 17 runs of the extreme-input test, 15 passed. The one failure whose cause was recorded was the test's own, below. |
+| An object server ended without a log line. | None was seen to end in those runs, which started about 100. Its code has no exit or abort call, and a panic is logged, so an external signal is the likely cause. That is not proven. |
+
+The extreme-input test read the statistics of one reactor thread. The server replaces a thread that stays in a task for 12 ms, also if it is only preempted, and the file then disappeared. The test now finds the successor.

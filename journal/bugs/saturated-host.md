@@ -6,3 +6,4 @@
 - **Cause:** not determined. The threads that populate the heap have `SCHED_IDLE`. If they starve, the reactor takes the page faults itself, and the process cannot end until they have run.
 - **Not fixed.** 80 separate repetitions of the first test, or of its first failing input, passed under a similar load, so there is no deterministic test. Both limits are unchanged.
   `scripts/test` now runs the fault tests after its builds instead of beside them, which avoids the trigger and does not fix the server.
+- **Later:** it [did not recur](../slow-machines.md#two-known-issues-that-did-not-recur), and is no longer listed as a known issue.
