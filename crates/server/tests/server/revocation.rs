@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use pagestore_protocol::{CommitRequest, Request, WriterState, control::ReservationReply};
+use pagestore_protocol::{
+    CommitRequest, Request, WriterState,
+    control::{ReservationReply, ServerRequest},
+};
 use pagestore_types::{
     Commit, DatabaseId, ErrorCode, Lsn, ReservationOutcome, StreamId, StreamState, WriterToken,
 };
@@ -129,7 +132,8 @@ async fn an_admitted_finish_stream_reports_its_commit_although_its_token_has_end
     for is_revoked in [true, false] {
         let (node, id) = start_server().await;
         let mut client = connect_with_claims(&node, id, 0, Lsn::ZERO).await;
-        // The first commit is flushed meanwhile, so the next manifest update is that of the stream.
+        // After this flush, the next manifest update is that of the stream.
+        node.connect().await.call(create_control(id, ServerRequest::Flush)).await.unwrap();
         sleep(TOKEN_LIFETIME - if is_revoked { 60 * SECOND } else { SECOND }).await;
         client.call(create_stream_start(id, 2)).await.unwrap();
         let failpoint = node.pause_at("manifest.after_publish", id);
