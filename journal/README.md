@@ -25,6 +25,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Downloads into a full local disk](disk-eviction.md)
 - [What a busy database writes to the local disk](disk-footprint.md)
 - [What followers cost a server that reads from disk](cost-of-followers.md)
+- [Why `reference-disk` builds a backlog, and a seventh reactor](reference-disk-capacity.md)
 - [Cold caches, and reads through a move](cold-caches.md)
 
 ## Layers and compaction

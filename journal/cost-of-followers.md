@@ -57,6 +57,7 @@ The price is that a follower whose data exceeds its memory needs 32 s for each f
 
 ## Open
 
+- [Later runs](reference-disk-capacity.md) show that the pacing did not end the backlog, which also appears without followers. The conclusion above rested on runs whose steal time differed.
 - The figures above predate the pacing, and its own gain has not been measured. Before it, `follower-failover` had a read p99 of 1.6 to 2.7 ms.
 - If compaction replaces hot layers faster than the budget allows, the followers with the fewest reads per byte stay `warming`.
 - A hedged read of a cold layer still starts an unpaced download.

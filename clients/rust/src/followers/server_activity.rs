@@ -1,7 +1,7 @@
 //! Whether a page server answers any of a client's connections.
 //!
 //! A connection that waits for its share of a busy server is as silent as one to a failed server. Hedging
-//! its reads makes a cold follower download its layers. See `journal/cost-of-followers.md`.
+//! its reads makes a cold follower download its layers. See `journal/reference-disk-capacity.md`.
 
 use std::{
     collections::BTreeMap,
