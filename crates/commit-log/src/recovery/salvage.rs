@@ -326,7 +326,7 @@ impl LogRecovery {
             .keys()
             .any(|key| matches!(ObjectName::parse(key), Some(ObjectName::Checkpoint(_))))
         {
-            candidates = prepend_pack_runs(&self.bucket, log_id, &candidates, &mut damage).await?;
+            candidates = prepend_pack_runs(self, log_id, &candidates, &mut damage).await?;
         }
         Ok(DamagedLog { recovery: self.clone(), current, end, candidates, damage: damage.0 })
     }

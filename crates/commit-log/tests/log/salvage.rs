@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
-use pagestore_commit_log::{LogClosed, LogError, SalvageReport};
+use pagestore_commit_log::{LogClosed, LogError, LogPayload, SalvageReport};
+use pagestore_types::{Lsn, WriterEpochStart};
 
 use crate::fixture::*;
 
@@ -79,6 +80,41 @@ async fn lost_checkpoint_loses_no_commit_of_merged_or_bulk_packs() {
         fixture.recover(FIRST, 0).await.unwrap() == Vec::from_iter((1..=24).map(create_payload))
     );
     assert_eq!(fixture.recover(SECOND, 0).await.unwrap(), create_small_commits(1..=24));
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_checkpoint_loses_no_commit_whose_first_pack_was_rewritten() {
+    let fixture = Fixture::new().await;
+    let payloads =
+        [create_commit(1, &[100 << 10, 1 << 20, 1 << 20, 1 << 20]), create_small_commit(2)];
+    let shared_pack_ticket = fixture.append(SECOND, create_commit(1, &[1000 << 10]));
+    fixture.append(FIRST, payloads[0].clone()).await.unwrap();
+    shared_pack_ticket.await.unwrap();
+    fixture.write_commits(FIRST, 2..=2).await;
+    let first_pack_key = fixture.list_keys(".pack").remove(0);
+    fixture.mark_flushed(SECOND, 1, 0);
+    for _ in 0..3 {
+        advance_until_idle().await;
+    }
+    assert!(!fixture.list_keys(".pack").contains(&first_pack_key));
+    fixture.list_keys(".checkpoint").iter().for_each(|key| fixture.store.remove_object(key));
+    salvage_log(&fixture).await.unwrap();
+    let recovered = fixture.recover(FIRST, 0).await.unwrap();
+    assert!(recovered == payloads, "{} of 2 commits were recovered", recovered.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn lost_checkpoint_loses_no_writer_epoch_that_is_alone_in_its_pack() {
+    let fixture = Fixture::new().await;
+    let start = WriterEpochStart { start_lsn: Lsn(1), ..create_epoch_start(2) };
+    let payloads = [create_small_commit(1), LogPayload::WriterEpoch(start), create_small_commit(2)];
+    for payload in &payloads {
+        fixture.append(FIRST, payload.clone()).await.unwrap();
+        advance_until_idle().await;
+    }
+    fixture.list_keys(".checkpoint").iter().for_each(|key| fixture.store.remove_object(key));
+    salvage_log(&fixture).await.unwrap();
+    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), payloads);
 }
 
 #[tokio::test(start_paused = true)]
