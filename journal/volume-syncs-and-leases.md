@@ -55,4 +55,4 @@ So the development build did not cause the [earlier gaps](volumes.md#first-figur
 
 A profile of the daemon at scale 20, under similar load, had 73 to 78% of its CPU time in the kernel. The largest item was the zeroing of newly mapped memory: at least 19% of the samples
 in `pgbench -i`, 24% in cold reads, and 47% in a cold scan. The likely cause is that the daemon's cache grows by a second copy of pages that the kernel caches too.
-Evicting a scan's pages once they are delivered would reuse that memory. It has not been tried.
+Evicting a scan's pages once they are delivered would reuse that memory. [That was done later](volume-speed.md).

@@ -83,7 +83,7 @@ MariaDB 10.11 with sysbench's `oltp_read_write` on 100,000 rows, three rounds:
 
 ## Not tried yet
 
-No constant has been tuned, and nothing has been profiled. Measure a release build on an idle machine first.
+[A later entry](volume-speed.md) has a profile. Measure a release build on an idle machine first.
 
 - Bulk loads have the largest gap. One file advances by 1 MiB per commit latency. The log servers take up to 8 commits in flight, and the share could grow while no other file is synced.
 - A missed page passes from a FUSE thread to a task and the connection's task, and back. All reads use one connection.
