@@ -24,3 +24,8 @@ After these changes, the eight tests passed three times at a nice value of 12 an
 | An object server ended without a log line. | None was seen to end in those runs, which started about 100. Its code has no exit or abort call, and a panic is logged, so an external signal is the likely cause. That is not proven. |
 
 The extreme-input test read the statistics of one reactor thread. The server replaces a thread that stays in a task for 12 ms, also if it is only preempted, and the file then disappeared. The test now finds the successor.
+
+## Later failures
+
+- The count of SQLite's round trips saw a `list_followers` request, which a client sends in the background after one second of reads. The proxy now ignores it, like lock renewals.
+- An object server could not restart at its ephemeral port, which was in use. The test now waits for the port.

@@ -124,6 +124,8 @@ impl Proxy {
                 // A slow transaction sends renewals and checks the retention, in the background.
                 8 if payload.contains("reserve_commit") => None,
                 7 => None,
+                // After a second of reads, the client asks for this in the background too.
+                8 if payload.contains("list_followers") => None,
                 _ => Some("other"),
             };
             self.requests.lock().extend(name);

@@ -7,7 +7,7 @@ use std::{
 };
 
 use pagestore_bucket::{Bucket, BucketError, RetryPolicy};
-use pagestore_object_server::ObjectServer;
+use pagestore_object_server::{ObjectServer, StartError};
 use pagestore_platform::Environment;
 use pagestore_store_identity::{CLUSTER_KEY, SentinelFiles, StoreIdentity, WitnessId};
 
@@ -28,8 +28,14 @@ async fn switch_directory(
     config.data_dir = directory.path().join(name);
     server.shut_down().await;
     prepare(directory.path());
-    let server = ObjectServer::start(config.clone(), &Environment::system()).await.unwrap();
-    TestServer { server, config, directory }
+    // A connection of another test can have the port for a while. So can a child process until its `exec`.
+    for _ in 0..1200 {
+        match ObjectServer::start(config.clone(), &Environment::system()).await {
+            Err(StartError::Listen { .. }) => tokio::time::sleep(Duration::from_millis(100)).await,
+            result => return TestServer { server: result.unwrap(), config, directory },
+        }
+    }
+    panic!("address {} stays in use", config.listen)
 }
 
 fn copy_directory(path: &Path) {
