@@ -32,7 +32,7 @@ These are the runs of pages. The last three columns come from the servers' count
 
 | Commit | Runs | Faults | Requests | Commits | Pages compared | Pages from followers | Promotions | Releases |
 |---|---|---|---|---|---|---|---|---|
-| `48571729` | 10 | 269 | 1,525,519 | 252,733 | 11,559,075 | 803,646 | 2,451 | 2,782 |
+| `48571729` | 11 | 269 | 1,525,519 | 252,733 | 11,559,075 | 803,646 | 2,451 | 2,782 |
 | `bd64e505` | 4 | 141 | 822,977 | 168,878 | 6,245,339 | 623,813 | 1,334 | 1,210 |
 | `7936741b` | 4 | 163 | 926,082 | 169,919 | 6,260,294 | 616,056 | 1,420 | 1,154 |
 
