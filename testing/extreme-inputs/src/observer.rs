@@ -120,16 +120,17 @@ impl Observer {
         let check_counter = async || {
             let lsn = writer.get_durable_lsn();
             let [_, earlier_wait] = read_scheduler_times(OWN_STATISTICS.as_ref())?;
-            let earlier_time = read_reactor_time();
+            let (start_time, earlier_time) = (Instant::now(), read_reactor_time());
             let page = database.read_page(0, lsn).await?;
             let time = read_reactor_time();
             let [_, wait] = read_scheduler_times(OWN_STATISTICS.as_ref())?;
             let reactor_time = match (earlier_time, time) {
                 (Ok(earlier_time), Ok(time)) => time - earlier_time,
-                // The server replaces a thread that is preempted, or stuck, in a task for 12 ms.
+                // The server replaces a thread that is preempted, or stuck, in a task for 12 ms. The
+                // successor has served the read, and its total time is an upper bound.
                 _ => {
                     reactor_statistics.replace(find_reactor_statistics(self.server_pid)?);
-                    Duration::ZERO
+                    read_reactor_time().unwrap_or(Duration::MAX).min(start_time.elapsed())
                 }
             };
             reactor_times.borrow_mut().push(reactor_time.saturating_sub(wait - earlier_wait));
