@@ -24,7 +24,7 @@ A review found three more things that had relied on it:
 |---|---|
 | Commits of a store outage are charged to its memory until their flush, so a second outage within the hour had less. | A layer with such a commit is not deferred. |
 | A flush repairs a corrupt pack, and a separate log bucket may be less durable than the main one. | Nothing is deferred while a merge has found a pack corrupt, or with a log bucket. |
-| One lost checkpoint made `cluster recover` discard every unflushed commit of its server, now up to an hour. | The command reads the indexes of the packs instead. |
+| One lost checkpoint made `cluster recover` discard every unflushed commit of its server, now up to an hour. | The command reads the indexes of the packs instead. Its first version [misordered their runs](bugs/pack-scan-misorders-runs.md). |
 
 A lost pack still costs its databases up to an hour of commits, if their server ends before a merge finds the damage. That is the price of the design.
 

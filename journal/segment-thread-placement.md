@@ -58,4 +58,5 @@ Ten serial writers each reached 38 to 40 commits/s, about 215 MB/s together, and
 
 - The workload also limits the small commits' p99 to twice its earlier value. These runs were too short to measure that baseline, and 3.1 ms passes only if it is above 1.55 ms.
 - The thread sends each segment three times, and wakes a sleeping CPU for nearly each send and ticket. That is most of its 60%, in a virtual machine.
+- A member takes 0.3 ms to encode a batch of 272 KiB, with five copies into new buffers. The guess was its checksum per sector, but that takes 14 µs in a microbenchmark. Reusing the buffers was not tried.
 - In `reference-s3`, the p99 from a segment to its quorum is 4 ms, although the members' writes and syncs have 0.5 and 0.9 ms. The cause is not known.
