@@ -348,3 +348,18 @@ async fn claims_with_a_waiting_commit_precede_those_of_databases_that_are_only_r
     assert!(results.contains(&true), "the commit has waited for all other claims");
     verify_all(&mut counters).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn earlier_answers_for_other_databases_delay_no_hedged_read() {
+    let cluster = Cluster::start(2).await;
+    let mut counters = cluster.create_counters(8, 0).await;
+    measure_pause(&mut counters, sleep(Duration::from_secs(12))).await;
+    let reads = counters.iter().map(|it| measure_read_pause(it, Duration::from_secs(4)));
+    let isolate_owner = async {
+        sleep(ONE_TENTH_SECOND).await;
+        cluster.network.isolate_host("server-0");
+        cluster.set_store_disconnected(0, true);
+    };
+    let (pauses, ()) = tokio::join!(futures::future::join_all(reads), isolate_owner);
+    assert!(pauses.iter().all(|&pause| pause <= MAX_HEDGED_LATENCY), "{pauses:?}");
+}

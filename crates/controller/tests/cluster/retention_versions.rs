@@ -162,6 +162,8 @@ async fn a_retention_version_outlasts_the_finalization_and_a_restart() {
             cluster.kill_server(0).await;
         }
         database.get_status().await.unwrap();
+        // A database serves before the controller has stored its route, which changes its `state`.
+        wait_until(async || cluster.client.get_cluster().await.unwrap().operation_count == 0).await;
         check_delayed_calls_are_refused(&cluster, DATABASE_URI).await;
     }
 }
