@@ -65,6 +65,7 @@ One run each, shortened to between 19 and 40 s, without those two changes. None 
 - The maximum pause was about 4 s in every crash, even when all attaches had ended after 2.4 s and the commits' p99 was 2.5 s. In a run on a busy machine, reads of the heavy writers waited as long as
   their commits. Their followers load no layers, so these reads are the first suspect.
 - A claim costs the survivor about 0.7 ms of CPU time on its service workers. With two of them, 2,000 claims cannot end within the second. Only a sealed header that names the successors avoids them.
+- A replay yields after 128 commits, so one of large commits can exceed its time slice by far. Shorter slices would queue it behind the reads of its own database, and have not been measured.
 - After a verdict at 0.2 s, the seal ends at 0.5 s and the first attach at 0.55 s. The target of 1 s is within reach only if nothing queues.
 
 ## Wrong guesses
