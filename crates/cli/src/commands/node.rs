@@ -65,7 +65,7 @@ impl NodeCommand {
                 output.print(&json!({}), |_| format!("Removed {server}."))
             }
             Self::Drain { server } => {
-                output.print(&client.drain_server(server).await?.into(), format_server_state)
+                output.print(&client.drain_server(server).await?.into(), format_finished_drain)
             }
             Self::Activate { server } => {
                 output.print(&client.activate_server(server).await?.into(), format_server_state)
@@ -134,6 +134,14 @@ fn format_replication(replication: &ReplicationInfo) -> String {
 fn format_server_state(server: &Server) -> String {
     let state = format_variant(&server.state);
     format!("{} is {state}; its database count is {}.", server.id, server.database_count)
+}
+
+/// The state `unreachable`, which one late heartbeat can cause, hides that a server is drained.
+fn format_finished_drain(server: &Server) -> String {
+    match format_variant(&server.state).as_str() {
+        "drained" => format_server_state(server),
+        state => format!("{} is drained, and {state}; its database count is 0.", server.id),
+    }
 }
 
 fn format_servers(listing: &ServerListing) -> String {

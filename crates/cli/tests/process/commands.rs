@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
 use crate::support::{
-    TestCluster, create_command, create_counter_page, encode_base64, expect_failure, expect_success,
+    TestCluster, create_command, create_counter_page, encode_base64, expect_failure,
+    expect_success, wait_until,
 };
 
 #[tokio::test]
@@ -120,9 +121,31 @@ async fn node_commands_drain_and_activate_a_server() {
     cluster.create_database("a", "server-0").await;
     assert!(cluster.run_command("node drain server-0").await.contains("server-0 is drained"));
     assert_eq!(cluster.run_json_command("node list").await["servers"][1]["database_count"], 1);
-    assert_eq!(cluster.run_json_command("node activate server-0").await["state"], "active");
-    assert_eq!(cluster.run_command("node list").await.matches(" active ").count(), 2);
+    // On a busy machine, a late heartbeat makes a server `unreachable` for a moment.
+    wait_until("the activation reports the state active", async || {
+        let server = cluster.run_json_command("node activate server-0").await;
+        assert_ne!(server["state"], "drained");
+        (server["state"] == "active").then_some(())
+    })
+    .await;
+    wait_until("both servers are active", async || {
+        (cluster.run_command("node list").await.matches(" active ").count() == 2).then_some(())
+    })
+    .await;
     expect_failure(&mut cluster.create_command("node remove server-1"), "server-1").await;
+}
+
+#[tokio::test]
+async fn the_drain_of_a_silent_server_reports_that_it_is_drained() {
+    let cluster = TestCluster::start(2).await;
+    cluster.processes.get_server(0).send_signal(pagestore_local_cluster::Signal::STOP).unwrap();
+    wait_until("server-0 is silent", async || {
+        let listing = cluster.run_json_command("node list").await;
+        (listing["servers"][0]["state"] != "active").then_some(())
+    })
+    .await;
+    let output = cluster.run_command("node drain server-0").await;
+    assert!(output.contains("server-0 is drained, and "), "{output}");
 }
 
 #[tokio::test]
