@@ -3,6 +3,7 @@
 
 mod blocked_calls;
 mod extreme_inputs;
+mod idle_databases;
 mod interceptor;
 mod log_servers;
 mod observer;
