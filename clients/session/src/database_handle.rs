@@ -17,7 +17,7 @@ use std::{
 };
 
 use pagestore_client::{
-    ChangeQuery, ChangeSet, Database, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
+    ChangeQuery, ChangeSet, Database, DatabaseStatus, ErrorCode, Lsn, VersionQuery, WriterEpoch,
 };
 use parking_lot::Mutex;
 
@@ -260,8 +260,11 @@ impl DatabaseHandle {
         let _work = self.get_runtime().begin_background_work();
         loop {
             // A transaction reports the failure once its `max_lag` is exceeded.
-            if self.read_changes(FEED_POLL_TIMEOUT, true).await.is_err() {
-                tokio::time::sleep(FEED_RETRY_DELAY).await;
+            match self.read_changes(FEED_POLL_TIMEOUT, true).await {
+                Ok(_) => {}
+                // A deleted id never returns, and each request for it makes its server read the manifest.
+                Err(error) if error.has_code(ErrorCode::DatabaseNotFound) => return,
+                Err(_) => tokio::time::sleep(FEED_RETRY_DELAY).await,
             }
         }
     }

@@ -494,3 +494,20 @@ fn a_restore_through_the_backup_interface_waits_in_the_queue() {
     restore.join().unwrap();
     assert_eq!(query_value::<i64>(&holder, "SELECT count(*) FROM sqlite_schema"), 0);
 }
+
+#[test]
+fn an_idle_replica_of_a_deleted_database_sends_no_request() {
+    let (cluster, proxy) = Proxy::start_cluster();
+    let replica = cluster.open_connection_with_access("items", Access::Read, "&max_lag_ms=100");
+    assert_eq!(query_value::<i64>(&replica, "SELECT value FROM items"), 0);
+    let id = cluster.open_database("items").get_id();
+    cluster.runtime.block_on(cluster.client.purge_database(id)).unwrap();
+    // The period exceeds the retry delay of the change feed.
+    let is_silent = |_| {
+        proxy.requests.lock().clear();
+        thread::sleep(Duration::from_secs(3));
+        proxy.requests.lock().is_empty()
+    };
+    assert!((0..20).any(is_silent), "the replica keeps polling");
+    assert!(replica.query_row("SELECT value FROM items", [], |row| row.get::<_, i64>(0)).is_err());
+}
