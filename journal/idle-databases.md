@@ -34,7 +34,7 @@ The first record had only the start of the next erasure period. After a restart,
 
 ## Results
 
-These are the bounds that tests with simulated time assert. Nothing was timed with real processes, or at 100,000 databases.
+These are the bounds that tests with simulated time assert.
 
 | Case | Bound |
 |---|---|
@@ -44,6 +44,45 @@ These are the bounds that tests with simulated time assert. Nothing was timed wi
 | Takeover by a standby that has followed | No chunk is read |
 | 300 concurrent branches | 20 writes of the parent's manifest, instead of one each |
 | Purge of each of 200 siblings | 25 manifest requests on average, instead of one per sibling |
+
+## Real processes
+
+A script started an object server on a memory file system, a controller, three log servers and one server with 2 GiB and two reactors. It created 100,000 databases with one commit each, waited four minutes,
+and counted requests in the object server's request log. [Performance](../docs/performance.md#idle-databases) has the figures.
+
+- The first reads had a store latency of 200 ms, so that their duration counts round trips. These are the GET of the manifest, its CAS beside the GET of the layer, and the manifest's copy. The cause of the one slow read is unknown.
+- For the failover, two empty servers joined, and the store had a latency of 5 ms. Only requested databases meet the target of 2 s. The others moved at 390 per second, and three in ten needed an attach.
+- The standby had followed the catalog for 7 s, and was polled with a listing every 10 ms. A million databases, 300 servers and an active load beside the idle databases were not tried.
+- While the host was loaded to ten times its CPUs, the server and the controller both stopped answering for about 30 s of the load phase. An earlier run with 99,000 databases had no such stall.
+
+Release on a timeout would have saved little here: 28,000 idle attachments cost 0.5% of a core and no request. They do take up to a quarter of the shared memory from the cache.
+
+## Repeated reads of manifests
+
+**The changes of this section and the next were built and tested, but are not in 0.4.0.** They came too late for an independent review, and two of them decide what is deleted.
+Their tests are in the tree as expected failures.
+
+| Problem | Change | Result in simulated time | Rejected |
+|---|---|---|---|
+| 300 replacements of a database by its branch caused 71,537 manifest reads, and delayed another purge by 8 s. | The controller caches purged tombstones that have branches, which never change while it runs. | 200 replacements take 17 manifest requests each. The purge of the root then takes 8 round trips. | Shortening the stored chain. Recovery and the list of remaining branches follow those links, and an error there deletes data. |
+| Each page of a usage listing read all descendants of a purged parent. | A page passes its assignment of the shared layers to the request with its cursor. | The reads grow linearly. | A cache by age alone, which would make a new listing stale |
+
+A new leader still reads a chain once, one round trip per tombstone. So does the server of a live ancestor, in each of its searches.
+
+## Branches that copied their template
+
+With a retention, 30 idle branches stored 31 times their template, although no page had been overwritten. The erasure replaced every expired delta by an image, because a descriptor does not say whether a delta has dead records.
+
+Before an erasure, a branch scans its inherited deltas, one per compaction step. A partition keeps them if each has at most one record per page, their pages are disjoint, and none is truncated, has a shrink, or
+extends into another partition. The result stays in memory, so each attachment that erases reads the files once. A flag in the descriptor would save that read, but needs a format change and would not cover existing files.
+
+The first version took the page ranges from the descriptors, and shared only a template of one flush: a delta with a commit table states page 0 as its first.
+
+## A drain that did not report its result
+
+A process test once failed because `node drain` succeeded without printing "is drained". The output was not recorded. A drain returns only when the server has no database, so the state can only have been `unreachable`, `down` or
+`stopping`, which all hide `drained`. Half a `failure_timeout` of silence makes a server unreachable, and this release has halved that default. The first guess, the release of idle databases, needed 30 minutes and cannot have been involved.
+The command now prints both facts, and a test suspends a server to check that.
 
 ## Left open
 

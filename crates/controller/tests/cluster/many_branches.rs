@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pagestore_bucket::MemoryFaults;
-use pagestore_types::DatabaseId;
+use pagestore_types::{DatabaseId, Lsn};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -64,6 +64,42 @@ async fn the_purge_of_a_branch_seldom_reads_its_siblings_and_the_last_one_frees_
     }
     println!("{request_count} requests for {BRANCH_COUNT} purges");
     assert!(request_count < 25 * BRANCH_COUNT, "{request_count}");
+    wait_until(async || list_layer_keys(&cluster).is_empty()).await;
+}
+
+/// A known issue: each search for references reads the whole chain of tombstones.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "manifest requests exceed 30 per cycle")]
+async fn repeated_replacements_by_a_branch_cause_linear_reads_and_do_not_slow_the_purge_of_the_root()
+ {
+    const CYCLE_COUNT: usize = 200;
+    let cluster = Cluster::start(1).await;
+    let root = cluster.create_counter("root", 0).await;
+    let mut database = create_branch(&cluster, root.id, "cycle-0", None).await;
+    count_manifest_requests(&cluster);
+    let mut request_count = 0;
+    for cycle in 1..=CYCLE_COUNT {
+        let id = database.get_id();
+        database = create_branch(&cluster, id, &format!("cycle-{cycle}"), None).await;
+        cluster.client.purge_database(id).await.unwrap();
+        request_count += count_manifest_requests(&cluster);
+    }
+    sleep(Duration::from_secs(60)).await;
+    request_count += count_manifest_requests(&cluster);
+    let start_time = Instant::now();
+    cluster.client.purge_database(root.id).await.unwrap();
+    let round_trip_count = start_time.elapsed().div_duration_f64(STORE_LATENCY);
+    println!("{request_count} requests, {round_trip_count} round trips");
+    assert!(
+        request_count < 30 * CYCLE_COUNT,
+        "{request_count} manifest requests exceed 30 per cycle"
+    );
+    assert!(round_trip_count < 40.0, "{round_trip_count} round trips");
+
+    sleep(Duration::from_secs(120)).await;
+    database.evict().await.unwrap();
+    assert_eq!(database.read_page(0, Lsn(1)).await.unwrap()[0], 1);
+    cluster.client.purge_database(database.get_id()).await.unwrap();
     wait_until(async || list_layer_keys(&cluster).is_empty()).await;
 }
 

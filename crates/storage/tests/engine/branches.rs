@@ -1,5 +1,8 @@
 //! Which layers a branch shares, and when they are deleted.
 
+use std::time::Duration;
+
+use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
 use pagestore_types::{DatabaseId, ErrorCode, Lsn};
 
@@ -93,13 +96,92 @@ async fn retention_erases_the_history_that_a_branch_has_inherited() {
     parent.attachment.retention.set_retention(Some(1000)).await.unwrap();
     parent.create_deltas(2).await;
     let branch = parent.create_branch(2, &a).await.unwrap();
-    tokio::time::sleep(std::time::Duration::from_secs(900)).await;
+    tokio::time::sleep(Duration::from_secs(900)).await;
     assert_eq!(cluster.list_layer_keys(&branch), [""; 0]);
 
-    tokio::time::sleep(std::time::Duration::from_secs(700)).await;
+    tokio::time::sleep(Duration::from_secs(700)).await;
     let keys = [cluster.list_layer_keys(&parent), cluster.list_layer_keys(&branch)].concat();
     assert!(keys.iter().all(|key| key.ends_with(".image")), "{keys:?}");
     verify_without_caches(&branch).await;
+}
+
+/// The page count after a commit, the pages that it writes, and whether a flush follows it.
+type Step = (u64, &'static [u64], bool);
+
+async fn commit_step(database: &mut Database, (page_count, pages, is_flushed): Step) {
+    let lsn = database.history.get_last_lsn() + 1;
+    let operation = Operation::Write { offset: 0, data: vec![lsn as u8; 16] };
+    let records = pages.iter().map(|&page| Record { page, operation: operation.clone() });
+    database.commit(Commit { lsn, page_count, records: records.collect() }).await;
+    if is_flushed {
+        database.attachment.flusher.flush().await.unwrap();
+    }
+}
+
+/// Branches a parent at `branch_lsn`. Returns whether the branch still lists an inherited layer once
+/// its retention has passed `branch_steps`.
+async fn check_sharing(parent_steps: &[Step], branch_lsn: u64, branch_steps: &[Step]) -> bool {
+    let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
+    let (cluster, a, _, mut parent) = start_cluster(config).await;
+    for &step in parent_steps {
+        commit_step(&mut parent, step).await;
+    }
+    let mut branch = parent.create_branch(branch_lsn, &a).await.unwrap();
+    branch.attachment.retention.set_retention(Some(10)).await.unwrap();
+    // A commit must also end the sharing if it follows an erasure.
+    for &step in branch_steps {
+        tokio::time::sleep(Duration::from_secs(600)).await;
+        commit_step(&mut branch, step).await;
+    }
+    tokio::time::sleep(Duration::from_secs(900)).await;
+    verify_without_caches(&branch).await;
+    let manifest = cluster.read_manifest(&branch).await;
+    assert!(manifest.layer_lists.is_empty());
+    let is_shared = manifest.layers.iter().any(|layer| layer.origin.is_some());
+    assert_eq!(cluster.list_layer_keys(&branch).is_empty(), is_shared);
+    is_shared
+}
+
+const ALL_PAGES: Step = (4, &[0, 1, 2, 3], true);
+
+/// A known issue: an erasure does not know that a delta has no overwritten data.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the branch has copied its parent")]
+async fn a_branch_with_a_retention_keeps_sharing_the_files_without_overwritten_data() {
+    let cases: [&[Step]; 2] = [&[ALL_PAGES], &[(2, &[0, 1], true), (4, &[2, 3], true)]];
+    for steps in cases {
+        let is_shared = check_sharing(steps, steps.len() as u64, &[]).await;
+        assert!(is_shared, "the branch has copied its parent: {steps:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_with_a_retention_replaces_the_files_with_overwritten_data() {
+    let cases: [(&str, &[Step], u64, &[Step]); 7] = [
+        ("overwrite in one file", &[(4, &[0, 1], false), (4, &[1], true)], 2, &[]),
+        ("overwrite in another file", &[ALL_PAGES, (4, &[3], true)], 2, &[]),
+        ("shrink in one file", &[(4, &[0, 3], false), (2, &[1], true)], 2, &[]),
+        ("shrink in another file", &[(4, &[1, 3], true), (2, &[0], true)], 2, &[]),
+        ("later commit of the parent", &[(4, &[0], false), (4, &[1], true)], 1, &[]),
+        ("overwrite by the branch", &[ALL_PAGES], 1, &[(4, &[2], true)]),
+        ("shrink by the branch", &[ALL_PAGES], 1, &[(2, &[], true)]),
+    ];
+    for (name, parent_steps, branch_lsn, branch_steps) in cases {
+        assert!(!check_sharing(parent_steps, branch_lsn, branch_steps).await, "{name}");
+    }
+}
+
+/// A known issue: a branch cannot adopt the image by which its parent has erased the same data.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the branch has copied its parent")]
+async fn a_branch_without_commits_shares_the_image_that_its_parent_creates_later() {
+    let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
+    let (cluster, a, _, mut parent) = start_cluster(config).await;
+    parent.attachment.retention.set_retention(Some(10)).await.unwrap();
+    parent.create_deltas(2).await;
+    let branch = parent.create_branch(2, &a).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(900)).await;
+    assert!(cluster.list_layer_keys(&branch).is_empty(), "the branch has copied its parent");
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,7 +214,7 @@ async fn a_retried_creation_does_not_flush_the_commits_after_its_first_attempt()
 
     parent.commit_additions(4).await;
     let second_attempt = start_attempt();
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
     drop(pause);
     second_attempt.await.unwrap().unwrap();
     start_attempt().await.unwrap().unwrap();

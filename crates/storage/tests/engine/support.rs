@@ -39,7 +39,6 @@ pub fn create_small_config() -> StorageConfig {
         layer_list_length: 4,
         // Some tests keep 2,000 databases attached.
         max_attachment_bytes: 64 << 20,
-        // Tests keep using one attachment, where a client would cause a new attach.
         ..StorageConfig::new(16 << 20, 64 << 20)
     }
 }
