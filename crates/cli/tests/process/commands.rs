@@ -250,13 +250,13 @@ async fn ci_workload_passes() {
     assert!(
         report["thresholds"].as_array().unwrap().iter().all(|threshold| threshold["holds"] == true)
     );
-    // The workload's own timeout only ends a hang. No request takes 30 s unless the runner's probes,
-    // which do not involve the cluster, show that the machine has stalled.
+    // The workload's own timeout only ends a hang. A request may exceed 30 s only in proportion to the
+    // longest stall of the runner's probes, which do not involve the cluster.
     let get_max_ms = |summary: &Value| summary["max"].as_f64().unwrap();
     let stall_ms = get_max_ms(&report["send_lag_ms"]).max(get_max_ms(&report["bare_exchange_ms"]));
     for operation in ["reads", "commits"] {
         let latency_ms = get_max_ms(&report[operation]["latency_ms"]);
-        assert!(latency_ms <= 30_000.0 || stall_ms > 1000.0, "{operation} took {latency_ms} ms");
+        assert!(latency_ms <= 30_000.0 + 10.0 * stall_ms, "{operation} took {latency_ms} ms");
     }
     // Without the right to create cgroups the limits are not enforced, which is not a pass.
     assert_eq!(output.status.success(), report["deviations"] == json!([]));
