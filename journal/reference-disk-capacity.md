@@ -74,3 +74,23 @@ The kernel's sockets and disk reads alone take 2.8. No other item that could be 
 
 In a profile with one service worker, that worker stayed in one kind of work for up to 39 ms (fetching the runs of a checkpoint), 11 ms (sending a layer) and 8 ms (parsing a listing).
 Samples cannot tell one poll from several in a row. The first is the likeliest cause of the remaining spikes of bulk commits.
+
+## Other configurations
+
+Release 0.3.0 and 22790ee1 ran alternately, without link-time optimization, on a host that was saturated by compilers. The load is the first 10 s of `capacity/one-cpu-mixed.toml` with 120 databases.
+Each value is the CPU time per operation of one run, in µs. All rows but the first have two CPUs.
+
+| | 0.3.0 | 22790ee1 |
+|---|---|---|
+| One CPU | 111; 107; 104 | 110; 85; 73 |
+| Two CPUs | 127; 93; 92 | 111; 113; 110 |
+| TLS | 125; 115; 113 | 130; 103; 102 |
+| io_uring denied by seccomp, with 1,300 uncached reads/s | 138; 124; 122 | 128; 128; 109 |
+| Pages of 4 KiB | 101; 106; 109 | 115; 103; 100 |
+| Pages of 64 KiB | 159; 138; 137 | 150; 138; 101 |
+
+The ranges overlap in every row, so no regression is shown. With two CPUs the median is 19% higher, which these runs cannot tell from noise.
+
+**The stall with one CPU** appeared in one of those runs, with a read p99 of 176 ms, and once under `perf`, as a second with 206 ms. In that profile, the worker spent about 70 of 240 ms
+in first touches of memory: 49 ms in faults of huge pages, and 23 ms in other new pages of the kernel. The populator has idle priority, and the CPU was 80 to 90% busy.
+So it probably fell behind before a burst of allocations. That is one profile, and no fix was tried. Release 0.3.0 had two seconds with about 80 ms in the same test.
