@@ -6,7 +6,7 @@ It extended the programs of [the earlier checks](independent-check.md), whose cl
 ## Method
 
 A cluster has four page servers, two controllers, one or two object servers, and none, three or four log servers. All are release builds on one machine, with their files in memory and layers of 64 KiB to 1 MiB.
-`database_idle_timeout` is 2 s. One load of each later round keeps the defaults for that option, the layer size and the flush age.
+`database_idle_timeout` is 2 s. One load of each of the last two commits keeps the defaults for that option, the layer size and the flush age.
 
 | Load | Requests |
 |---|---|
@@ -35,8 +35,18 @@ These are the runs of pages. The last three columns come from the servers' count
 | `48571729` | 11 | 269 | 1,525,519 | 252,733 | 11,559,075 | 803,646 | 2,451 | 2,782 |
 | `bd64e505` | 4 | 141 | 822,977 | 168,878 | 6,245,339 | 623,813 | 1,334 | 1,210 |
 | `7936741b` | 4 | 163 | 926,082 | 169,919 | 6,260,294 | 616,056 | 1,420 | 1,154 |
+| `22790ee1` | 8 | 346 | 2,111,004 | 413,328 | 11,161,999 | 1,640,316 | 3,709 | 1,896 |
+| `54d59638` | 3 | 67 | 249,604 | 64,517 | 2,180,723 | 87,051 | 585 | 327 |
 
-No run lost a commit or returned a wrong page.
+No run lost a commit or returned a wrong page. Across the same commits, the other loads were:
+
+| Load | Runs | Size |
+|---|---|---|
+| SQLite | 12 | 116,829 acknowledged transfers, 414 faults of the cluster and 218 of clients |
+| Volumes | 12 | 36,543 syncs, 394 checked starts and 453 faults |
+| File access under `strace`, without faults | 14 | 4,420 moves and 1,200 deletions. The eight runs after both fixes had no finding. |
+
+The round on `54d59638` was short: 110 s per run, with one run each of SQLite and volumes, and none with four log servers or a search for leaks. Its SQLite extension and Python module were builds of `d449b591`.
 
 ## Promises
 
@@ -45,13 +55,13 @@ No run lost a commit or returned a wrong page.
 | P1 | No confirmed LSN is below one that an earlier response, also a follower's read, has shown to be durable. Every acknowledged commit is in the final log. | Held |
 | P2 | Each page has the checksum of the replayed page. No read succeeds beyond the log or the page count. | Held |
 | P3 | Under `strace`, no server touches a database's files after its move or deletion has returned, except to remove or take over a directory. No layer is uploaded after a deletion. | Two [findings](#findings), both fixed |
-| P4, the time | Every SIGTERM under faults; and a server with 2,000 dirty databases, also with a slow or paused store | At most 14.7 s; and 19.3 s with the paused store |
+| P4, the time | Every SIGTERM under faults; and a server with 2,000 dirty databases, also with a slow or paused store | At most 14.7 s; and 19.5 s with the paused store |
 | P4, the refusals | Every error is retryable, or follows from the history. | Held |
 | Writers | Epochs rise, a fenced writer gets no acknowledgement and the right `final_lsn`, a resend applies nothing, and an invalid commit changes nothing. | Held |
 | Versions and changes | `find_version`, the change feed and the written pages match the log. Two holders never have one reservation. | Held |
 | Retention | No version expires early or under a hold, and `oldest_lsn` never falls. | Held |
 | Deletion | Nothing succeeds afterwards. After a purge of everything, no layer or local file remains. | Held. Only partitioned former owners still served reads, which is the documented exception. |
-| Branches, rewinds, undeletes, renames, backups | Each result has the content of its source at the right LSN. | Held |
+| Branches, rewinds, undeletes, renames, backups | Each result has the content of its source at the right LSN. | Held. One partial backup [lacked a layer](#findings). |
 | Tokens | A revoked token is refused, a valid one is not, and one without history sees none. | Held |
 | Catalog reads, and a standby that follows the catalog | Lookups and listings on both controllers reflect every acknowledged change, across takeovers. | Held |
 | Followers | They serve only durable LSNs whatever the receipt, and nothing after a deletion or a revocation. The exception for former owners is not granted to them. | Held |
@@ -73,6 +83,7 @@ No run lost a commit or returned a wrong page.
 | With `follower_count` 0, the source wrote cache files up to 6 s after a move there and back. | The plan of the first move's follower outlived its attachment. | `ad481969` had fixed it meanwhile. |
 | Beside 60 databases that each flush twice a second, the follower of one with 156 MiB and 80 reads/s had no local file after 30 s, against 47 MiB without them. It was listed as `ready` after 2 s. | The download budget goes strictly by reads per byte. | Documented. Its reads were exact, and a move took 0.6 s. |
 | If a log that is already sealed loses a segment, `cluster recover` reports a possible loss and fences the writer, although a copy restores the segment. | The log counts as damaged from the first failed read. | Unchanged. Nothing was lost. |
+| In one run, the verification of a partial backup reported a missing layer of a database that the backup had not listed as failed. | Probably the check: the backup's bucket was on the object server that was replaced by an old copy during that backup, and so lost acknowledged uploads. The copy was not kept, so this is unconfirmed. | Unchanged. Only a verification notices such a loss. |
 | A server whose cache disk is stalled at its start exits after 1.5 s, and names the cause. | It must list its cache directory. | Unchanged |
 
 ## Errors of the check
