@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagestore_manifest::{Ownership, read_existing_manifest, replace_manifest};
+use pagestore_manifest::{Manifest, Ownership, read_existing_manifest, replace_manifest};
 use pagestore_protocol::{
     Fence, Principal,
     control::{
@@ -57,7 +57,7 @@ impl Leader {
             let state = self.catalog.wait_for_operation(id, Operation::affects_name).await;
             // Without a record, the previous holder of the name has just been deleted.
             let Some(record) = state.databases.get(&id) else { continue };
-            // The attempt that has created the import may have ended before this step.
+            // At format level 3, a controller that has taken over the creation does not know them.
             if let Some(settings) = options.restored_settings
                 && record.is_importing
                 && record.import_key == options.import_key
@@ -101,7 +101,8 @@ impl Leader {
         settings: RestoredSettings,
     ) -> Result<(), ApiError> {
         let stored = read_existing_manifest(&self.term.bucket, id).await?;
-        if stored.manifest.version == 0 && stored.manifest.ownership != Ownership::Deleted {
+        let Manifest { version, has_restored_settings, ownership, .. } = &stored.manifest;
+        if *version == 0 && !has_restored_settings && *ownership != Ownership::Deleted {
             let mut manifest = stored.manifest.clone();
             manifest.set_restored_settings(settings.retention_s, settings.limits);
             replace_manifest(&self.term.bucket, &stored, manifest).await?;
@@ -130,6 +131,9 @@ impl Leader {
             is_protected: options.is_protected,
             is_importing: options.import_key.is_some(),
             import_key: options.import_key.clone(),
+            restored_settings: (options.import_key.as_ref())
+                .and(options.restored_settings)
+                .map(Box::new),
             ..DatabaseRecord::new(id, name.clone(), options.page_size.unwrap_or_default(), server)
         })));
         Ok(id)

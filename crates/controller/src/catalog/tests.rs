@@ -38,6 +38,7 @@ async fn open_catalog(store: &MemoryStore, address: &str) -> (Arc<Catalog>, Comm
 fn create_record(index: u128) -> DatabaseRecord {
     DatabaseRecord {
         counters: Default::default(),
+        restored_settings: None,
         id: DatabaseId(index),
         name: format!("database-{index}").parse().unwrap(),
         page_size: PageSize::DEFAULT,

@@ -66,12 +66,17 @@ impl Attempt {
         let Self { term, record, .. } = self;
         term.reach_failpoint("create.before_manifest", record.id).await?;
         let successor = term.catalog.get_state().get_route(record);
-        let manifest = Manifest::new(record.id, record.page_size, retention_s, Some(successor));
+        let mut manifest = Manifest::new(record.id, record.page_size, retention_s, Some(successor));
+        if let Some(settings) = &record.restored_settings {
+            manifest.set_restored_settings(settings.retention_s, settings.limits);
+        }
         // The id is random, so a conflict means that an earlier attempt succeeded.
         create_manifest(&term.bucket, manifest).await?;
         term.reach_failpoint("create.before_catalog", record.id).await?;
         self.transact_if_pending(|transaction| {
-            transaction.edit_database(record.id, |record| record.operation = None);
+            transaction.edit_database(record.id, |record| {
+                (record.operation, record.restored_settings) = (None, None);
+            });
         })
         .await
     }

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pagestore_protocol::control::RestoredSettings;
 use pagestore_types::{
     DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, ErrorCode, LogId, PageSize,
     ServerId, Timestamp, Zone,
@@ -122,6 +123,8 @@ struct DatabaseV1 {
     import_key: Option<String>,
     #[serde(skip)]
     counters: DatabaseCounters,
+    #[serde(skip)]
+    restored_settings: Option<Box<RestoredSettings>>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 #[cfg(test)]
 pub(super) use legacy::convert_to_version_1;
 use pagestore_manifest::RecoverableDeletion;
-use pagestore_protocol::control::PrefixTokenInfo;
+use pagestore_protocol::control::{PrefixTokenInfo, RestoredSettings};
 use pagestore_types::{
     ApiError, ClusterId, DatabaseDefaults, DatabaseId, DatabaseName, ErrorCode, LogId, PageSize,
     ServerId, Timestamp, VersionQuery, Zone,
@@ -203,6 +203,9 @@ pub(crate) struct DatabaseRecord {
     /// Identifies the import, or the request, that has created the database.
     pub import_key: Option<String>,
     pub counters: DatabaseCounters,
+    /// The settings that a pending `Create` puts into the first manifest. Level 3 does not store them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restored_settings: Option<Box<RestoredSettings>>,
 }
 
 impl DatabaseRecord {
@@ -219,6 +222,7 @@ impl DatabaseRecord {
             is_importing: false,
             import_key: None,
             counters: DatabaseCounters::default(),
+            restored_settings: None,
         }
     }
 

@@ -268,3 +268,31 @@ async fn a_restored_manifest_that_is_rebuilt_without_a_copy_repeats_no_retention
     let new_version = database.get_status().await.unwrap().retention_version;
     assert!(new_version > version, "retention_version went from {version} to {new_version}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_import_that_is_attached_before_its_creation_is_repeated_has_the_settings_of_the_backup()
+{
+    for (level, has_takeover) in
+        [(FormatLevel::V3, false), (FormatLevel::LATEST, false), (FormatLevel::LATEST, true)]
+    {
+        let (backups, mut cluster, import) = interrupt_restore(level, ".delta").await;
+        cluster.client.delete_database(import.get_id()).await.unwrap();
+        let failpoint = cluster.pause_at("create.before_manifest", None);
+        tokio::select! {
+            biased;
+            () = failpoint.wait_until_reached() => {}
+            report = backups.restore_all(&cluster, "next") => panic!("{report:?}"),
+        }
+        if has_takeover {
+            cluster.restart_controller().await;
+        }
+        // The controller ends the cancelled request before the creation continues.
+        sleep(Duration::from_secs(1)).await;
+        drop(failpoint);
+        sleep(Duration::from_secs(5)).await;
+        let info = cluster.client.get_catalog_entry(parse_name("orders")).await.unwrap();
+        cluster.client.open_database_from_info(info).get_status().await.unwrap();
+        assert_eq!(backups.restore_all(&cluster, "last").await.failures, [], "{level:?}");
+        assert_backup_is_restored(&cluster).await;
+    }
+}
