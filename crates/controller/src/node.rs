@@ -308,10 +308,11 @@ impl Node {
             tracing::info!(term, database_count, "this controller is active");
             let leader = self.create_leader(Catalog::new(state, store.get_takeover_start_time()));
             self.leader.send_replace(Some(leader.clone()));
+            let has_lease = || leader.term.catalog.has_lease();
             let result = tokio::select! {
                 biased;
                 result = leader.run_term(store, marker.clone(), &stop) => result,
-                () = leader.witnesses.store_changes(&self.startup.identity) => unreachable!("it never returns"),
+                () = leader.witnesses.store_changes(&self.startup.identity, has_lease) => unreachable!("it never returns"),
             };
             self.leader.send_replace(None);
             if let Err(error) = result {

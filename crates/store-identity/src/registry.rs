@@ -48,12 +48,18 @@ impl WitnessRegistry {
         }
     }
 
-    /// Keeps the witness record current. It never returns.
-    pub async fn store_changes(&self, identity: &StoreIdentity) {
+    /// Keeps the witness record current. It never returns. `has_lease` is checked between the read and
+    /// the conditional write, so a replaced controller cannot overwrite its successor's list.
+    pub async fn store_changes(&self, identity: &StoreIdentity, has_lease: impl Fn() -> bool) {
         let StoreIdentity { bucket, environment, .. } = identity;
         let mut is_first_read = true;
         loop {
+            let mut is_skipped = false;
             let edit = |record: &mut WitnessRecord| {
+                is_skipped = !has_lease();
+                if is_skipped {
+                    return;
+                }
                 let mut witnesses = self.witnesses.lock();
                 if std::mem::take(&mut is_first_read) {
                     for witness in &record.witnesses {
@@ -76,6 +82,7 @@ impl WitnessRegistry {
                 (record.use_time, record.veto) = (Some(environment.get_wall_time()), None);
             };
             match WitnessRecord::update(bucket, environment, edit).await {
+                Ok(_) if is_skipped => sleep(RETRY_DELAY).await,
                 Ok(_) => _ = timeout(REFRESH_INTERVAL, self.change_signal.notified()).await,
                 Err(error) => {
                     tracing::debug!(%error, "cannot store the witness record");

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use pagestore_bucket::MemoryStore;
+use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};
 use pagestore_controller::ControllerError;
 use pagestore_log_server::SimulatedJournalDisk;
 use pagestore_platform::Environment;
@@ -529,4 +529,21 @@ async fn the_requests_of_a_starting_or_idle_server_do_not_grow_with_the_cluster(
     assert!(request_count < 40 * SERVER_COUNT, "{request_count}");
     counter.verify().await;
     assert_eq!(count_requests().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_controller_does_not_overwrite_the_witnesses_of_its_successor() {
+    let (mut deployment, _counter) = Deployment::start(1, 0).await;
+    deployment.cluster.start_controller(STANDBY).await;
+    let _stalls = [RequestKind::Get, RequestKind::Put].map(|kind| {
+        let filter = RequestFilter::new(kind, "catalog/head").with_client(CONTROLLER);
+        deployment.cluster.store.intercept_requests(filter, Interception::Stall)
+    });
+    deployment.cluster.network.isolate_host(CONTROLLER);
+    deployment.start_servers([1]).await;
+    for _ in 0..200 {
+        let record = WitnessRecord::read(&deployment.cluster.bucket).await.unwrap();
+        assert_eq!(record.witnesses.len(), 2);
+        sleep(Duration::from_millis(100)).await;
+    }
 }
