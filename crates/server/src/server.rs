@@ -153,6 +153,7 @@ impl Server {
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let (report_sender, reports) = watch::channel(LoadReport::default());
         let state = Arc::new(ServerState {
+            bucket: foreground_bucket.clone(),
             load_reports: reports.clone(),
             completed_calls: Default::default(),
             change_sequencer: ChangeSequencer::new(environment.generate_u64()),

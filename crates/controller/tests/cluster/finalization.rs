@@ -9,8 +9,8 @@ use pagestore_protocol::control::{
     ControllerRequest, HeartbeatReply, LogServerRequest, ServerRequest, ServerState,
 };
 use pagestore_store_identity::{
-    CLUSTER_KEY, ClusterMarker, VerificationError, create_cluster_at_level, read_cluster_marker,
-    wait_for_cluster,
+    CLUSTER_KEY, ClusterMarker, VerificationError, create_cluster_at_level, raise_marker_levels,
+    read_cluster_marker, wait_for_cluster,
 };
 use pagestore_types::{
     DiskId, ErrorCode, Incarnation, LogMember,
@@ -241,4 +241,18 @@ async fn a_migration_fences_an_old_server_that_was_left_running() {
         sleep(Duration::from_millis(250)).await;
     }
     assert!(log.confirm_ownership().await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_has_missed_the_finalization_accepts_a_follower_count() {
+    let (cluster, environment) = start_unfinalized_cluster().await;
+    let counter = cluster.create_counter("a", 0).await;
+    let follower_count = Some(Some(2));
+    let update = pagestore_client::LimitsUpdate { follower_count, ..Default::default() };
+    let update_limits = || counter.database.update_limits(update);
+    assert_eq!(get_error_code(update_limits().await), Some(ErrorCode::InvalidArgument));
+    cluster.network.partition_hosts("server-0", CONTROLLER);
+    let level = FormatLevel::LATEST;
+    raise_marker_levels(&cluster.bucket, &environment, level, level).await.unwrap();
+    update_limits().await.unwrap();
 }
