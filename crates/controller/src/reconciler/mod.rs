@@ -284,13 +284,15 @@ impl Reconciler {
             awaits_leases: entry.awaits_leases.clone(),
             attach_budget: is_attach_paced.then(|| self.budget.clone()),
         };
-        let is_routable = entry.is_routable.clone();
+        let (is_routable, awaits_leases) = (entry.is_routable.clone(), entry.awaits_leases.clone());
         async move {
             let result = AssertUnwindSafe(attempt.run_operation()).catch_unwind().await;
             let result =
                 result.unwrap_or_else(|_| Err(ApiError::unavailable("the attempt panicked")));
             if let Err(error) = &result {
                 is_routable.store(false, Relaxed);
+                // The failure of one log cancels the waits for the others.
+                awaits_leases.store(false, Relaxed);
                 tracing::debug!(%id, kind, %error, "an operation will be retried");
                 term.metrics.count_operation_retry(kind);
             }
