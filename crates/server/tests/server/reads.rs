@@ -216,3 +216,36 @@ async fn requests_in_flight_survive_the_migration_of_their_connection() {
         assert_pages(client.receive(request_id).await, 2, [7]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_queued_read_with_a_hint_does_not_expire_with_the_lsn_of_its_hint() {
+    const PAGE_COUNT: u64 = 128;
+    let configure = |settings: &mut ServerSettings| settings.read_queue_timeout = Duration::MAX;
+    let node = TestServer::start_simulated(configure).await;
+    let id = node.create_database(PAGE_COUNT).await;
+    let (mut client, mut admin) = (node.connect().await, node.connect().await);
+    for request in [ServerRequest::Flush, ServerRequest::Evict] {
+        admin.call(create_control(id, request)).await.unwrap();
+    }
+    // The first reads fill the window of the connection's fetches, and the others stay queued.
+    let pause = node.pause_at("read.after_map_load", id);
+    let read = create_read_request(id, 2, 0..PAGE_COUNT);
+    let read = Request::ReadPages(ReadRequest { not_modified_since: Some(Lsn(1)), ..read });
+    let request_ids = client.send_all(vec![read; 8]).await;
+    sleep(Duration::from_millis(100)).await;
+    let mut commit = create_commit_request(id, 2, PAGE_COUNT);
+    commit.commit.batches.clear();
+    assert_eq!(admin.call(Request::Commit(commit)).await, create_acknowledgement(2));
+    admin.call(create_control(id, ServerRequest::ExpireVersions { lsn: Lsn(2) })).await.unwrap();
+    drop(pause);
+
+    let mut lsns = Vec::new();
+    for request_id in request_ids {
+        let Response::Pages(mut pages) = client.receive(request_id).await.unwrap() else {
+            panic!("expected Pages");
+        };
+        lsns.push(std::mem::replace(&mut pages.lsn, Lsn(1)));
+        assert_pages(Ok(Response::Pages(pages)), 1, 0..PAGE_COUNT);
+    }
+    assert!(lsns.contains(&Lsn(2)), "no read was queued: {lsns:?}");
+}

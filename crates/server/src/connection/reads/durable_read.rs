@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use pagestore_protocol::{ReadRequest, RequestId};
 use pagestore_storage::{Attachment, Replica};
-use pagestore_types::{ApiError, DatabaseId};
+use pagestore_types::{ApiError, DatabaseId, Lsn};
 use tokio::time::Instant;
 
 use crate::{
@@ -23,6 +23,8 @@ pub(in crate::connection) struct DurableRead {
     /// When it became ready for its lookup, by the clock of the read queue.
     pub queue_entry_time: Instant,
     pub request: ReadRequest,
+    /// The client's LSN. `request.lsn` is a lower one if `not_modified_since` has saved a wait.
+    pub requested_lsn: Lsn,
     pub replica: Replica,
 }
 
@@ -76,19 +78,16 @@ pub(super) async fn wait_until_durable(
     arrival_time: Instant,
     mut request: ReadRequest,
 ) -> Result<DurableRead, ApiError> {
-    let mut timeout = get_wait_timeout(request.timeout_ms);
     let replica = match source {
         ReadSource::Replica(replica) => replica,
-        ReadSource::Attach(attach) => {
-            let replica = Replica::Owner(attach.await?);
-            timeout = timeout.saturating_sub(arrival_time.elapsed());
-            replica
-        }
+        ReadSource::Attach(attach) => Replica::Owner(attach.await?),
     };
+    let timeout = get_wait_timeout(request.timeout_ms).saturating_sub(arrival_time.elapsed());
+    let requested_lsn = request.lsn;
     request.lsn = replica
         .get_view()
         .wait_for_lsn(&request.pages, request.lsn, request.not_modified_since, timeout)
         .await?;
-    replica.charge_reads(request.pages.len())?;
-    Ok(DurableRead { request_id, arrival_time, queue_entry_time: arrival_time, request, replica })
+    let queue_entry_time = arrival_time;
+    Ok(DurableRead { request_id, arrival_time, queue_entry_time, request, requested_lsn, replica })
 }

@@ -171,7 +171,7 @@ impl Connection {
         self.turn.response_cost_bytes +=
             read.get_response_bytes().max(read.request.pages.len() * PAGE_FETCH_COST_BYTES);
         match lookup {
-            Err(error) => return self.send_error(read.request_id, &error),
+            Err(error) => return self.fail_read(read, error),
             Ok(ReadLookup::Hit(pages)) => return self.send_fetched_pages(&read, &pages),
             Ok(ReadLookup::Planned(plan)) => {
                 if let Some(read) = self.reads.disk.start_read(read, plan) {
@@ -235,7 +235,7 @@ impl Connection {
         self.reads.window.fetch_bytes -= read.get_fetch_bytes();
         match result {
             Ok(pages) => self.send_fetched_pages(&read, &pages),
-            Err(error) => self.send_error(read.request_id, &error),
+            Err(error) => self.fail_read(read, error),
         }
         self.start_queued_fetches();
     }

@@ -68,7 +68,7 @@ impl Connection {
                     self.turn.record_miss();
                     return self.queue_fetch(read, None);
                 }
-                Err(error) => return self.send_error(read.request_id, &error),
+                Err(error) => return self.fail_read(read, error),
             }
             self.turn.record_lookups(1);
         }
@@ -84,7 +84,7 @@ impl Connection {
                 self.turn.record_miss();
                 self.queue_fetch(read, Some(lookup));
             }
-            Err(error) => self.send_error(read.request_id, &error),
+            Err(error) => self.fail_read(read, error),
         }
     }
 

@@ -15,10 +15,10 @@ mod refusals;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use pagestore_protocol::{ReadRequest, RequestId};
 use pagestore_storage::AttachMode;
-use pagestore_types::{ApiError, Lsn, ReadTarget};
+use pagestore_types::{ApiError, ErrorCode, Lsn, ReadTarget};
 use tokio::time::Instant;
 
 use self::{
@@ -142,6 +142,7 @@ impl Connection {
                         request_id,
                         arrival_time,
                         queue_entry_time,
+                        requested_lsn: request.lsn,
                         request,
                         replica: replica.clone(),
                     };
@@ -162,6 +163,7 @@ impl Connection {
                         request_id,
                         arrival_time,
                         queue_entry_time,
+                        requested_lsn: request.lsn,
                         request,
                         replica: replica.clone(),
                     };
@@ -190,11 +192,30 @@ impl Connection {
         };
         let heap_bytes = source.get_heap_bytes() + size_of_val(&request.pages[..]);
         let read = wait_until_durable(source, request_id, arrival_time, request);
-        self.start_wait(
-            request_id,
-            heap_bytes,
-            read.map_ok(|it| Event::Read(ReadEvent::Durable(it))),
-        )
+        let event = read.map(|read| {
+            let read = read?;
+            read.replica.charge_reads(read.request.pages.len())?;
+            Ok(Event::Read(ReadEvent::Durable(read)))
+        });
+        self.start_wait(request_id, heap_bytes, event)
+    }
+
+    /// Answers `read` with `error`. If only the substitute for its LSN has expired, it gets a later one.
+    #[cold]
+    fn fail_read(&mut self, read: DurableRead, error: ApiError) {
+        let DurableRead { request_id, arrival_time, mut request, requested_lsn, replica, .. } =
+            read;
+        if error.code != ErrorCode::LsnExpired || request.lsn == requested_lsn {
+            return self.send_error(request_id, &error);
+        }
+        (request.not_modified_since, request.lsn) = (Some(request.lsn.next()), requested_lsn);
+        let heap_bytes = size_of_val(&request.pages[..]);
+        let read =
+            wait_until_durable(ReadSource::Replica(replica), request_id, arrival_time, request);
+        let event = read.map_ok(|read| Event::Read(ReadEvent::Durable(read)));
+        if let Err(error) = self.start_wait(request_id, heap_bytes, event) {
+            self.send_error(request_id, &error);
+        }
     }
 
     pub(super) fn handle_read_event(&mut self, event: ReadEvent) {
