@@ -143,6 +143,12 @@ impl<L: LayerHandle> LayerMap<L> {
         self.memory_layers.retain(|layer| layer.start_lsn >= flushed.lsn);
     }
 
+    /// Records that files which this map has never had may have been removed, with their shrinks
+    /// through `lsn`.
+    pub fn record_unknown_removals(&mut self, lsn: Lsn) {
+        self.removed_shrink_lsn = self.removed_shrink_lsn.max(lsn);
+    }
+
     pub fn insert_files(&mut self, layers: impl IntoIterator<Item = Arc<L>>) {
         let mut layers: Vec<_> = layers.into_iter().collect();
         layers.sort_by_key(|layer| layer.get_descriptor().start_lsn);

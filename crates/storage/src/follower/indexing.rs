@@ -147,6 +147,10 @@ impl Follower {
         let _guard = PanicGuard(self);
         let (map, store) = (self.view.load_map().ok()?, &self.store);
         let ManifestChange { flushed, oldest_lsn, .. } = pending.change;
+        if pending.is_whole {
+            // A manifest that this follower has missed may have dropped a page that it has cached.
+            self.view.update_map(|map| map.record_unknown_removals(oldest_lsn));
+        }
         let (added, removed) = self.resolve_layers(&map, pending);
         let manifest = Manifest::new(store.database_id, store.page_size, None, None);
         let manifest = Manifest { flushed, oldest_lsn, ..manifest };
