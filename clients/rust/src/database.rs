@@ -93,6 +93,7 @@ struct Shared {
 pub struct Database {
     shared: Arc<Shared>,
     pub(crate) uses_retry_budget: bool,
+    pub(crate) uses_followers: bool,
 }
 
 impl Database {
@@ -114,7 +115,7 @@ impl Database {
             read_window: ReadWindow::default(),
             wait_permits,
         };
-        Self { shared: Arc::new(shared), uses_retry_budget: true }
+        Self { shared: Arc::new(shared), uses_retry_budget: true, uses_followers: true }
     }
 
     /// Returns a clone whose reads do or do not use the database's retry budget.
@@ -124,7 +125,13 @@ impl Database {
     /// a scan that limits its own concurrency.
     #[must_use]
     pub fn with_retry_budget(&self, uses_retry_budget: bool) -> Self {
-        Self { shared: self.shared.clone(), uses_retry_budget }
+        Self { uses_retry_budget, ..self.clone() }
+    }
+
+    /// Returns a handle that sends its reads to the owner alone, even while that does not respond.
+    #[must_use]
+    pub fn without_follower_reads(&self) -> Self {
+        Self { uses_followers: false, ..self.clone() }
     }
 
     /// Returns a handle with another connection, so that its large commits delay no request of this one.

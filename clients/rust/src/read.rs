@@ -199,7 +199,7 @@ impl Database {
         retry.is_overflow = backlog_entry.is_overflow;
         let (route, times) = (self.get_route(), (retry.start_time, retry.deadline));
         let call = pin!(route.call(retry, Duration::ZERO, create_request));
-        let response = match lsn_timeout.is_zero() {
+        let response = match lsn_timeout.is_zero() && self.uses_followers {
             true => route.hedge_read(read, times, call).await,
             false => call.await,
         };

@@ -63,6 +63,11 @@ impl HeldVersion {
         &self.database
     }
 
+    /// Returns a source with the same hold, whose pages all come from the owner.
+    pub(crate) fn without_follower_reads(&self) -> Self {
+        Self { database: self.database.without_follower_reads(), ..self.clone() }
+    }
+
     pub fn get_commit(&self) -> CommitInfo {
         self.commit
     }

@@ -7,11 +7,12 @@
 //! | import | [`PageFile`] | [`load_database`] |
 //! | restore | [`HeldVersion`] | [`load_database`] |
 //! | export | [`HeldVersion`] | [`export_to_file`], [`export_to_stream`] |
-//! | verify | [`HeldVersion`], and optionally a [`PageFile`] | [`verify_pages`] |
+//! | verify | [`HeldVersion`], and optionally a [`PageFile`] | [`verify_pages`], [`verify_stored_pages`] |
 //!
 //! Memory use is constant, plus 32 bytes for each MiB of a file. Dropping a future cancels its
 //! operation.
 
+mod cold_verification;
 mod error;
 mod export;
 mod held_version;
@@ -22,6 +23,7 @@ mod source;
 mod sqlite_file;
 mod verify;
 
+pub use cold_verification::verify_stored_pages;
 pub use error::{Result, TransferError};
 pub use export::{export_to_file, export_to_stream};
 pub use held_version::HeldVersion;

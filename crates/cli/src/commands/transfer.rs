@@ -17,6 +17,7 @@ use pagestore_http_api::models::Version;
 use pagestore_transfer::{
     HeldVersion, LoadOutcome, LoadReport, PageFile, PageSource, Progress, TransferError,
     export_to_file, export_to_stream, list_page_files, load_database, verify_pages,
+    verify_stored_pages,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -180,13 +181,14 @@ impl TransferCommand {
                         |path| PageFile::open_for_comparison(path, version.get_page_size());
                     let expected_file =
                         OptionFuture::from(file.as_deref().map(open_file)).await.transpose()?;
-                    if cold {
-                        version.get_database().flush().await?;
-                        version.get_database().evict().await?;
+                    let expected_file = expected_file.as_ref();
+                    match cold {
+                        true => {
+                            verify_stored_pages(version, expected_file, !no_hash, progress).await
+                        }
+                        false => verify_pages(version, expected_file, !no_hash, progress).await,
                     }
-                    verify_pages(version, expected_file.as_ref(), !no_hash, progress)
-                        .await
-                        .map_err(convert_error)
+                    .map_err(convert_error)
                 });
                 let (hash, report) = verification.await?;
                 let mut value = json!(report);
