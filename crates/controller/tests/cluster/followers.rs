@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use axum::{body::Body, http::Request as HttpRequest};
-use pagestore_bucket::MemoryFaults;
-use pagestore_client::{Access, FollowerState, LimitsUpdate};
+use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
+use pagestore_client::{Access, Database, FollowerState, LimitsUpdate};
 use pagestore_manifest::FOLLOWER_LEASE_DURATION;
-use pagestore_platform::Environment;
+use pagestore_platform::{DiskOperationKind, Environment, MemoryDisk};
 use pagestore_protocol::{Connection, ReadRequest, Request, Response, control::DatabaseState};
-use pagestore_types::{ErrorCode, Lsn, ReadTarget, Receipt};
+use pagestore_transfer::{HeldVersion, verify_stored_pages};
+use pagestore_types::{ErrorCode, Lsn, Operation, ReadTarget, Receipt, RecordBatchBuilder};
 use tokio::time::{Instant, sleep};
 use tower::ServiceExt;
 
@@ -47,12 +48,21 @@ async fn read_replica(
     counter: &Counter,
     lsn: Lsn,
 ) -> Result<u64, ErrorCode> {
+    read_replica_page(connection, counter, 0, lsn).await
+}
+
+async fn read_replica_page(
+    connection: &Connection,
+    counter: &Counter,
+    page: u64,
+    lsn: Lsn,
+) -> Result<u64, ErrorCode> {
     let request = Request::ReadPages(ReadRequest {
         database_id: counter.id,
         lsn,
         not_modified_since: None,
         timeout_ms: 20,
-        pages: [0].into_iter().collect(),
+        pages: [page].into_iter().collect(),
         deadline_ms: None,
         target: ReadTarget::AnyReplica(Receipt { lsn, tag: 0 }),
     });
@@ -362,4 +372,150 @@ async fn earlier_answers_for_other_databases_delay_no_hedged_read() {
     };
     let (pauses, ()) = tokio::join!(futures::future::join_all(reads), isolate_owner);
     assert!(pauses.iter().all(|&pause| pause <= MAX_HEDGED_LATENCY), "{pauses:?}");
+}
+
+/// Commits the next LSN of `database`. `record` is a page, and the value of its bytes.
+async fn commit_page(database: &Database, page_count: u64, record: Option<(u64, u8)>) -> Lsn {
+    let mut records = RecordBatchBuilder::default();
+    if let Some((page, byte)) = record {
+        records.push(
+            page,
+            Operation::Image { data: &vec![byte; database.get_page_size().as_usize()] },
+        );
+    }
+    let writer = database.open_writer().await.unwrap();
+    let lsn = writer.get_submitted_lsn().next();
+    writer.submit(lsn, page_count, records.finish()).unwrap().await.unwrap()
+}
+
+/// Flips a bit of the first record in the only delta file, which no cache of the owner has afterwards.
+async fn damage_only_delta(cluster: &Cluster, database: &Database) -> String {
+    let mut keys = cluster.store.list_keys(&format!("databases/{}/layers/", database.get_id()));
+    keys.retain(|key| key.ends_with(".delta"));
+    let [key] = <[String; 1]>::try_from(keys).unwrap();
+    cluster.store.corrupt_object(&key, 0);
+    database.evict().await.unwrap();
+    key
+}
+
+async fn wait_for_ready_follower(counter: &Counter) {
+    wait_until(async || {
+        counter.database.get_status().await.unwrap();
+        list_ready_followers(counter).await == [1]
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_has_missed_a_shrink_does_not_return_the_dropped_page() {
+    const PAGE: u64 = 5;
+    let cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("shrunk", 0).await;
+    let (database, follower) = (&counter.database, cluster.connect("server-1").await.unwrap());
+    // The damage keeps the erasure from covering the page with an image.
+    database.flush().await.unwrap();
+    damage_only_delta(&cluster, database).await;
+    let lsn = commit_page(database, PAGE + 1, Some((PAGE, 1))).await;
+    database.flush().await.unwrap();
+    wait_for_ready_follower(&counter).await;
+    for _ in 0..20 {
+        let value = read_replica_page(&follower, &counter, PAGE, lsn).await;
+        assert_eq!(value, Ok(0x0101_0101_0101_0101));
+    }
+
+    cluster.network.partition_hosts("server-0", "server-1");
+    cluster.network.reset_connections("server-1");
+    wait_until(async || list_ready_followers(&counter).await.is_empty()).await;
+    commit_page(database, 2, None).await;
+    let lsn = commit_page(database, PAGE + 1, None).await;
+    database.expire_versions(lsn).await.unwrap();
+    assert_eq!(get_error_code(database.compact().await), Some(ErrorCode::DataCorrupt));
+    cluster.network.heal_all();
+    wait_for_ready_follower(&counter).await;
+    let follower = cluster.connect("server-1").await.unwrap();
+    assert_eq!(read_replica_page(&follower, &counter, PAGE, lsn).await, Ok(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cold_verification_takes_no_page_from_the_cache_of_a_follower() {
+    for is_moved in [false, true] {
+        let cluster = Cluster::start(2).await;
+        let counter = cluster.create_counter("damaged", 0).await;
+        let database = &counter.database;
+        database.flush().await.unwrap();
+        measure_read_pause(&counter, Duration::from_secs(20)).await;
+        assert_eq!(list_ready_followers(&counter).await, [1]);
+        let version = HeldVersion::acquire(database, None).await.unwrap();
+        let key = damage_only_delta(&cluster, database).await;
+
+        // The first read of the verification waits in the owner.
+        let filter = RequestFilter::new(RequestKind::Get, &key);
+        let pause = cluster.store.intercept_requests(filter, Interception::Stall);
+        let fault = async {
+            pause.wait_until_reached().await;
+            if is_moved {
+                cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+            } else {
+                cluster.network.partition_hosts("client", "server-0");
+                sleep(Duration::from_secs(1)).await;
+                cluster.network.heal_all();
+            }
+            pause.release();
+        };
+        let (result, ()) = tokio::join!(verify_stored_pages(&version, None, true, &|_| {}), fault);
+        let error = result.expect_err("the object is corrupt").to_string();
+        assert!(error.contains(&key), "is_moved {is_moved}: {error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partitioned_follower_touches_no_file_or_object_after_a_deletion_has_returned() {
+    // The follower's download then continues with a local file, or with another request.
+    for interception in [Interception::Stall, Interception::Fail] {
+        let (mut cluster, disk) = (Cluster::start(1).await, MemoryDisk::new());
+        cluster.start_server_with(1, |options| options.disk = Some(disk.clone()));
+        let mut counter = cluster.create_counter("followed", 0).await;
+        wait_for_followers(&mut counter, 1).await;
+        let (store_client, id) = (cluster.get_store_client(1), counter.id.to_string());
+        let filter = RequestFilter::new(RequestKind::Get, &id).with_client(&store_client);
+        let download = cluster.store.intercept_requests(filter, interception);
+        for _ in 0..3 {
+            counter.verify().await;
+            counter.database.flush().await.unwrap();
+        }
+        download.wait_until_reached().await;
+        cluster.network.partition_hosts("server-0", "server-1");
+        cluster.client.delete_database(counter.id).await.unwrap();
+
+        cluster.store.take_requests();
+        disk.start_operation_log();
+        download.release();
+        sleep(Duration::from_secs(60)).await;
+        let mut requests = cluster.store.take_requests();
+        requests.retain(|it| *it.client_name == store_client && it.key.contains(&id));
+        let mut operations = disk.take_operations();
+        operations.retain(|it| it.kind != DiskOperationKind::RemoveDirectory);
+        assert_eq!((requests, operations), (vec![], vec![]), "{interception:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_continues_its_downloads_once_it_has_a_lease_again() {
+    let (mut cluster, disk) = (Cluster::start(1).await, MemoryDisk::new());
+    cluster.start_server_with(1, |options| options.disk = Some(disk.clone()));
+    let mut counter = cluster.create_counter("followed", 0).await;
+    wait_for_followers(&mut counter, 1).await;
+    let filter = RequestFilter::new(RequestKind::Get, counter.id.to_string());
+    let filter = filter.with_client(cluster.get_store_client(1));
+    let download = cluster.store.intercept_requests(filter, Interception::Stall);
+    counter.database.flush().await.unwrap();
+    download.wait_until_reached().await;
+    cluster.network.partition_hosts("server-0", "server-1");
+    sleep(FOLLOWER_LEASE_DURATION).await;
+    download.release();
+    sleep(Duration::from_secs(1)).await;
+    disk.start_operation_log();
+    cluster.network.heal_all();
+    sleep(Duration::from_secs(2)).await;
+    assert!(disk.take_operations().iter().any(|it| it.kind == DiskOperationKind::WriteFile));
 }

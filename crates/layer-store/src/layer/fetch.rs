@@ -7,6 +7,7 @@ use std::{
     future::pending,
     io::ErrorKind,
     ops::Range,
+    pin::pin,
     sync::{Arc, atomic::Ordering},
 };
 
@@ -117,7 +118,9 @@ impl Layer {
                 return Err(error.downcast().map_or(LocalMiss::Unreadable, LocalMiss::Overloaded));
             }
             Err(error)
-                if is_disk_unavailable(&error) || self.store.scope.get_gate().is_closed() =>
+                if is_disk_unavailable(&error)
+                    || self.store.scope.get_gate().is_closed()
+                    || self.store.is_lease_expired() =>
             {
                 return Err(LocalMiss::Unreadable);
             }
@@ -134,6 +137,15 @@ impl Layer {
     /// Reads `range` of the object. A failed checksum is retried once, since the network may have
     /// caused it.
     pub(crate) async fn read_remote<T>(
+        &self,
+        priority: Priority,
+        range: Range<u64>,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
+    ) -> Result<T> {
+        self.store.run_under_lease(pin!(self.request_range(priority, range, decode))).await
+    }
+
+    async fn request_range<T>(
         &self,
         priority: Priority,
         range: Range<u64>,

@@ -124,7 +124,9 @@ impl LocalFile {
         Some(async move {
             let _ = store.reach_failpoint("local_file.before_unlink").await;
             let Err(error) = store.unlink_file(&path).await else { return };
-            tracing::warn!(?path, %error, "cannot remove a local layer file yet");
+            if !store.is_lease_expired() {
+                tracing::warn!(?path, %error, "cannot remove a local layer file yet");
+            }
             let task_store = store.clone();
             let retry = async move {
                 let environment = &task_store.process.environment;
@@ -211,7 +213,7 @@ impl Layer {
 
     pub(super) fn report_write_error(&self, error: &io::Error) {
         let store = &self.store;
-        if store.scope.is_cancelled() || is_disk_unavailable(error) {
+        if store.scope.is_cancelled() || store.is_lease_expired() || is_disk_unavailable(error) {
             return;
         }
         tracing::warn!(layer = self.get_key(), %error, "cannot write a local layer file");
@@ -299,8 +301,9 @@ impl LayerStore {
 
     /// Succeeds once the gate is closed, because the file is then removed with its directory.
     async fn unlink_file(&self, path: &Path) -> io::Result<()> {
-        let Ok((disk, guard)) = self.enter_disk(Priority::Flush, "unlink file") else {
-            return Ok(());
+        let (disk, guard) = match self.enter_disk(Priority::Flush, "unlink file") {
+            Err(_) if self.scope.get_gate().is_closed() => return Ok(()),
+            result => result?,
         };
         match disk.remove_file(path, guard).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

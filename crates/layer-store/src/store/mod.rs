@@ -3,6 +3,7 @@
 //! Invariants:
 //! - Every operation enters the revocable handle, and every task is spawned through the gate, so
 //!   nothing starts after [`LayerStore::close`] has returned (I7).
+//! - The store of a follower also starts no system call or request while it has no lease.
 //! - The local directory has a name that is never reused. A system call that was already blocked
 //!   at that time can therefore not affect a later attachment.
 
@@ -11,15 +12,18 @@ pub(crate) mod sweep_schedule;
 
 use std::{
     collections::{BTreeSet, VecDeque},
+    future::poll_fn,
     ops::Deref,
     path::PathBuf,
     sync::{
-        Arc, Weak,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering},
     },
+    task::Poll,
     time::Duration,
 };
 
+use futures::FutureExt;
 use pagestore_bucket::{Bucket, Payload};
 use pagestore_layers::{DELTA_BYTES_PER_IMAGE_BYTE, PageVersion};
 use pagestore_lifecycle::{Gate, GateGuard, RevocableHandle, TaskHandle, TaskScope};
@@ -74,16 +78,21 @@ impl ObjectTracker {
     }
 }
 
-/// One disk operation of an attachment. It makes no further system call once the gate is closed.
+/// Returns whether the lease of a follower is valid now.
+pub type LeaseCheck = Arc<dyn Fn() -> bool + Send + Sync>;
+
+/// One disk operation of an attachment. It makes no further system call once the gate is closed, or
+/// the lease has expired.
 struct DiskOperation {
     gate_guard: GateGuard,
+    lease_check: Option<LeaseCheck>,
     _directory_guard: GateGuard,
     consumer: Consumer,
 }
 
 impl DiskCaller for DiskOperation {
     fn is_revoked(&self) -> bool {
-        self.gate_guard.is_gate_closed()
+        self.gate_guard.is_gate_closed() || self.lease_check.as_ref().is_some_and(|check| !check())
     }
 
     fn get_consumer(&self) -> Consumer {
@@ -140,6 +149,7 @@ pub struct LayerStore {
     /// The layers that were superseded last, whose local files new layers may overwrite.
     pub(crate) superseded_layers: Mutex<VecDeque<Weak<dyn EvictableLayer>>>,
     handle: RevocableHandle<Arc<FileServices>>,
+    lease_check: OnceLock<LeaseCheck>,
 }
 
 impl Deref for LayerStore {
@@ -183,7 +193,28 @@ impl LayerStore {
             short_lifetime_end_s: AtomicU32::new(0),
             superseded_layers: Mutex::default(),
             handle: RevocableHandle::new(gate, services.clone()),
+            lease_check: OnceLock::new(),
             services,
+        })
+    }
+
+    /// Makes `check` a condition of every later file and object operation.
+    pub fn require_lease(&self, check: LeaseCheck) {
+        self.lease_check.get_or_init(|| check);
+    }
+
+    pub(crate) fn is_lease_expired(&self) -> bool {
+        self.lease_check.get().is_some_and(|check| !check())
+    }
+
+    /// Polls `operation` only under the lease, so that it repeats no request after the expiry.
+    pub(crate) fn run_under_lease<T>(
+        &self,
+        mut operation: impl Future<Output = Result<T>> + Unpin,
+    ) -> impl Future<Output = Result<T>> {
+        poll_fn(move |context| match self.is_lease_expired() {
+            true => Poll::Ready(Err(self.create_refusal())),
+            false => operation.poll_unpin(context),
         })
     }
 
@@ -319,6 +350,9 @@ impl LayerStore {
         priority: Priority,
         operation: &'static str,
     ) -> std::io::Result<(&dyn Disk, OperationGuard)> {
+        if self.is_lease_expired() {
+            return Err(std::io::Error::new(std::io::ErrorKind::TimedOut, "the lease has expired"));
+        }
         let _directory_guard =
             self.directory_gate.enter(operation).map_err(std::io::Error::other)?;
         let (services, gate_guard) = self.handle.enter(operation).map_err(std::io::Error::other)?;
@@ -326,6 +360,7 @@ impl LayerStore {
             &*services.disk_cache.disk,
             Box::new(DiskOperation {
                 gate_guard,
+                lease_check: self.lease_check.get().cloned(),
                 _directory_guard,
                 consumer: self.get_consumer(priority),
             }),

@@ -8,6 +8,7 @@
 //! - One session feeds a follower at a time. The messages of any other are ignored.
 //! - A page is sent only under a lease of that session. A revocation or a `Stop` takes effect before
 //!   the session handles its next message.
+//! - No file or object operation starts without that lease, because a deletion waits only for its expiry.
 //!
 //! Lock order: `applier`, then `state`.
 
@@ -88,7 +89,7 @@ pub struct Follower {
     write_pacer: Arc<WritePacer>,
     /// Interrupts a pass of the warming task that waits for `write_pacer`.
     warming_signal: Notify,
-    lease: ArcSwap<Lease>,
+    lease: Arc<ArcSwap<Lease>>,
     token_generation: AtomicU64,
     has_read_limit: AtomicBool,
     /// The owner has released the database to this server.
@@ -109,6 +110,11 @@ impl Follower {
     ) -> Arc<Self> {
         // Generation 0 owns no manifest, so a layer that the owner has deleted is not taken for damage.
         let store = LayerStore::new(files.clone(), database_id, Generation::ZERO, start.page_size);
+        let lease = Arc::new(ArcSwap::from_pointee(Lease::new(store.process.environment.clone())));
+        store.require_lease({
+            let lease = lease.clone();
+            Arc::new(move || lease.load().is_valid())
+        });
         let mut map = FileMap::new(start.page_size, CommitInfo::default(), Lsn::ZERO);
         map.branch_lsn = start.branch_lsn;
         let applier = LogApplier::new(store.clone(), map, Vec::new());
@@ -134,7 +140,7 @@ impl Follower {
             memory: resource.clone(),
             write_pacer,
             warming_signal: Notify::new(),
-            lease: ArcSwap::from_pointee(Lease::new(store.process.environment.clone())),
+            lease,
             store,
             token_generation: AtomicU64::new(0),
             has_read_limit: AtomicBool::new(false),

@@ -71,16 +71,26 @@ impl FollowerSession {
             FeedMessage::Control(control) => match *control {
                 FeedControl::Database(database_id, event) => self.handle_event(database_id, event),
                 FeedControl::LeaseGrant(request) => {
-                    if !self.source.lease.is_valid() {
-                        self.source.report_signal.notify_one();
-                    }
+                    let was_expired = !self.source.lease.is_valid();
                     self.source.lease.renew_lease(request);
+                    if was_expired {
+                        self.source.report_signal.notify_one();
+                        self.resume_warming();
+                    }
                 }
                 FeedControl::Barrier(number) => {
                     self.barrier_number = number;
                     self.source.report_signal.notify_one();
                 }
             },
+        }
+    }
+
+    fn resume_warming(&self) {
+        for FedFollower { follower, .. } in self.followers.values() {
+            if let Some(mut state) = follower.lock_for(&self.source) {
+                follower.start_warming(&mut state);
+            }
         }
     }
 

@@ -85,9 +85,10 @@ impl Follower {
     fn start_pass(&self) -> Option<(Vec<Arc<Layer>>, u64)> {
         let (layer_ids, hint_number) = {
             let State { warming, pending_changes, source, .. } = &mut *self.state.lock();
-            // The hint may name layers of a pending manifest, which starts the task again.
+            // The hint may name layers of a pending manifest, which starts the task again. So does a lease.
             warming.has_task = pending_changes.is_empty()
                 && source.is_ok()
+                && self.has_lease()
                 && std::mem::take(&mut warming.is_pass_due);
             warming.has_task.then(|| (warming.layer_ids.clone(), warming.hint_number))?
         };
@@ -105,10 +106,12 @@ impl Follower {
             }
             let load_layer = |layer| self.load_layer_without_pacing(layer);
             stream::iter(&layers).for_each_concurrent(MAX_CONCURRENT_DOWNLOADS, load_layer).await;
-            if !self.write_layer_files(layers).await {
+            let is_complete = self.write_layer_files(layers).await;
+            let State { warming, source, .. } = &mut *self.state.lock();
+            if !is_complete || !self.has_lease() {
+                warming.is_pass_due = true;
                 continue;
             }
-            let State { warming, source, .. } = &mut *self.state.lock();
             // A new feed has reset the numbers.
             let hint_number = hint_number.min(warming.hint_number);
             let is_first_hint =
@@ -125,7 +128,7 @@ impl Follower {
     async fn load_layer_without_pacing(&self, layer: &Arc<Layer>) {
         let (is_fed, is_for_move) = {
             let state = self.state.lock();
-            (state.source.is_ok(), state.warming.is_for_move)
+            (state.source.is_ok() && self.has_lease(), state.warming.is_for_move)
         };
         if !is_fed {
             return;
@@ -144,7 +147,7 @@ impl Follower {
         load.wait_until_finished().await;
     }
 
-    /// Downloads those of `layers` that no cache has. Returns `false` if the next pass has interrupted it.
+    /// Downloads those of `layers` that no cache has. Returns `false` if it is interrupted.
     async fn write_layer_files(&self, mut layers: Vec<Arc<Layer>>) -> bool {
         let total_bytes: u64 =
             layers.iter().map(|layer| compute_charged_bytes(layer.descriptor.byte_count)).sum();
@@ -158,7 +161,7 @@ impl Follower {
                 () = self.wait_for_due_pass() => return false,
                 () = self.write_pacer.acquire_budget(byte_count, reads_per_s_and_tib) => {}
             }
-            if self.state.lock().source.is_err() {
+            if self.state.lock().source.is_err() || !self.has_lease() {
                 return false;
             }
             if layer.needs_standby_load() {
