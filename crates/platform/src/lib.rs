@@ -42,5 +42,5 @@ pub use process::replace_process_image;
 pub use reactors::Reactors;
 pub use runtimes::{RuntimeConfig, Runtimes};
 pub use simulated::SimulatedNetwork;
-pub use thread_priority::set_idle_thread_priority;
+pub use thread_priority::set_background_thread_priority;
 pub use write_fault::WriteFault;

@@ -27,10 +27,14 @@ pub(crate) fn raise_thread_priority() {
     }
 }
 
-/// Lets any other thread preempt the calling one. It must hold no lock that others wait for.
-pub fn set_idle_thread_priority() {
+/// Gives the calling thread a low CPU share, and keeps it from preempting another thread when it wakes
+/// up. It must hold no lock that others wait for.
+///
+/// With `SCHED_IDLE` it could wait for a minute on a saturated host, and so would the exit of its process.
+pub fn set_background_thread_priority() {
+    lower_thread_priority(rustix::thread::gettid());
     // SAFETY: `sched_param` is plain data, for which zero is the value that this policy requires.
-    if unsafe { libc::sched_setscheduler(0, libc::SCHED_IDLE, &std::mem::zeroed()) } != 0 {
+    if unsafe { libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed()) } != 0 {
         tracing::debug!(error = %io::Error::last_os_error(), "kept the scheduling policy of a thread");
     }
 }

@@ -19,6 +19,7 @@ mod store_identity;
 mod streamed_commits;
 mod support;
 mod thread_limit;
+mod thread_priorities;
 mod transfer;
 mod upgrade;
 mod volumes;

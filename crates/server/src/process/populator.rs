@@ -1,7 +1,7 @@
 //! Keeps page faults off the threads that serve requests.
 //!
 //! The first touch of a huge page takes up to milliseconds in a virtual machine, and the kernel may
-//! not preempt it. A server therefore keeps the memory that it frees, and threads at idle priority
+//! not preempt it. A server therefore keeps the memory that it frees, and threads at a low priority
 //! touch more of the arena and the heap before it is needed. They take no lock. See `journal/heap.md`.
 
 use std::{
@@ -12,11 +12,11 @@ use std::{
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     thread::{self, JoinHandle},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use pagestore_arena::Arena;
-use pagestore_platform::{list_allowed_cpus, set_affinity, set_idle_thread_priority};
+use pagestore_platform::{list_allowed_cpus, set_affinity, set_background_thread_priority};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -38,21 +38,17 @@ const BURST_BYTES: u64 = 2 << 30;
 /// A server that uses less than this prepares for no scan, so that idle databases stay cheap.
 const IDLE_BYTES: u64 = 256 << 20;
 
-/// How long an exiting process waits for the threads.
-const STOP_TIMEOUT: Duration = Duration::from_millis(500);
-
 static IS_STOPPED: AtomicBool = AtomicBool::new(false);
 static THREADS: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
 
 /// Ends the threads before the process exits. The last thread of a process frees its memory, which at
-/// idle priority on a busy machine can take longer than a whole shutdown may.
+/// their priority on a busy machine can take longer than a whole shutdown may. The wait needs no timeout,
+/// since the exit would wait for them too.
 pub(super) fn stop_population() {
     IS_STOPPED.store(true, Relaxed);
-    let (threads, start_time) = (THREADS.lock(), Instant::now());
+    let threads = std::mem::take(&mut *THREADS.lock());
     threads.iter().for_each(|handle| handle.thread().unpark());
-    while !threads.iter().all(JoinHandle::is_finished) && start_time.elapsed() < STOP_TIMEOUT {
-        thread::sleep(Duration::from_millis(1));
-    }
+    threads.into_iter().for_each(|handle| _ = handle.join());
 }
 
 /// The range from whose start the allocator takes new memory. It is always writable.
@@ -193,13 +189,15 @@ impl Populator {
 }
 
 fn populate_memory(targets: &Weak<Targets>, background_cpu: Option<usize>) {
-    set_idle_thread_priority();
+    set_background_thread_priority();
     if let Some(cpu) = background_cpu {
         set_affinity(None, &[cpu]);
     }
     while let Some(targets) = targets.upgrade().filter(|_| !IS_STOPPED.load(Relaxed)) {
-        if !targets.populate_next_page(background_cpu.is_some()) {
-            thread::park_timeout(2 * SAMPLE_INTERVAL);
+        match targets.populate_next_page(background_cpu.is_some()) {
+            // A worker that has woken up meanwhile would otherwise wait for the end of the time slice.
+            true => thread::yield_now(),
+            false => thread::park_timeout(2 * SAMPLE_INTERVAL),
         }
     }
 }
