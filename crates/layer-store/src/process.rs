@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use pagestore_layers::PageHashState;
 use pagestore_lifecycle::Spawner;
 use pagestore_manifest::LayerId;
 use pagestore_platform::{Environment, Executor};
@@ -36,6 +37,7 @@ impl Priority {
 pub struct Process {
     pub environment: Environment,
     pub log_id: LogId,
+    pub page_hash_state: PageHashState,
     foreground: Executor,
     background: Executor,
     next_sequence: AtomicU64,
@@ -48,7 +50,15 @@ impl Process {
         foreground: Executor,
         background: Executor,
     ) -> Self {
-        Self { environment, log_id, foreground, background, next_sequence: AtomicU64::new(0) }
+        let page_hash_state = PageHashState::new([(); 4].map(|()| environment.generate_u64()));
+        Self {
+            environment,
+            log_id,
+            page_hash_state,
+            foreground,
+            background,
+            next_sequence: AtomicU64::new(0),
+        }
     }
 
     /// Returns a spawner whose tasks are charged to `database_id`.

@@ -41,10 +41,10 @@ impl FileServices {
     ) -> Arc<Self> {
         let memory = MemoryPool::new(&config, scheduler);
         Arc::new(Self {
-            process,
             counters: Counters::default(),
             check_queue: CheckQueue::default(),
-            block_cache: BlockCache::new(&config, &memory.arena),
+            block_cache: BlockCache::new(&config, &memory.arena, &process.page_hash_state),
+            process,
             memory,
             disk_cache: DiskCache::new(&config, disk),
             remote: RemoteStorage::new(&config, scheduler, foreground_bucket, background_bucket),

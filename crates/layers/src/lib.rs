@@ -19,6 +19,7 @@ mod layer_map;
 mod memory_layer;
 mod memory_scan;
 mod page_filter;
+mod page_hash;
 mod page_replay;
 mod page_version;
 mod partial_erasure;
@@ -50,6 +51,7 @@ pub use layer_file::{
 pub use layer_map::{LayerHandle, LayerMap};
 pub use memory_layer::{AppendOutcome, MemoryContent, MemoryLayer};
 pub use memory_scan::MemoryScan;
+pub use page_hash::{PageHashState, PageMap};
 pub use page_replay::PageReplay;
 pub use page_version::{BaseOrigin, PageImage, PageVersion, Reconstruction, has_only_zeros};
 pub use partial_erasure::PageUse;

@@ -20,7 +20,7 @@ use pagestore_types::{
 use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::{
-    CommitTable, RecordLocation, Shrink,
+    CommitTable, PageHashState, RecordLocation, Shrink,
     record_index::{CACHE_LINE_BYTES, MAX_BATCH_COUNT, RecordIndex, RecordReference},
     shrink_list::ShrinkList,
 };
@@ -219,10 +219,15 @@ impl MemoryLayer {
     /// The most memory per byte of encoded records, the shortest of which has 4 bytes.
     pub const MAX_EXPANSION: u64 = 1 + MAX_BYTES_PER_RECORD / 4;
 
-    pub fn new(id: LayerId, page_size: PageSize, previous_commit: CommitInfo) -> Self {
+    pub fn new(
+        id: LayerId,
+        page_size: PageSize,
+        previous_commit: CommitInfo,
+        hash_state: &PageHashState,
+    ) -> Self {
         let content = MemoryContent {
             batches: Vec::new(),
-            index: RecordIndex::default(),
+            index: RecordIndex::new(hash_state),
             table: CommitTable { commits: vec![previous_commit], max_durability_delay_us: 0 },
             shrinks: ShrinkList::default(),
             min_page_count: previous_commit.page_count,

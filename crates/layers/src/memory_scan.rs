@@ -117,7 +117,12 @@ mod tests {
             let (previous_lsn, batches) = (Lsn(previous_lsn), builder.finish());
             let id = LayerId { log_id: LogId(1), sequence: lsn.0 };
             let previous_commit = CommitInfo { lsn: previous_lsn, ..CommitInfo::default() };
-            let layer = MemoryLayer::new(id, PageSize::MIN, previous_commit);
+            let layer = MemoryLayer::new(
+                id,
+                PageSize::MIN,
+                previous_commit,
+                &crate::PageHashState::new([0; 4]),
+            );
             let commit = Commit { previous_lsn, lsn, page_count: 97, batches };
             layer.append(&commit, Timestamp(0), Timestamp(0));
             contents.push(layer.get_frozen_content());

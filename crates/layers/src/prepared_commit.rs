@@ -147,7 +147,12 @@ mod tests {
         let arena = Arena::new(16 << 20);
         let index_commit = |commit: &Commit, locations: Option<&[RecordLocation]>| {
             let id = LayerId { log_id: LogId(1), sequence: 1 };
-            let layer = MemoryLayer::new(id, PageSize::MIN, CommitInfo::default());
+            let layer = MemoryLayer::new(
+                id,
+                PageSize::MIN,
+                CommitInfo::default(),
+                &crate::PageHashState::new([0; 4]),
+            );
             layer.append_located(commit, locations, Timestamp(0), Timestamp(0));
             layer.get_frozen_content()
         };

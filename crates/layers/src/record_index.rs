@@ -5,7 +5,8 @@
 
 use pagestore_arena::prefetch_value;
 use pagestore_types::Lsn;
-use rustc_hash::FxHashMap;
+
+use crate::{PageHashState, PageMap};
 
 /// The capacities of a list in a shared block. A longer list has a block to itself.
 const SHARED_CAPACITIES: [u32; 4] = [1, 4, 16, 64];
@@ -152,13 +153,17 @@ impl ListStorage {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct RecordIndex {
-    lists: FxHashMap<u64, RecordList>,
+    lists: PageMap<RecordList>,
     storage: ListStorage,
 }
 
 impl RecordIndex {
+    pub fn new(hash_state: &PageHashState) -> Self {
+        Self { lists: hash_state.create_map(), storage: ListStorage::default() }
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.storage.capacity * size_of::<RecordReference>()
             + self.lists.capacity() * size_of::<(u64, RecordList)>() / 7 * 8
@@ -207,9 +212,13 @@ impl RecordIndex {
 mod tests {
     use super::*;
 
+    fn create_index() -> RecordIndex {
+        RecordIndex::new(&PageHashState::new([0; 4]))
+    }
+
     #[test]
     fn interleaved_lists_of_every_length_keep_their_records() {
-        let (mut index, mut expected) = (RecordIndex::default(), vec![Vec::new(); 300]);
+        let (mut index, mut expected) = (create_index(), vec![Vec::new(); 300]);
         for round in 0..300 {
             // Page `n` starts in round `n`, and so reuses the space that earlier pages outgrew.
             let create_record = |page| (page, RecordReference::new(Lsn(page), round, round, false));
@@ -227,7 +236,7 @@ mod tests {
 
     #[test]
     fn a_page_is_reported_for_each_interval_without_an_image() {
-        let (mut index, mut long_pages) = (RecordIndex::default(), Vec::new());
+        let (mut index, mut long_pages) = (create_index(), Vec::new());
         for position in 1..=13 {
             let create_record = |is_image| RecordReference::new(Lsn(position), 0, 0, is_image);
             let records = [(1, create_record(false)), (2, create_record(position == 5))];

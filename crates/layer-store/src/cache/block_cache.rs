@@ -17,7 +17,7 @@ use bytes::Bytes;
 use pagestore_arena::Arena;
 use pagestore_layers::{
     BaseKey, Block, BlockAddress, BlockKind, FileContent, IndexEntry, LayerHandle, LayerIdentity,
-    visit_blocks,
+    PageHashState, visit_blocks,
 };
 use pagestore_manifest::LayerId;
 use pagestore_platform::yield_after_time_slice;
@@ -113,9 +113,9 @@ pub struct BlockCache {
 }
 
 impl BlockCache {
-    pub fn new(config: &StorageConfig, arena: &Arena) -> Self {
+    pub fn new(config: &StorageConfig, arena: &Arena, hash_state: &PageHashState) -> Self {
         Self {
-            entries: EntryStore::new(config.shared_memory_bytes, arena),
+            entries: EntryStore::new(config.shared_memory_bytes, arena, hash_state),
             arena_bytes: AtomicU64::new(u64::MAX),
             pinned_memory: Arc::default(),
             page_table_memory: Arc::default(),

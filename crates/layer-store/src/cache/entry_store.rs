@@ -6,7 +6,7 @@
 use std::{hash::BuildHasher, sync::Arc};
 
 use pagestore_arena::{Arena, CachedExtent, ExtentEvictor, MAX_EXTENT_BYTES, SharedBuffer};
-use pagestore_layers::{BaseKey, Block, Chunk, EntryArray, PageImage, Summary};
+use pagestore_layers::{BaseKey, Block, Chunk, EntryArray, PageHashState, PageImage, Summary};
 use pagestore_platform::yield_after_time_slice;
 use pagestore_types::Lsn;
 use rustc_hash::FxBuildHasher;
@@ -74,9 +74,9 @@ impl CacheKey for BaseKey {
 
     /// Adjacent pages share a shard, so a flush or a scan finds its lock in the CPU cache.
     #[inline]
-    fn compute_hash(&self) -> u64 {
-        let shard_hash = FxBuildHasher.hash_one(Self { page: self.page / 8, ..*self });
-        FxBuildHasher.hash_one(self) & !SHARD_MASK | shard_hash & SHARD_MASK
+    fn compute_hash(&self, state: &PageHashState) -> u64 {
+        let shard_hash = state.hash_one((self.get_group_hash(), self.position, self.page / 8));
+        FxBuildHasher.hash_one((shard_hash, self.page % 8)) & !SHARD_MASK | shard_hash & SHARD_MASK
     }
 }
 
@@ -86,9 +86,11 @@ pub(super) struct EntryStore {
 }
 
 impl EntryStore {
-    pub fn new(capacity_bytes: u64, arena: &Arena) -> Arc<Self> {
-        let store =
-            Arc::new(Self { table: SampledCache::new(capacity_bytes), arena: arena.clone() });
+    pub fn new(capacity_bytes: u64, arena: &Arena, hash_state: &PageHashState) -> Arc<Self> {
+        let store = Arc::new(Self {
+            table: SampledCache::new(capacity_bytes, hash_state.clone()),
+            arena: arena.clone(),
+        });
         arena.set_evictor(Arc::<Self>::downgrade(&store));
         store
     }
@@ -110,7 +112,7 @@ impl EntryStore {
         let length = parts.iter().map(|part| part.len()).sum();
         let buffer = match length > MAX_EXTENT_BYTES {
             true => Some(self.arena.allocate_buffer(length)),
-            false => self.arena.allocate_cached(length, key.compute_hash()),
+            false => self.arena.allocate_cached(length, self.table.compute_hash(key)),
         };
         let Some(mut buffer) = buffer else {
             self.table.evict_for(key);
@@ -127,7 +129,7 @@ impl EntryStore {
     /// Lets the entry `key` hold the `content` of another. An extent has two tags, so this evicts the
     /// entry that has shared it before, which is a version of an earlier attachment.
     pub fn share_content(&self, key: &BaseKey, content: &SharedBuffer) {
-        if let Some(hash) = content.replace_second_tag(key.compute_hash()) {
+        if let Some(hash) = content.replace_second_tag(self.table.compute_hash(key)) {
             self.table.relocate_entry(
                 hash,
                 |it| it.holds_address(content.get_address()),
@@ -154,7 +156,7 @@ impl EntryStore {
     pub async fn evacuate_slabs(&self) {
         let relocate = |key: &BaseKey, entry: &mut Entry| {
             let Entry::Content(_, content) = entry else { return false };
-            let buffer = self.arena.allocate_cached(content.len(), key.compute_hash());
+            let buffer = self.arena.allocate_cached(content.len(), self.table.compute_hash(key));
             let Some(mut buffer) = buffer else { return false };
             buffer.copy_from_slice(content);
             *content = buffer.into();
@@ -185,5 +187,27 @@ impl ExtentEvictor for EntryStore {
                 |_, _| false,
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use pagestore_manifest::LayerId;
+    use pagestore_types::LogId;
+
+    use super::*;
+
+    #[test]
+    fn pages_that_collide_with_one_seed_do_not_with_another() {
+        const BUCKET_COUNT: u64 = 256;
+        let find_bucket = |seed, page| {
+            let key = BaseKey::for_file(LayerId { log_id: LogId(1), sequence: 1 }, page);
+            key.compute_hash(&PageHashState::new([seed; 4])) % BUCKET_COUNT
+        };
+        let pages = (0..).filter(|&page| find_bucket(1, page) == 0).take(BUCKET_COUNT as usize);
+        let buckets = BTreeSet::from_iter(pages.map(|page| find_bucket(2, page)));
+        assert!(buckets.len() as u64 > BUCKET_COUNT / 2, "{} buckets", buckets.len());
     }
 }

@@ -20,8 +20,8 @@ use std::{
 };
 
 use hashbrown::HashTable;
+use pagestore_layers::PageHashState;
 use parking_lot::RwLock;
-use rustc_hash::FxBuildHasher;
 
 use super::read_history::{ReadCount, ReadHistory};
 
@@ -59,8 +59,8 @@ pub(super) trait CacheKey: Copy + Eq + Hash {
     fn get_group_hash(&self) -> u64;
 
     #[inline]
-    fn compute_hash(&self) -> u64 {
-        FxBuildHasher.hash_one(self)
+    fn compute_hash(&self, state: &PageHashState) -> u64 {
+        state.hash_one(self)
     }
 }
 
@@ -135,6 +135,7 @@ struct Table<K, V> {
 
 pub(super) struct SampledCache<K, V> {
     shards: Box<[Shard<K, V>]>,
+    hash_state: PageHashState,
     /// One for each shard. It is allocated once the cache is half full.
     histories: Box<[OnceLock<ReadHistory>]>,
     history_bytes_per_shard: usize,
@@ -157,12 +158,13 @@ struct Usage {
 }
 
 impl<K: CacheKey, V: Clone> SampledCache<K, V> {
-    pub fn new(capacity_bytes: u64) -> Self {
+    pub fn new(capacity_bytes: u64, hash_state: PageHashState) -> Self {
         let shard_count = (capacity_bytes >> 21).clamp(1, 1024).next_power_of_two();
         let create_shard =
             |_| Shard(RwLock::new(Table { slots: HashTable::new(), next_bucket_index: 0 }));
         Self {
             shards: (0..shard_count).map(create_shard).collect(),
+            hash_state,
             histories: (0..shard_count).map(|_| OnceLock::new()).collect(),
             history_bytes_per_shard: (capacity_bytes / HISTORY_DIVISOR / shard_count) as usize,
             tick: AtomicU32::new(0),
@@ -172,8 +174,13 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
     }
 
     #[inline]
+    pub fn compute_hash(&self, key: &K) -> u64 {
+        key.compute_hash(&self.hash_state)
+    }
+
+    #[inline]
     fn find_shard(&self, key: &K) -> (&RwLock<Table<K, V>>, u64) {
-        let hash = key.compute_hash();
+        let hash = self.compute_hash(key);
         (self.get_shard(hash), hash)
     }
 
@@ -193,7 +200,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
 
     /// Counts a read of `key`, which is not cached. Returns whether it should be inserted.
     pub fn record_miss(&self, key: &K, estimate: Estimate) -> bool {
-        let (hash, tick) = (key.compute_hash(), self.tick.load(Relaxed));
+        let (hash, tick) = (self.compute_hash(key), self.tick.load(Relaxed));
         let Some(history) = self.get_history(hash) else { return true };
         let count = match history.find_count(hash, tick) {
             Some(count) => ReadCount { hit_count: count.hit_count + 1, ..count },
@@ -332,7 +339,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
             hit_count: count.map_or(0, |count| count.hit_count).into(),
             is_redundant: false,
         };
-        table.slots.insert_unique(hash, slot, |slot| slot.key.compute_hash());
+        table.slots.insert_unique(hash, slot, |slot| self.compute_hash(&slot.key));
         self.charge_bytes(estimate.byte_count);
     }
 
@@ -366,7 +373,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         // After the capacity has fallen, a sample would scan a table of empty buckets.
         if table.slots.num_buckets() > MAX_BUCKETS_PER_ENTRY * table.slots.len().max(SAMPLE_LENGTH)
         {
-            table.slots.shrink_to(2 * table.slots.len(), |slot| slot.key.compute_hash());
+            table.slots.shrink_to(2 * table.slots.len(), |slot| self.compute_hash(&slot.key));
         }
         let (tick, bucket_count) = (self.tick.load(Relaxed), table.slots.num_buckets());
         let start = table.next_bucket_index;
@@ -381,7 +388,7 @@ impl<K: CacheKey, V: Clone> SampledCache<K, V> {
         let (victim, _) = table.slots.get_bucket_entry(victim_index).ok()?.remove();
         self.release_bytes(&victim);
         self.record_victim_score(score);
-        let (hash, count) = (victim.key.compute_hash(), victim.get_read_count());
+        let (hash, count) = (self.compute_hash(&victim.key), victim.get_read_count());
         if let Some(history) = self.get_history(hash).filter(|_| count.hit_count > 0) {
             history.store_count(hash, count, tick);
         }
@@ -474,6 +481,10 @@ mod tests {
         }
     }
 
+    fn create_cache(capacity_bytes: u64) -> SampledCache<u64, ()> {
+        SampledCache::new(capacity_bytes, PageHashState::new([0; 4]))
+    }
+
     fn insert_entries(cache: &SampledCache<u64, ()>, keys: Range<u64>, byte_count: u32) {
         keys.for_each(|key| {
             cache.insert(
@@ -494,7 +505,7 @@ mod tests {
 
     #[test]
     fn a_scan_displaces_neither_entries_that_are_read_nor_small_ones() {
-        let cache = SampledCache::new(1_000_000);
+        let cache = create_cache(1_000_000);
         insert_entries(&cache, 0..100, 1000);
         insert_entries(&cache, 100..200, 100);
         count_entries(&cache, 0..100, true);
@@ -515,7 +526,7 @@ mod tests {
 
     #[test]
     fn entries_that_are_no_longer_read_give_way_however_often_they_were() {
-        let cache = SampledCache::new(100_000);
+        let cache = create_cache(100_000);
         insert_entries(&cache, 0..100, 1000);
         (0..1000).for_each(|_| _ = count_entries(&cache, 0..100, true));
         cache.set_clock(Duration::from_secs(60));
@@ -525,7 +536,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_full_cache_admits_a_key_only_after_repeated_reads() {
-        let cache = SampledCache::new(1_000_000);
+        let cache = create_cache(1_000_000);
         let estimate = Estimate { byte_count: 1000, reads_per_s: 0.1, is_irreplaceable: false };
         insert_entries(&cache, 0..600, 1000);
         cache.set_capacity(1_000_000).await;
@@ -538,7 +549,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_lower_capacity_evicts_retired_groups_first() {
-        let cache = SampledCache::new(1_000_000);
+        let cache = create_cache(1_000_000);
         insert_entries(&cache, 0..1000, 1000);
         cache.set_group_retired(0.get_group_hash(), true);
         cache.set_capacity(600_000).await;

@@ -4,12 +4,13 @@
 //! the cache is. A search that holds many records is charged their decompressed size. If that is refused,
 //! it drops them and waits for twice as much, so it never waits while it holds memory.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_layers::{
-    BaseKey, Block, BlockAddress, BlockKind, BlockSource, Chunk, LayerHandle, PageReplay,
+    BaseKey, Block, BlockAddress, BlockKind, BlockSource, Chunk, LayerHandle, PageHashState,
+    PageReplay,
 };
 use pagestore_manifest::LayerId;
 use pagestore_scheduler::Permit;
@@ -418,7 +419,7 @@ pub struct ScanProvider<'a> {
     /// Each with the last page of its layer.
     windows: FxHashMap<LayerId, (u64, ScanWindow)>,
     /// A scan that continues after damage requests such a block only once.
-    corrupt_blocks: FxHashMap<BaseKey, ApiError>,
+    corrupt_blocks: HashMap<BaseKey, ApiError, PageHashState>,
 }
 
 impl<'a> ScanProvider<'a> {
@@ -436,7 +437,7 @@ impl<'a> ScanProvider<'a> {
             priority,
             window_bytes,
             windows: FxHashMap::default(),
-            corrupt_blocks: FxHashMap::default(),
+            corrupt_blocks: HashMap::with_hasher(store.process.page_hash_state.clone()),
         }
     }
 

@@ -56,6 +56,7 @@ impl<'a> LargeCommit<'a> {
             self.store.process.allocate_id(),
             self.store.page_size,
             previous_commit,
+            &self.store.process.page_hash_state,
         );
         layer.append_in_slices(&slice, Timestamp(0), Timestamp(0), yield_now).await;
         let content = layer.get_frozen_content();

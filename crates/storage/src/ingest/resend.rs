@@ -10,12 +10,12 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_layer_store::{ChunkMerger, LayerStore, Priority, ScanProvider};
 use pagestore_layers::IndexEntry;
+use pagestore_layers::PageMap;
 use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::{
     ApiError, Commit, CommitDigest, CommitHasher, CommitHeader, ErrorCode, Lsn, Operation, Record,
     RecordBatch, VersionQuery, WriterEpoch,
 };
-use rustc_hash::FxHashMap;
 
 use super::{
     flush::Flusher,
@@ -199,7 +199,7 @@ pub(crate) struct RecordComparison<'a> {
     stored_digest: Option<CommitDigest>,
     hasher: CommitHasher,
     /// Without a digest: each page after its records so far, or `None` if that is the stored page.
-    pages: FxHashMap<u64, Option<Bytes>>,
+    pages: PageMap<Option<Bytes>>,
     differing_page_count: u64,
     memory: Option<Permit>,
 }
@@ -215,7 +215,7 @@ impl<'a> RecordComparison<'a> {
             header,
             stored_digest,
             hasher: CommitHasher::new(header),
-            pages: FxHashMap::default(),
+            pages: checker.store.process.page_hash_state.create_map(),
             differing_page_count: 0,
             memory: None,
         }

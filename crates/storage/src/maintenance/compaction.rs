@@ -23,14 +23,13 @@ use pagestore_layer_store::{
     Priority, RunWriter, ScanProvider, Uploader,
 };
 use pagestore_layers::{
-    BlockSource, CommitTable, CompactionJob, PageVersion, PartitionPlanner, RunPosition,
+    BlockSource, CommitTable, CompactionJob, PageMap, PageVersion, PartitionPlanner, RunPosition,
 };
 use pagestore_manifest::LayerKind;
 use pagestore_platform::yield_after_time_slice;
 use pagestore_scheduler::Permit;
 use pagestore_types::{ErrorCode, Lsn};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::time::timeout;
 
 use super::rewrite::{prune_layer, rewrite_layer};
@@ -54,7 +53,7 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub(super) type Jobs<'a> = Box<dyn Iterator<Item = CompactionJob<Layer>> + 'a>;
 
-type Versions = FxHashMap<u64, PageVersion>;
+type Versions = PageMap<PageVersion>;
 
 /// A batch holds a strong reference until it has run its own jobs.
 type SpareJobs = Arc<Mutex<std::vec::IntoIter<CompactionJob<Layer>>>>;
@@ -159,8 +158,8 @@ impl Compactor {
             && let Some(_permit) =
                 first_permit.take().or_else(|| self.services.compactions.try_acquire(consumer, 1))
         {
-            let mut batch =
-                Batch { jobs: Vec::new(), versions: Versions::default(), byte_count: 0, _permit };
+            let versions = self.store.process.page_hash_state.create_map();
+            let mut batch = Batch { jobs: Vec::new(), versions, byte_count: 0, _permit };
             for job in jobs.by_ref().take(MAX_JOBS_PER_BATCH) {
                 batch.byte_count += job.estimate_bytes(map);
                 batch.jobs.push(job);

@@ -90,8 +90,9 @@ impl DatabaseView {
     }
 
     fn create_memory_layer(&self, previous_commit: CommitInfo) -> Arc<MemoryLayer> {
-        let store = &self.store;
-        Arc::new(MemoryLayer::new(store.process.allocate_id(), store.page_size, previous_commit))
+        let (process, page_size) = (&self.store.process, self.store.page_size);
+        let id = process.allocate_id();
+        Arc::new(MemoryLayer::new(id, page_size, previous_commit, &process.page_hash_state))
     }
 }
 

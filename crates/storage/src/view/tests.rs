@@ -25,8 +25,12 @@ use super::{
 const PAGE_COUNT: u64 = 2;
 
 fn create_applier() -> LogApplier {
+    create_seeded_applier(0)
+}
+
+fn create_seeded_applier(seed: u64) -> LogApplier {
     let (config, scheduler) = (StorageConfig::new(16 << 20, 64 << 20), Scheduler::default());
-    let environment = Environment::simulated(&SimulatedNetwork::new(0), "server");
+    let environment = Environment::simulated(&SimulatedNetwork::new(seed), "server");
     let (bucket, executor) = (MemoryStore::new().connect(), Executor::from(Handle::current()));
     let process = Process::new(environment, LogId(1), executor.clone(), executor);
     let files = FileServices::new(
@@ -143,4 +147,20 @@ async fn closed_view_never_serves_reads_again() {
         view.refuse_requests(serves_reads);
         assert_eq!(read_counter(&view, 1).await, Err(ErrorCode::Unavailable));
     }
+}
+
+/// A client that knows the hash function can choose page numbers that collide.
+#[tokio::test]
+async fn index_of_a_memory_layer_hashes_pages_with_a_seed_from_the_environment() {
+    let list_pages_in_hash_order = |seed| {
+        let operation = reference::Operation::Add { offset: 0, value: 1 };
+        let records = (0..256).map(|page| reference::Record { page, operation: operation.clone() });
+        let batches = reference::encode_records(&Vec::from_iter(records));
+        let commit = &Commit { previous_lsn: Lsn::ZERO, lsn: Lsn(1), page_count: 256, batches };
+        let mut applier = create_seeded_applier(seed);
+        applier.apply_entry(DurableEntry::Commit { commit, time: Timestamp(1) }).unwrap();
+        Vec::from_iter(applier.freeze_layer().unwrap().get_frozen_content().iter_pages())
+    };
+    assert_eq!(list_pages_in_hash_order(1), list_pages_in_hash_order(1));
+    assert_ne!(list_pages_in_hash_order(1), list_pages_in_hash_order(2));
 }
