@@ -294,6 +294,7 @@ async fn execute_request(
                 expiration_time: grant.expires_at,
                 signing_key_id: grant.signing_key_id,
             });
+            engine.announce_hold(database_id, hold_id, lsn, duration, token)?;
             let attachment = &get_attachment().await?;
             let change = |fence: Fence| async move {
                 // The duration counts from the start of the update, which can wait for the store.

@@ -4,6 +4,7 @@
 mod authorization;
 mod bad_input;
 mod commits;
+mod holds;
 mod import_cycles;
 mod limits;
 mod membership;

@@ -75,6 +75,7 @@ impl Attachment {
         let Ok(map) = self.view.load_map() else { return Duration::ZERO };
         if self.get_pending_work() > PendingWork::None
             || self.manifest.usage.has_unsaved_usage()
+            || self.retention.is_expiry_suspended()
             // The signing key of a hold can be removed at any time.
             || manifest.version_holds.iter().any(|hold| hold.expiration_time > now)
         {
@@ -95,10 +96,12 @@ impl Attachment {
             .fold(sweep_delay, Duration::min)
     }
 
-    /// Returns whether a release would neither interrupt work nor be followed by an attach for a cleanup.
+    /// Returns whether a release would neither interrupt work nor be followed by an attach for a cleanup,
+    /// or for the renewal of a hold.
     pub(crate) fn is_quiescent(&self) -> bool {
         let Ok(map) = self.view.load_map() else { return false };
         self.get_pending_work() == PendingWork::None
+            && !self.pending_holds.has_client_hold()
             && !self.store.may_leave_objects(map.iter_files().len())
     }
 

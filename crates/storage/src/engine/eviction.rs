@@ -207,6 +207,16 @@ impl StorageEngine {
 
     /// The maintenance stays scheduled until the database is attached, or known to be deleted or elsewhere.
     async fn attach_for_maintenance(self: &Arc<Self>, database_id: DatabaseId) {
+        let cancel_maintenance = || _ = self.registry.lock().take_deferred_maintenance(database_id);
+        self.attach_unless_gone(database_id, cancel_maintenance).await;
+    }
+
+    /// Tries once to attach a database. Calls `handle_absence` if that is deleted or elsewhere.
+    pub(super) async fn attach_unless_gone(
+        self: &Arc<Self>,
+        database_id: DatabaseId,
+        handle_absence: impl FnOnce(),
+    ) {
         if self.ensure_attached(database_id, AttachMode::OnDemand).await.is_ok() {
             return;
         }
@@ -220,7 +230,7 @@ impl StorageEngine {
                 Err(error) => error.code == ErrorCode::DatabaseNotFound,
             };
         if is_gone {
-            self.registry.lock().take_deferred_maintenance(database_id);
+            handle_absence();
         }
     }
 }

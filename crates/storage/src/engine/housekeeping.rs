@@ -36,6 +36,7 @@ pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
         engine.manage_followers(),
         engine.renew_follower_leases(),
         engine.run_deferred_maintenance(),
+        engine.run_early_hold_attaches(),
     );
 }
 

@@ -12,6 +12,7 @@ mod attempt_error;
 mod checks;
 mod claims;
 mod detach;
+mod early_holds;
 mod eviction;
 mod followers;
 mod housekeeping;
@@ -317,7 +318,12 @@ impl StorageEngine {
         database_id: DatabaseId,
         mode: AttachMode,
     ) -> Result<Arc<Attachment>> {
-        let attachment = self.ensure_attached(database_id, mode).await?;
+        let attachment = self.ensure_attached(database_id, mode).await.inspect_err(|error| {
+            // Their clients are sent to the owner, where they may also end them.
+            if error.owner.is_some() {
+                self.takeover.early_holds.lock().remove_holds(database_id);
+            }
+        })?;
         if mode != AttachMode::Ordered {
             attachment.store.activity.record_request();
         }
@@ -419,8 +425,12 @@ impl StorageEngine {
         let followers = &self.attachments.followers;
         let promotion = followers.promote_follower(&attachment.store, &attachment.view).await;
         self.follower_planner.clear_move_destination(database_id);
-        self.registry.lock().add_attachment(attachment.clone(), memory);
-        slot.attachment.store(Some(attachment.clone()));
+        {
+            let mut early_holds = self.takeover.early_holds.lock();
+            early_holds.pass_holds_to(&attachment);
+            self.registry.lock().add_attachment(attachment.clone(), memory);
+            slot.attachment.store(Some(attachment.clone()));
+        }
         if promotion.map(drop).is_some() {
             self.files.counters.promotions.add(1);
             self.follower_planner.record_traffic(&attachment, true);

@@ -39,12 +39,15 @@ use parking_lot::Mutex;
 
 use super::{
     attempt_error::{AttemptError, create_log_error},
+    early_holds::EarlyHolds,
     manifest_check::check_manifest_is_current,
     replay::Replay,
 };
 use crate::{
-    AttachMode, Attachment, Result, history::retention::expire_whole_files,
-    metadata::manifest_update::CommittedManifest, services::AttachmentServices,
+    AttachMode, Attachment, Result,
+    history::{pending_holds::may_have_missed_renewal, retention::expire_whole_files},
+    metadata::manifest_update::CommittedManifest,
+    services::AttachmentServices,
     view::applier::LogApplier,
 };
 
@@ -127,6 +130,7 @@ pub(crate) struct Takeover {
     attachments: Arc<AttachmentServices>,
     pub server: ServerAddress,
     pub has_exclusive_id: AtomicBool,
+    pub(super) early_holds: Mutex<EarlyHolds>,
     /// The manifest version at which an attach found damage. While it is current, a request tries that
     /// attach again and gets its error, instead of being sent to the ended owner that it names.
     damaged_versions: Mutex<BTreeMap<DatabaseId, u64>>,
@@ -148,6 +152,7 @@ impl Takeover {
             attachments,
             server,
             has_exclusive_id: AtomicBool::new(true),
+            early_holds: Mutex::default(),
             damaged_versions: Mutex::default(),
             foreground_recovery: recovery,
             background_recovery,
@@ -386,8 +391,12 @@ impl Takeover {
         let durable = view.get_durable_state();
         let has_entries = !durable.is_covered_by(previous);
         let unflushed_memory = unflushed_memory.filter(|_| has_entries);
+        let get_time = || store.process.environment.get_cluster_time().earliest;
         // Only a release stores the holds that were waiting for the store.
-        let may_have_lost_holds = matches!(previous.ownership, Ownership::Owned { .. });
+        let may_have_lost_holds = || {
+            matches!(previous.ownership, Ownership::Owned { .. })
+                || may_have_missed_renewal(previous, get_time())
+        };
         let stored = match claimed {
             Some(stored) if !has_entries || unflushed_memory.is_some() => stored,
             _ => {
@@ -400,8 +409,11 @@ impl Takeover {
                         (durable.commit, durable.writer_epochs.to_vec());
                     digests.store_digests(&mut manifest);
                 }
-                if !may_have_lost_holds {
-                    let now = store.process.environment.get_cluster_time().earliest;
+                let now = get_time();
+                if may_have_lost_holds() {
+                    // The suspension replaces these holds, which would otherwise cause one in every attach.
+                    manifest.retain_holds(|hold| hold.expiration_time > now);
+                } else if !self.early_holds.lock().has_holds(database_id) {
                     view.update_map(|map| expire_whole_files(&mut manifest, map, now));
                 }
                 for layer in new_layers {
@@ -428,7 +440,7 @@ impl Takeover {
         if let Some(memory) = unflushed_memory {
             attachment.queue.adopt_inherited_entries(memory);
         }
-        if may_have_lost_holds {
+        if may_have_lost_holds() {
             attachment.pending_holds.start_hold_resend_period();
         }
         attachment.pending_holds.load_resend_period();

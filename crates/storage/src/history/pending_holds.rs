@@ -3,7 +3,8 @@
 //! They restrain the retention like stored ones. One stays after its request was cancelled or has failed
 //! retryably, since otherwise its version could expire between the outage and the client's next attempt.
 //! A release stores them. An attachment that ends without one loses them, so the next one expires
-//! nothing until their clients have had the time to send them again.
+//! nothing until their clients have had the time to send them again. The same follows a time without an
+//! attachment in which a stored hold needed its renewal.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -14,7 +15,7 @@ use pagestore_layer_store::LayerStore;
 use pagestore_manifest::{Manifest, VersionHold};
 use pagestore_types::{ApiError, Lsn, Timestamp};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::{
     Result,
@@ -25,6 +26,7 @@ use crate::{
 
 /// The limit for database tokens. The admin token has as many again, which they cannot take.
 const MAX_VERSION_HOLD_COUNT: usize = 64;
+const MAX_VERSION_HOLD_DURATION: Duration = Duration::from_secs(24 * 3600);
 const HOLD_RESEND_PERIOD: Duration = Duration::from_secs(10);
 /// The resolution of the store's clock, by which the cluster time of a server can shift.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
@@ -53,7 +55,39 @@ pub(crate) struct HoldRequest {
     entry_number: Option<u64>,
 }
 
-fn get_max_hold_count(token: Option<TokenValidity>) -> usize {
+/// The hold of a database `token` ends with it.
+pub(crate) fn create_hold(
+    id: u64,
+    lsn: Lsn,
+    duration: Duration,
+    token: Option<TokenValidity>,
+    start_time: Timestamp,
+) -> Result<VersionHold> {
+    if duration > MAX_VERSION_HOLD_DURATION {
+        return Err(ApiError::invalid_argument(format!(
+            "the hold duration {duration:?} exceeds the limit of {MAX_VERSION_HOLD_DURATION:?}"
+        )));
+    }
+    let end_time = start_time.saturating_add(duration);
+    let expiration_time = token.map_or(end_time, |it| it.expiration_time.min(end_time));
+    Ok(VersionHold { id, lsn, expiration_time })
+}
+
+/// Returns the holds that clients renew.
+fn iter_client_holds(manifest: &Manifest) -> impl Iterator<Item = &VersionHold> {
+    let reserved_id = manifest.get_undelete_hold_id();
+    (manifest.version_holds.iter())
+        .filter(move |hold| hold.id != reserved_id && hold.lsn >= manifest.oldest_lsn)
+}
+
+/// Returns whether a hold in the released `manifest` has ended, or ends before its client can have found
+/// the new attachment. Its renewal may have been sent in time, to a server that could not accept it.
+pub(crate) fn may_have_missed_renewal(manifest: &Manifest, now: Timestamp) -> bool {
+    let resend_end_time = now.saturating_add(HOLD_RESEND_PERIOD);
+    iter_client_holds(manifest).any(|hold| hold.expiration_time <= resend_end_time)
+}
+
+pub(crate) fn get_max_hold_count(token: Option<TokenValidity>) -> usize {
     if token.is_some() { MAX_VERSION_HOLD_COUNT } else { 2 * MAX_VERSION_HOLD_COUNT }
 }
 
@@ -83,7 +117,7 @@ pub(super) fn insert_hold(
     Ok(())
 }
 
-fn merge_holds(hold: VersionHold, other: VersionHold) -> VersionHold {
+pub(crate) fn merge_holds(hold: VersionHold, other: VersionHold) -> VersionHold {
     let expiration_time = hold.expiration_time.max(other.expiration_time);
     VersionHold { lsn: hold.lsn.min(other.lsn), expiration_time, ..hold }
 }
@@ -167,6 +201,15 @@ impl PendingHolds {
         entries.map(|entry| entry.hold.lsn).min().unwrap_or(Lsn::MAX)
     }
 
+    /// Returns whether a client has a stored or pending hold, or may be about to send one again.
+    pub(crate) fn has_client_hold(&self) -> bool {
+        let manifest = &self.manifest.peek_committed().stored.manifest;
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        iter_client_holds(manifest).any(|hold| hold.expiration_time > now)
+            || self.get_lowest_requested_lsn(manifest, now) < Lsn::MAX
+            || self.get_suspension_end().is_some()
+    }
+
     /// Adds the pending holds to the `manifest` of a release. None weakens a stored hold.
     pub(crate) fn store_pending_holds(&self, manifest: &mut Manifest) {
         let now = self.store.process.environment.get_cluster_time().earliest;
@@ -222,13 +265,11 @@ impl PendingHolds {
         }
     }
 
-    /// Waits for the end of either suspension, if the database has a retention.
-    pub(crate) async fn wait_for_resent_holds(&self) {
+    /// Returns the end of either suspension, if that is ahead and the database has a retention.
+    pub(crate) fn get_suspension_end(&self) -> Option<Instant> {
+        let &deadline = self.resend_deadline.get().max(self.stored_deadline.get())?;
         let has_retention = self.manifest.peek_committed().stored.manifest.retention_s.is_some();
-        let deadline = self.resend_deadline.get().max(self.stored_deadline.get());
-        if let Some(&deadline) = deadline.filter(|_| has_retention) {
-            sleep_until(deadline).await;
-        }
+        (has_retention && Instant::now() < deadline).then_some(deadline)
     }
 
     /// A stored request supersedes those that arrived before it. A refused one withdraws only itself.

@@ -10,7 +10,7 @@ use pagestore_platform::TimeBounds;
 use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery};
 
 use super::{
-    pending_holds::{PendingHolds, insert_hold},
+    pending_holds::{PendingHolds, create_hold, insert_hold},
     versions::VersionQueries,
 };
 use crate::{
@@ -24,8 +24,6 @@ use crate::{
     },
     view::DatabaseView,
 };
-
-const MAX_VERSION_HOLD_DURATION: Duration = Duration::from_secs(24 * 3600);
 
 /// Expired data is erased once per half retention, within these bounds. Each erasure rewrites the
 /// partitions that have changed.
@@ -185,18 +183,10 @@ impl Retention {
         token: Option<TokenValidity>,
         check_condition: impl FnOnce() -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        if duration > MAX_VERSION_HOLD_DURATION {
-            return Err(ApiError::invalid_argument(format!(
-                "the hold duration {duration:?} exceeds the limit of {MAX_VERSION_HOLD_DURATION:?}"
-            )));
-        }
         let TimeBounds { earliest: now, latest } =
             self.store.process.environment.get_cluster_time();
-        let expiration_time = latest.saturating_add(duration);
-        let expiration_time =
-            token.map_or(expiration_time, |it| it.expiration_time.min(expiration_time));
         let queue = if token.is_some() { &self.token_queue } else { &self.admin_queue };
-        let hold = VersionHold { id: hold_id, lsn, expiration_time };
+        let hold = create_hold(hold_id, lsn, duration, token, latest)?;
         let request =
             self.pending_holds.register_hold_request(hold, token, duration.is_zero(), now);
         let change = move |retention: &Self, manifest: &mut Manifest| {
@@ -340,6 +330,12 @@ impl Retention {
 
     /// Waits until the expiry of history is no longer suspended for holds that clients must resend.
     pub(crate) async fn wait_for_suspension_end(&self) {
-        self.pending_holds.wait_for_resent_holds().await;
+        if let Some(deadline) = self.pending_holds.get_suspension_end() {
+            tokio::time::sleep_until(deadline).await;
+        }
+    }
+
+    pub(crate) fn is_expiry_suspended(&self) -> bool {
+        self.pending_holds.get_suspension_end().is_some()
     }
 }

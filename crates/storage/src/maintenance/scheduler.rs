@@ -225,9 +225,9 @@ impl Maintenance {
             && ![0, index].contains(&self.erasure_period_index.swap(index, Ordering::Relaxed))
         {
             self.is_erasure_requested.store(true, Ordering::Relaxed);
-            self.schedule_job(Job::Compaction);
         }
         if self.get_job(Job::Compaction).is_requested.load(Ordering::Relaxed)
+            || self.is_erasure_due()
             || self.retention.has_expired_file()
             || self.manifest.has_hold_of_removed_key()
             || (!self.has_checked_layer_versions.swap(true, Ordering::Relaxed)
@@ -236,6 +236,11 @@ impl Maintenance {
             self.schedule_job(Job::Compaction);
         }
         self.check_cleanup();
+    }
+
+    /// An erasure during a suspension of the expiry would use up its period without effect.
+    fn is_erasure_due(&self) -> bool {
+        self.is_erasure_requested.load(Ordering::Relaxed) && !self.retention.is_expiry_suspended()
     }
 
     fn check_cleanup(self: &Arc<Self>) {
@@ -302,7 +307,7 @@ impl Maintenance {
         let mut prefers_erasure = true;
         loop {
             let _step = self.get_job(Job::Compaction).lock.lock().await;
-            let is_erasure_due = self.is_erasure_requested.load(Ordering::Relaxed);
+            let is_erasure_due = self.is_erasure_due();
             if expiry_outcome.is_ok()
                 && (is_erasure_due
                     || self.retention.has_expired_file()

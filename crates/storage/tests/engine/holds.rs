@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_storage::TokenValidity;
+use pagestore_storage::{StorageConfig, TokenValidity};
 use pagestore_types::{ApiError, ErrorCode, Lsn, Timestamp};
 use tokio::time::{sleep, timeout};
 
@@ -201,4 +201,45 @@ async fn a_pending_hold_refuses_expire_versions_above_it_until_its_release() {
     attachment.view.read_page(0, Lsn(1)).await.unwrap();
     attachment.retention.hold_version(1, Lsn(1), Duration::ZERO, None).await.unwrap();
     attachment.retention.expire_versions(Lsn(2)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_that_has_ended_during_a_move_can_be_renewed_after_the_attach() {
+    for is_renewed in [true, false] {
+        let (cluster, a, b, mut database) = start_with_history().await;
+        database.attachment.retention.hold_version(1, Lsn(1), 20 * SECOND, None).await.unwrap();
+        a.start_release(&database, &b).await.unwrap().unwrap();
+        // No server accepts a renewal in this time.
+        wait_for_background_work().await;
+        database.attach(&b).await;
+        sleep(8 * SECOND).await;
+        if is_renewed {
+            let renewal =
+                database.attachment.retention.hold_version(1, Lsn(1), HOLD_DURATION, None);
+            renewal.await.unwrap();
+        }
+        // The ended hold suspends the expiry only once.
+        database.move_between(&b, &a).await;
+        sleep(5 * SECOND).await;
+        let oldest_lsn = cluster.read_manifest(&database).await.oldest_lsn;
+        assert_eq!(oldest_lsn.0, if is_renewed { 1 } else { 3 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_with_a_hold_is_not_released_for_being_idle() {
+    let config =
+        StorageConfig { database_idle_timeout: Some(10 * SECOND), ..create_manual_config() };
+    for is_stored in [true, false] {
+        let (_cluster, _a, _, database) = start_cluster(config.clone()).await;
+        let retention = &database.attachment.retention;
+        match is_stored {
+            true => retention.hold_version(1, Lsn(0), HOLD_DURATION, None).await.unwrap(),
+            false => send_pending_hold(&database, 1, 0, None).await,
+        }
+        sleep(HOLD_DURATION - SECOND).await;
+        assert!(database.attachment.is_active());
+        wait_for_background_work().await;
+        assert!(!database.attachment.is_active());
+    }
 }
