@@ -23,7 +23,7 @@ use crate::harness::*;
 
 const OLD_SERVER_INDEX: usize = 9;
 
-async fn start_unfinalized_cluster() -> (Cluster, Environment) {
+pub async fn start_unfinalized_cluster() -> (Cluster, Environment) {
     let cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "old");
     create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V3).await.unwrap();

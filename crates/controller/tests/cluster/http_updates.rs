@@ -415,3 +415,39 @@ async fn concurrent_updates_with_request_ids_wait_only_for_each_other() {
     let concurrent_duration = start_time.elapsed() - sequential_duration;
     assert!(concurrent_duration <= sequential_duration, "{concurrent_duration:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_update_that_is_refused_for_one_field_changes_no_other() {
+    let (cluster, _) = crate::finalization::start_unfinalized_cluster().await;
+    cluster.create_counter("orders", 0).await;
+    let expected = call_orders(&cluster, "GET", "").await;
+    for body in [
+        r#"{"retention_s": 1, "follower_count": 0, "is_pinned": true}"#,
+        r#"{"retention_s": 1, "expected_retention_version": 7, "max_size_bytes": 4096}"#,
+    ] {
+        assert_eq!(call_orders(&cluster, "PATCH", body).await["error"]["code"], "invalid_argument");
+        assert_eq!(call_orders(&cluster, "GET", "").await, expected, "{body}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_update_that_a_deletion_refuses_keeps_the_retention() {
+    let mut refusal_count = 0;
+    for delay_ms in (0..80).step_by(4) {
+        let cluster = Cluster::start(1).await;
+        let id = cluster.create_counter("orders", 0).await.id;
+        let send_update = async {
+            sleep(Duration::from_millis(20)).await;
+            call_orders(&cluster, "PATCH", r#"{"retention_s": 60, "is_pinned": true}"#).await
+        };
+        let delete_database = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            cluster.client.delete_database(id).await.unwrap();
+        };
+        let is_refused = !join(send_update, delete_database).await.0["error"].is_null();
+        refusal_count += usize::from(is_refused);
+        let retention_s = cluster.get_manifest(id).await.retention_s;
+        assert_eq!(retention_s.is_none(), is_refused, "{delay_ms} ms");
+    }
+    assert!((1..20).contains(&refusal_count), "{refusal_count}");
+}

@@ -250,33 +250,24 @@ pub(super) async fn update_database(
     limits.validate_values()?;
     let retention_condition = create_retention_condition(retention_s, expected_retention_version)?;
     let request_id = request_id.or(default_request_id);
-    // The controller remembers a `request_id` with the name that it has bound, even an unchanged one.
-    let name = name.or(request_id.and(selector.name.clone()));
-    let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
-    let update = match name {
-        Some(_) => {
-            let owner_settings =
-                Some(OwnerSettingsUpdate { retention_s, retention_condition, limits });
-            DatabaseUpdate { name, request_id, owner_settings, ..flags.clone() }
-        }
-        None => DatabaseUpdate { is_dry_run: true, ..DatabaseUpdate::default() },
+    let settings = OwnerSettingsUpdate { retention_s, retention_condition, limits };
+    // The controller validates every field before it applies one, and remembers a `request_id`. It does
+    // both for an update with a name, even an unchanged one.
+    let needs_name = request_id.is_some() || settings != OwnerSettingsUpdate::default();
+    let name = name.or(selector.name.clone().filter(|_| needs_name));
+    let owner_settings = name.is_some().then_some(settings);
+    let update = DatabaseUpdate {
+        name,
+        request_id,
+        owner_settings,
+        is_protected,
+        is_pinned,
+        ..DatabaseUpdate::default()
     };
-    let UpdatedDatabase { mut info, status } =
+    let UpdatedDatabase { info, status } =
         client.update_database_with_status(selector, update).await?;
     if let Some(status) = status {
         return Ok(Json(DatabaseDetails::new(info, &status)));
-    }
-    // Without a rename, the controller has only selected the database.
-    let database = client.open_database_from_info(info.clone());
-    // The retention is first, because only its condition can refuse the call.
-    if let Some(retention_s) = retention_s {
-        database.set_retention_if(retention_s, retention_condition).await?;
-    }
-    if limits != LimitsUpdate::default() {
-        database.update_limits(limits).await?;
-    }
-    if flags != DatabaseUpdate::default() {
-        info = client.update_database(info.id, flags).await?;
     }
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
