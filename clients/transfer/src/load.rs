@@ -70,7 +70,7 @@ pub async fn load_database(
     };
     let info = client.create_database(name.clone(), options).await?;
     let id = info.id;
-    let mut outcome = LoadOutcome::AlreadyLoaded;
+    let (mut outcome, mut publication) = (LoadOutcome::AlreadyLoaded, None);
     if is_importing(&info)? {
         let may_have_been_published = info.is_protected;
         let database = client.open_database_from_info(info);
@@ -81,16 +81,20 @@ pub async fn load_database(
         if was_published || outcome != LoadOutcome::AlreadyLoaded {
             source.check_unchanged().await?;
             let update = DatabaseUpdate { publish: true, is_protected, ..Default::default() };
-            client.update_database(id, update).await?;
+            publication = Some(client.update_database(id, update).await?);
         }
     }
-    // The controller has compared the other settings, but `create_database` omitted this one.
-    if outcome == LoadOutcome::AlreadyLoaded
-        && is_protected.is_some()
-        && !client.get_database(id).await?.is_protected
-    {
-        let message = format!("database {name} exists without deletion protection");
-        return Err(ApiError::already_exists(message).into());
+    // The controller has compared the other settings, but `create_database` omitted this one, and only
+    // the first publication applies it.
+    if is_protected.is_some() {
+        let published = match publication {
+            Some(info) => info,
+            None => client.get_database(id).await?,
+        };
+        if !published.is_protected {
+            let message = format!("database {name} exists without deletion protection");
+            return Err(ApiError::already_exists(message).into());
+        }
     }
     progress(source.get_byte_count());
     Ok(LoadReport { name, id, page_size, page_count: source.get_page_count(), outcome })

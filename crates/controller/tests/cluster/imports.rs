@@ -159,3 +159,39 @@ async fn a_repeated_import_after_a_recovery_completes_an_unfinished_one() {
     assert_eq!(repeat_recovered_import(&[1, 2], false, 1).await, (3, 3, 4));
     assert_eq!(repeat_recovered_import(&[2, 4], false, 0).await, (2, 2, 4));
 }
+
+/// Runs another import without deletion protection just before the publication of its own.
+#[derive(Clone)]
+struct ConcurrentlyImportedPage(Client);
+
+impl PageSource for ConcurrentlyImportedPage {
+    fn get_page_size(&self) -> PageSize {
+        SinglePage.get_page_size()
+    }
+
+    fn get_page_count(&self) -> u64 {
+        SinglePage.get_page_count()
+    }
+
+    fn get_identity(&self) -> String {
+        SinglePage.get_identity()
+    }
+
+    async fn read_pages(&self, pages: &[u64]) -> Result<Bytes> {
+        SinglePage.read_pages(pages).await
+    }
+
+    async fn check_unchanged(&self) -> Result<()> {
+        run_import(&self.0).await.map(drop)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_protected_import_fails_if_another_publishes_first_without_protection() {
+    let cluster = Cluster::start(1).await;
+    let source = ConcurrentlyImportedPage(cluster.client.clone());
+    let options = CreateOptions { is_protected: true, ..Default::default() };
+    let import = load_database(&cluster.client, parse_name("orders"), options, &source, &|_| {});
+    let error = import.await.unwrap_err();
+    assert!(error.to_string().contains("exists without deletion protection"), "{error}");
+}
