@@ -200,11 +200,11 @@ impl Server {
             tasks.spawn(run_links(state.clone()));
             let (limits_known, limits_loaded) = (limits_known.clone(), limits_known.clone());
             let limits = DefaultLimits::new(state.engine.clone(), foreground_bucket, &address.id);
-            let task_limits = limits.clone();
+            let (task_limits, environment) = (limits.clone(), state.environment.clone());
             let update_records = async move {
                 let record = task_limits.load_record().await;
                 limits_loaded.cancel();
-                task_limits.update_record(record).await;
+                task_limits.update_record(record, &environment).await;
             };
             tasks.spawn_on(update_records, state.foreground.get_runtime());
             let monitor_store = membership.clone().monitor_store(

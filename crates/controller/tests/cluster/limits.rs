@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_client::{
     Database, DatabaseUsage, ErrorCode, LimitsUpdate, Lsn, Operation, RecordBatch,
     RecordBatchBuilder,
@@ -213,4 +214,33 @@ async fn lowered_rate_limit_applies_only_to_later_work() {
     database.read_page(0, Lsn(1)).await.unwrap();
     writer.submit(Lsn(3), 1, create_images(1)).unwrap().await.unwrap();
     assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_write_does_not_restore_a_withdrawn_default_limit() {
+    for has_outage in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let set_default_limit = async |byte_count: u64| {
+            let body = format!(r#"{{"max_size_bytes": {byte_count}}}"#);
+            cluster.call_http_api(CONTROLLER, "PATCH", "/v1/cluster/defaults", &body).await;
+            tokio::time::sleep(std::time::Duration::from_secs(120)).await;
+        };
+        set_default_limit(1 << 30).await;
+        let key = pagestore_node::get_default_limits_key(&get_server_id(0));
+        let filter = RequestFilter::new(RequestKind::Put, &key).with_max_match_count(1);
+        let delay = cluster.store.intercept_requests(filter, Interception::StallThenApply);
+        let filter = RequestFilter::new(RequestKind::Put, &key);
+        let outage =
+            has_outage.then(|| cluster.store.intercept_requests(filter, Interception::Fail));
+        set_default_limit(1 << 20).await;
+        set_default_limit(1 << 30).await;
+        drop(outage);
+        set_default_limit(1 << 30).await;
+        assert_eq!(delay.get_match_count(), 1);
+        delay.release();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let record = cluster.store.get_object(&key).unwrap();
+        let record: serde_json::Value = serde_json::from_slice(&record).unwrap();
+        assert_eq!(record["max_size_bytes"], 1 << 30, "{has_outage}");
+    }
 }

@@ -4,8 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
 use pagestore_node::get_default_limits_key;
+use pagestore_platform::Environment;
 use pagestore_storage::StorageEngine;
 use pagestore_types::{DatabaseLimits, ServerId};
+use serde::Serialize;
 use tokio::{sync::watch, time::sleep};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -16,6 +18,14 @@ pub(crate) struct DefaultLimits {
     key: String,
     /// `None` until a controller has stated them.
     reported: watch::Sender<Option<DatabaseLimits>>,
+}
+
+#[derive(Serialize)]
+struct LimitsRecord {
+    #[serde(flatten)]
+    limits: DatabaseLimits,
+    /// Makes the bytes of each write distinct, because an ETag can be a hash of the content.
+    nonce: u64,
 }
 
 fn decode_limits(record: &Option<StoredObject>) -> DatabaseLimits {
@@ -54,18 +64,23 @@ impl DefaultLimits {
     }
 
     /// Replaces `record` whenever a controller states other limits. It never returns.
-    pub async fn update_record(&self, mut record: Option<StoredObject>) {
+    ///
+    /// A write with an unknown outcome, also one of an earlier process, can land until another has
+    /// succeeded. So only the limits of this process's last successful write need no further one.
+    pub async fn update_record(&self, mut record: Option<StoredObject>, environment: &Environment) {
         let (mut receiver, Self { bucket, key, .. }) = (self.reported.subscribe(), self);
+        let mut written_limits = None;
         loop {
-            let stored = decode_limits(&record);
-            let change = receiver.wait_for(|limits| limits.is_some_and(|it| it != stored));
-            let limits = *change.await.expect("self holds the sender");
-            let content = bytes::Bytes::from(serde_json::to_vec(&limits).expect("limits are JSON"));
+            let change = receiver.wait_for(|limits| limits.is_some() && *limits != written_limits);
+            let limits = change.await.expect("self holds the sender").expect("they are reported");
+            let next = LimitsRecord { limits, nonce: environment.generate_u64() };
+            let content = bytes::Bytes::from(serde_json::to_vec(&next).expect("limits are JSON"));
             // The condition keeps a delayed write from replacing later limits.
             let outcome = match &record {
                 Some(record) => bucket.replace(key, &record.version, content.clone()).await,
                 None => bucket.create(key, content.clone()).await,
             };
+            written_limits = matches!(outcome, Ok(WriteOutcome::Written(_))).then_some(limits);
             match outcome {
                 Ok(WriteOutcome::Written(version)) => {
                     record = Some(StoredObject { content, version })
