@@ -1,6 +1,6 @@
 //! Reads layer files from either bucket, and verifies every block against the manifest's checksum.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use pagestore_bucket::Bucket;
@@ -71,6 +71,22 @@ impl LayerFile {
         )
         .map_err(|error| create_corruption_error(key, &error))?;
         Ok(Some((object.content, permit)))
+    }
+}
+
+/// Fails unless `bucket` has all `keys`, which start with `prefix`. An upload succeeds also in a store that
+/// has replaced the right one for a moment, so the caller first reads an object that such a copy lacks.
+pub(crate) async fn verify_uploads(
+    bucket: &Bucket,
+    prefix: &str,
+    keys: impl IntoIterator<Item = String>,
+) -> Result<(), ApiError> {
+    let listed_keys = BTreeSet::from_iter(bucket.list(prefix).await?.into_iter().map(|it| it.key));
+    match keys.into_iter().find(|key| !listed_keys.contains(key)) {
+        Some(key) => Err(ApiError::unavailable(format!(
+            "object {key} does not exist after its upload, which may have reached a copy of the store"
+        ))),
+        None => Ok(()),
     }
 }
 

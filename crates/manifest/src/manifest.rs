@@ -134,7 +134,8 @@ pub struct Manifest {
     /// This empty import has started with the settings of its backup, so the restore takes every
     /// difference for the result of a call.
     pub has_restored_settings: bool,
-    /// No rewind has a higher LSN. It is stored before the rewind begins.
+    /// No rewind has a higher LSN. It is stored before the rewind begins. Zero means unknown, so read it
+    /// through [`Self::get_max_rewind_lsn`].
     #[serde(default)]
     pub max_rewind_lsn: Lsn,
     /// Read it through [`Self::get_erasure_progress`]. It is not stored below format level 4.
@@ -200,8 +201,21 @@ impl Manifest {
         self.has_restored_settings = true;
     }
 
+    /// Precedes every write. From level 4 on, it makes `max_rewind_lsn` known.
     pub fn raise_format_level(&mut self, level: FormatLevel) {
+        if self.format_level.max(level) >= FormatLevel::V4 {
+            self.max_rewind_lsn = self.get_max_rewind_lsn();
+        }
         self.format_level = self.format_level.max(level);
+    }
+
+    /// Returns a nonzero LSN above which there is no rewind. A rewind is a streamed commit, and therefore
+    /// flushed, so the flushed LSN stands in for a value that no earlier version has stored.
+    pub fn get_max_rewind_lsn(&self) -> Lsn {
+        match self.format_level >= FormatLevel::V4 && self.max_rewind_lsn > Lsn::ZERO {
+            true => self.max_rewind_lsn,
+            false => self.max_rewind_lsn.max(self.flushed.lsn).max(Lsn(1)),
+        }
     }
 
     pub fn get_writer_epoch(&self) -> WriterEpoch {

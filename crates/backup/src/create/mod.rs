@@ -12,7 +12,8 @@ use self::{database::DatabaseCopier, passes::copy_all_databases};
 use crate::{
     BackupId, BackupInfo, BackupReport, BackupState, BackupStore, Cluster, Job,
     catalog::{BackupRecord, Catalog, format_time},
-    index::{DatabaseEntry, Index},
+    index::{DatabaseEntry, Index, get_part_key},
+    layers::verify_uploads,
 };
 
 impl BackupStore {
@@ -50,8 +51,20 @@ impl BackupStore {
             (index.entries.len(), count_stored_bytes(&index));
         let index_hashes = self.write_index(&info.id, &index).await?;
         let record = BackupRecord { info, base_ids: Vec::new(), index_hashes };
+        self.verify_uploads(&record, &index).await?;
         self.update_catalog(|catalog| finish_backup(catalog, &record)).await?;
         Ok(index.into_report(record.info, job.get_progress()))
+    }
+
+    /// Fails unless the store that has the unfinished backup has the objects that `finished` adds.
+    async fn verify_uploads(&self, finished: &BackupRecord, index: &Index) -> Result<(), ApiError> {
+        finish_backup(&mut self.read_catalog().await?.0, finished)?;
+        let (id, prefix) = (&finished.info.id, finished.info.id.get_prefix());
+        let files = index.entries.iter().flat_map(DatabaseEntry::iter_files);
+        let mut keys =
+            Vec::from_iter(files.map(|(key, _)| key).filter(|it| it.starts_with(&prefix)));
+        keys.extend(finished.index_hashes.iter().map(|&hash| get_part_key(id, hash)));
+        verify_uploads(&self.bucket, &prefix, keys).await
     }
 }
 

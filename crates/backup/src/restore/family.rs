@@ -252,7 +252,9 @@ impl Restorer {
             let bucket = self.cluster.bucket.clone();
             async move { bucket.put(&LayerList::get_key(id, list.name), list.encode()).await }
         };
+        let list_keys = lists.iter().map(|list| LayerList::get_key(id, list.name)).collect();
         self.job.run_tasks(lists, upload_list).try_collect::<()>().await?;
+        self.verify_uploads(id, list_keys).await?;
         Ok(manifest)
     }
 

@@ -23,7 +23,7 @@ use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, LogId, Page
 
 use crate::{
     BackupId, BackupStore, Cluster, Job,
-    layers::{LayerFile, create_absence_error, create_corruption_error},
+    layers::{LayerFile, create_absence_error, create_corruption_error, verify_uploads},
 };
 
 const MAX_MANIFEST_ATTEMPT_COUNT: usize = 16;
@@ -176,11 +176,24 @@ impl Restorer {
             async move {
                 match upload.transfer_file(&store, &cluster, &job, existing_byte_count).await {
                     Err(error) if error.is_retryable() => Err(error),
-                    result => Ok((upload.source_key, result)),
+                    result => Ok((upload, result)),
                 }
             }
         };
-        self.job.run_tasks(files, upload_layer).try_collect().await
+        let uploads: Vec<_> = self.job.run_tasks(files, upload_layer).try_collect().await?;
+        let stored_uploads = uploads.iter().filter(|(_, result)| result.is_ok());
+        let keys = stored_uploads.map(|(upload, _)| upload.key.clone()).collect();
+        self.verify_uploads(database_id, keys).await?;
+        Ok(uploads.into_iter().map(|(upload, result)| (upload.source_key, result)).collect())
+    }
+
+    /// Fails unless the store that has the manifest of `id` has its layers or layer lists `keys`.
+    pub async fn verify_uploads(&self, id: DatabaseId, keys: Vec<String>) -> Result<(), ApiError> {
+        if keys.is_empty() {
+            return Ok(());
+        }
+        self.read_live_manifest(id).await?;
+        verify_uploads(&self.cluster.bucket, &get_layer_prefix(id), keys).await
     }
 }
 

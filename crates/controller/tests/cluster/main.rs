@@ -39,6 +39,7 @@ mod rebalance;
 mod resent_commits;
 mod retention_versions;
 mod retries;
+mod rewind_bounds;
 mod route_repair;
 mod standby;
 mod store_confirmation;

@@ -159,7 +159,7 @@ impl VersionQueries {
     fn get_max_rewind_lsn(&self) -> Lsn {
         let committed = self.manifest.peek_committed();
         match committed.stored.manifest.format_level >= FormatLevel::V4 {
-            true => committed.stored.manifest.max_rewind_lsn.max(Lsn(1)),
+            true => committed.stored.manifest.get_max_rewind_lsn(),
             false => Lsn::ZERO,
         }
     }

@@ -105,7 +105,7 @@ impl Settings {
         let previous_lsn = previous_lsn.min(self.view.get_durable_state().commit.lsn);
         self.update_settings(move |manifest| {
             manifest.max_rewind_lsn =
-                manifest.max_rewind_lsn.max(Lsn(previous_lsn.0.saturating_add(1)));
+                manifest.get_max_rewind_lsn().max(Lsn(previous_lsn.0.saturating_add(1)));
             Ok(())
         })
         .await

@@ -7,6 +7,7 @@ use pagestore_client::{CreateOptions, Database, DatabaseUpdate, Lsn};
 use pagestore_manifest::{
     Manifest, RESTORED_GENERATION, get_manifest_key, read_existing_manifest, replace_manifest,
 };
+use pagestore_platform::WriteFault;
 use tokio::time::sleep;
 
 use super::*;
@@ -420,4 +421,48 @@ async fn the_epoch_rises_after_the_rebuild_of_a_database_that_was_rebuilt_before
         cluster =
             check_epoch_after_loss_of_all_manifests(&mut Default::default(), &target, id).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_whose_uploads_reach_another_store_publishes_nothing() {
+    for options in [RestoreOptions::default(), select_database("orders")] {
+        let (backups, cluster) = back_up_family().await;
+        let fault = cluster.store.intercept_requests(
+            RequestFilter::new(RequestKind::Put, "/layers/").with_client(SLOW_COMMAND),
+            Interception::CorruptWrite(WriteFault::Lost),
+        );
+        let result = backups.restore_databases(&cluster, SLOW_COMMAND, options.clone()).await;
+        assert!(result.is_err() || !result.unwrap().failures.is_empty());
+        assert_eq!(cluster.client.list_all_databases(false).await.unwrap(), []);
+        drop(fault);
+        let report = backups.restore_databases(&cluster, SLOW_COMMAND, options).await.unwrap();
+        assert_eq!(report.failures, []);
+        assert_eq!(read_value(&open_database(&cluster, "orders").await, 2).await, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_whose_uploads_reach_another_store_is_not_finished() {
+    for key_part in ["/layers/", "/index"] {
+        let (source, backups) = (Cluster::start(1).await, Backups::new());
+        source.create_counter("orders", 0).await;
+        let filter = RequestFilter::new(RequestKind::Put, key_part);
+        let fault = (backups.objects)
+            .intercept_requests(filter, Interception::CorruptWrite(WriteFault::Lost));
+        assert!(backups.try_create(&source).await.is_err(), "{key_part}");
+        drop(fault);
+        backups.create_backup(&source).await;
+        let cluster = start_other_cluster(MemoryStore::new()).await;
+        assert_eq!(backups.restore_all(&cluster, SLOW_COMMAND).await.failures, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_database_does_not_deny_a_rewind() {
+    let (source, backups) = (Cluster::start(1).await, Backups::new());
+    crate::rewind_bounds::create_rewound_database(&source).await;
+    backups.create_backup(&source).await;
+    let cluster = start_other_cluster(MemoryStore::new()).await;
+    backups.restore_all(&cluster, SLOW_COMMAND).await;
+    crate::rewind_bounds::check_rewind_bound(&cluster).await;
 }
