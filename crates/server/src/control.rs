@@ -12,7 +12,9 @@ use pagestore_protocol::{
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, TokenValidity, WriterCondition};
 use pagestore_store_identity::read_cluster_marker;
-use pagestore_types::{ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, ErrorCode, Lsn};
+use pagestore_types::{
+    ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, ErrorCode, VersionQuery,
+};
 use serde::Serialize;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -253,6 +255,9 @@ async fn execute_request(
         }
         ServerRequest::AnnounceRewind { .. } => encode_result(get_attachment().await.map(drop)),
         ServerRequest::FindVersion { query } => {
+            if let VersionQuery::Lsn(lsn) = query {
+                principal.authorize_lsn(lsn)?;
+            }
             let version = get_attachment().await?.versions.find_version(query).await?;
             encode_result(principal.authorize_lsn(version.lsn).map(|()| version))
         }
@@ -273,10 +278,7 @@ async fn execute_request(
             if after_epoch.is_none() {
                 Box::pin(refuse_sqlite_header_change(&attachment, &changes)).await?;
             }
-            encode_with_name_version(
-                &attachment,
-                hide_excluded_history(principal, after_lsn, changes),
-            )
+            encode_with_name_version(&attachment, changes)
         }
         ServerRequest::OpenWriter { token, expected_epoch, expected_lsn } => {
             let condition = WriterCondition { expected_epoch, expected_lsn };
@@ -334,7 +336,12 @@ async fn execute_request(
         } => {
             principal.authorize_commit_lsn(header.previous_lsn, header.lsn)?;
             let (attachment, _permit) = get_writable_attachment().await?;
-            if rewind_target_lsn.is_some() {
+            if let Err(denial) = principal.authorize_lsn(header.previous_lsn) {
+                let refusal = attachment.versions.refuse_hidden_commit(epoch, header.lsn, denial);
+                return Err(refusal.await);
+            }
+            if let Some(target_lsn) = rewind_target_lsn {
+                principal.authorize_lsn(target_lsn)?;
                 attachment.settings.record_rewind(header.previous_lsn).await?;
             }
             let generation = principal.get_grant().map(|grant| grant.token_generation);
@@ -371,15 +378,14 @@ async fn execute_request(
         ServerRequest::ReserveCommit(request) => {
             let (attachment, _permit) = get_writable_attachment().await?;
             let reservation = server.reservations.reserve_commit(&attachment, request, principal);
-            let mut reply = match server.run_while_token_is_valid(principal, reservation).await {
+            let reply = match server.run_while_token_is_valid(principal, reservation).await {
                 Err(error) if error.code == ErrorCode::Unauthenticated => {
-                    let report = server.reservations.report_opened_epoch(&attachment, request);
+                    let report =
+                        server.reservations.report_opened_epoch(&attachment, request, principal);
                     Box::pin(report).await?.ok_or(error)?
                 }
                 result => result?,
             };
-            reply.changes =
-                reply.changes.map(|it| hide_excluded_history(principal, request.previous_lsn, it));
             encode_with_name_version(&attachment, reply)
         }
         ServerRequest::AdoptReservation { holder_id, previous_lsn, duration_ms, grant } => {
@@ -433,29 +439,6 @@ async fn refuse_sqlite_header_change(
         Err(error) if error.is_retryable() => Err(error),
         // The client cannot read a damaged or expired page either.
         _ => Ok(()),
-    }
-}
-
-/// A range that starts in history which the token excludes is treated like one that has expired.
-fn hide_excluded_history(principal: Principal, after_lsn: Lsn, changes: ChangeSet) -> ChangeSet {
-    if after_lsn >= principal.get_oldest_lsn() {
-        return changes;
-    }
-    // Every field is named, so that a new one cannot be revealed by omission.
-    let ChangeSet { lsn, page_count, is_diverged, is_start_unknown, writer_epoch, .. } = changes;
-    ChangeSet {
-        lsn,
-        page_count,
-        min_page_count: 0,
-        pages: None,
-        records: None,
-        is_diverged,
-        is_start_unknown,
-        max_rewind_lsn: match changes.max_rewind_lsn {
-            Lsn::ZERO => Lsn::ZERO,
-            lsn => lsn.max(principal.get_oldest_lsn()),
-        },
-        writer_epoch,
     }
 }
 

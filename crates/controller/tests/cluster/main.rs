@@ -13,6 +13,7 @@ mod delayed_requests;
 mod destinations;
 mod drain;
 mod evidence;
+mod excluded_history;
 mod failover;
 mod fill;
 mod finalization;

@@ -196,6 +196,7 @@ impl Connection {
         match (attachment.filter(|it| it.is_active()), operation) {
             (Some(attachment), WriteOperation::Commit { epoch, commit, .. })
                 if header.record_bytes <= MAX_INLINE_COMMIT_BYTES
+                    && self.principal.authorize_lsn(commit.previous_lsn).is_ok()
                     && attachment.backpressure.compute_ingest_delay().is_none()
                     && attachment
                         .backpressure
@@ -344,6 +345,13 @@ async fn wait_for_admission(
             )
         }
         WriteOperation::Commit { epoch, commit, reservations } => {
+            if let Err(denial) = principal.authorize_lsn(commit.previous_lsn) {
+                let refusal = async {
+                    let _permit = acquire_permit()?;
+                    Err(attachment.versions.refuse_hidden_commit(epoch, commit.lsn, denial).await)
+                };
+                return Admission::Submitted(Box::pin(refusal).await);
+            }
             // Any other commit is a resend or a conflict, which adds nothing to the log.
             if commit.previous_lsn == attachment.writer.get_admitted_lsn() {
                 let timeout = server.settings.backpressure_timeout;

@@ -229,6 +229,7 @@ impl Reservations {
         &self,
         attachment: &Arc<Attachment>,
         request: ReservationRequest,
+        principal: Principal,
     ) -> Result<Option<ReservationReply>, ApiError> {
         let Some(TransactionStart { writer_token, previous_epoch, .. }) = request.transaction
         else {
@@ -245,7 +246,7 @@ impl Reservations {
             after_epoch: previous_epoch,
             max_wait: Duration::ZERO,
             may_lag: true,
-            hidden_lsn: Lsn::ZERO,
+            hidden_lsn: principal.get_oldest_lsn(),
         };
         let changes = attachment.versions.read_changes(query).await?;
         if changes.writer_epoch != epoch {

@@ -7,12 +7,14 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_layer_store::LayerStore;
 use pagestore_types::{
-    ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery, WriterEpoch, envelope::FormatLevel,
+    ApiError, ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
+    envelope::FormatLevel,
 };
 
 use crate::{
     Result,
     context::DatabaseContext,
+    ingest::resend::create_comparison_error,
     metadata::{
         limits::LimitEnforcer, manifest_update::ManifestWriter, ownership::confirm_durable_state,
     },
@@ -34,7 +36,8 @@ pub struct ChangeQuery {
     pub max_wait: Duration,
     /// Skips the confirmation of ownership, so the result may lack acknowledged commits.
     pub may_lag: bool,
-    /// The result names no page that only the commits through this LSN have changed.
+    /// The result does not depend on the commits through this LSN. A range that starts below it is treated
+    /// like one that has expired.
     pub hidden_lsn: Lsn,
 }
 
@@ -126,26 +129,35 @@ impl VersionQueries {
         let (map, writer_epoch) = (self.view.load_map()?, durable.get_writer_epoch());
         let CommitInfo { lsn, page_count, .. } = durable.commit;
         // It is read after `durable`, because a rewind raises it before its commit.
-        let max_rewind_lsn = self.get_max_rewind_lsn();
+        let max_rewind_lsn = match self.get_max_rewind_lsn() {
+            lsn if lsn > Lsn::ZERO && query.after_lsn < query.hidden_lsn => {
+                lsn.max(query.hidden_lsn)
+            }
+            lsn => lsn,
+        };
+        let unknown_changes = ChangeSet {
+            lsn,
+            page_count,
+            min_page_count: 0,
+            pages: None,
+            records: None,
+            is_diverged: false,
+            is_start_unknown: false,
+            max_rewind_lsn,
+            writer_epoch,
+        };
         if query.is_start_unknown(&durable) {
             let is_diverged = query.after_lsn > lsn
                 || query
                     .after_epoch
                     .is_some_and(|epoch| !may_have_forgotten(&durable.writer_epochs, epoch));
-            return Ok(ChangeSet {
-                lsn,
-                page_count,
-                min_page_count: 0,
-                pages: None,
-                records: None,
-                is_diverged,
-                is_start_unknown: true,
-                max_rewind_lsn,
-                writer_epoch,
-            });
+            return Ok(ChangeSet { is_diverged, is_start_unknown: true, ..unknown_changes });
         }
         if query.after_lsn > lsn {
             return Err(self.view.create_not_durable_error(query.after_lsn));
+        }
+        if query.after_lsn < query.hidden_lsn {
+            return Ok(unknown_changes);
         }
         let end = (durable.commit, writer_epoch);
         // Compaction can merge the last commits of a parent with those of its branch.
@@ -153,6 +165,22 @@ impl VersionQueries {
         let hidden_lsn = query.hidden_lsn.max(branch_point.map_or(Lsn::ZERO, |point| point.lsn));
         let changes = self.view.search_changes(map, (hidden_lsn, query.after_lsn), end).await?;
         Ok(ChangeSet { max_rewind_lsn, ..changes })
+    }
+
+    /// Returns the answer to a commit at `lsn` whose sender may not read the version at its `previous_lsn`.
+    /// A comparison with the log would reveal that version, so it is treated like one that has expired.
+    pub async fn refuse_hidden_commit(
+        &self,
+        epoch: WriterEpoch,
+        lsn: Lsn,
+        denial: ApiError,
+    ) -> ApiError {
+        let confirmation = confirm_durable_state(&self.view, &self.services.log).await;
+        match confirmation.and_then(|it| it.check_epoch(epoch).map(|_| it.commit.lsn)) {
+            Ok(durable_lsn) if lsn <= durable_lsn => create_comparison_error(lsn, &denial.message),
+            Ok(_) => denial,
+            Err(error) => error,
+        }
     }
 
     /// Returns zero only if it is unknown: earlier format levels do not store it.

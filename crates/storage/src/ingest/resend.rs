@@ -50,7 +50,7 @@ fn create_conflict_error(CommitHeader { previous_lsn, lsn, .. }: CommitHeader) -
     ))
 }
 
-fn create_comparison_error(lsn: Lsn, cause: &str) -> ApiError {
+pub(crate) fn create_comparison_error(lsn: Lsn, cause: &str) -> ApiError {
     ApiError::lsn_expired(format!(
         "the log has passed lsn {lsn}, but the commit cannot be compared with it: {cause}"
     ))
