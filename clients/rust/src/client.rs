@@ -83,6 +83,10 @@ impl Client {
         Self(self.0.clone(), Some(call_id))
     }
 
+    pub(crate) fn get_call_id(&self) -> Option<u64> {
+        self.1
+    }
+
     pub(crate) fn without_call_id(&self) -> Self {
         Self(self.0.clone(), None)
     }

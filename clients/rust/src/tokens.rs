@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagestore_protocol::{
-    Access, ControllerLink, SharedSecret,
+    Access, ControllerLink, SharedSecret, compute_call_digest,
     control::{
         ControllerRequest, DatabaseInfo, DatabaseSelector, IssuedPrefixToken, IssuedToken,
         PrefixRights, PrefixTokenInfo, PrefixTokenRequest, ServerRequest,
@@ -51,10 +51,14 @@ impl Client {
         rights: PrefixRights,
         ttl: Duration,
     ) -> Result<IssuedPrefixToken, ApiError> {
+        let create_request = |id| {
+            let (prefix, ttl_s) = (prefix.clone(), ttl.as_secs());
+            ControllerRequest::PrefixToken(PrefixTokenRequest::Issue { id, prefix, rights, ttl_s })
+        };
+        let digest =
+            compute_call_digest(self.ensure_request_id(self.get_call_id()), &create_request(0));
         // Every JSON parser keeps 48 bits exact.
-        let id = self.ensure_request_id(None) >> 16;
-        let request = PrefixTokenRequest::Issue { id, prefix, rights, ttl_s: ttl.as_secs() };
-        self.call_controller(ControllerRequest::PrefixToken(request)).await
+        self.call_controller(create_request(digest as u64 >> 16)).await
     }
 
     /// Returns the database token that this client's prefix token gives for `database_id`. Open
@@ -75,7 +79,9 @@ impl Client {
     pub async fn revoke_prefix_token(&self, id: u64) -> Result<(), ApiError> {
         let client = self.without_call_id();
         let request = ControllerRequest::PrefixToken(PrefixTokenRequest::Revoke { id });
-        let token: PrefixTokenInfo = client.call_controller(request).await?;
+        let Some(token) = self.call_controller::<Option<PrefixTokenInfo>>(request).await? else {
+            return Ok(());
+        };
         let mut databases = client.list_all_databases(false).await?;
         // A recovery gives this name to a database whose own, which may have been covered, is lost.
         let has_lost_name =
@@ -142,12 +148,16 @@ impl Client {
         let database = self.open_database_from_info(info);
         let config = database.get_config();
         // The time also exceeds a generation that a recovered catalog has lost.
-        let token_generation = next_generation.max(config.environment.get_wall_time().0);
+        let mut token_generation = next_generation.max(config.environment.get_wall_time().0);
         self.call_controller::<()>(ControllerRequest::RevokeTokens {
             database_id,
             token_generation,
         })
         .await?;
+        if self.get_call_id().is_some() {
+            // The controller ignores a repeated call, whose first attempt may not have reached the owner.
+            token_generation = self.get_catalog_entry(database_id).await?.token_generation;
+        }
         database
             .call_server(ServerRequest::RevokeTokens { token_generation }, config.request_timeout)
             .await

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeSet, iter::successors};
 
-use pagestore_manifest::{BranchReferences, Manifest, read_manifest};
+use pagestore_manifest::{BranchReferences, Manifest};
 use pagestore_protocol::Fence;
 use pagestore_protocol::control::{
     DatabaseSelector, DeletedDatabase, DeletedDatabaseList, DeletionMode, DeletionResult,
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName};
 
 use crate::{
     catalog::{CatalogState, Change, Operation, Transaction},
@@ -38,28 +38,33 @@ impl Leader {
         &self,
         selector: &DatabaseSelector,
         mode: DeletionMode,
-        is_retry: bool,
+        call_digest: Option<u128>,
         fence: &Fence,
     ) -> Result<DeletionResult, ApiError> {
-        let begin = self
-            .catalog
-            .transact(|transaction| self.begin_delete(transaction, selector, mode, fence));
-        let id = match (begin.await, selector.id) {
-            (Err(error), Some(id))
-                if error.code == ErrorCode::DatabaseNotFound
-                    && is_retry
-                    && self.is_purged(id).await? =>
-            {
-                id
-            }
-            (result, _) => result?,
-        };
+        let begin = self.catalog.transact(|transaction| {
+            let id = match selector.id {
+                Some(id) if transaction.has_removal(call_digest) => id,
+                _ => {
+                    let id = self.begin_delete(transaction, selector, mode, fence)?;
+                    transaction.record_removal(selector.id.and(call_digest));
+                    id
+                }
+            };
+            let operation = transaction.databases.get(&id).and_then(|it| it.operation.as_ref());
+            Ok((id, mode == DeletionMode::Purge || operation == Some(&Operation::Delete)))
+        });
+        let (id, is_purge) = begin.await?;
         let state =
             self.reconciler.wait_unless_damaged(id, wait_until_idle(&self.catalog, id)).await?;
         let purge_time = state.deleted.get_record(id).map(|record| record.deletion.purge_time);
         drop(state);
         let remaining_branches = match purge_time {
             Some(_) => Vec::new(),
+            None if !is_purge && self.is_undeleted(id).await? => {
+                return Err(ApiError::database_not_found(format!(
+                    "database id {id} was deleted, and has been undeleted with another id"
+                )));
+            }
             None => self.finish_purge(id).await?,
         };
         Ok(DeletionResult { purge_time, remaining_branches })
@@ -131,15 +136,13 @@ impl Leader {
         Ok(())
     }
 
-    /// Returns whether `id` has existed, and has been purged.
-    async fn is_purged(&self, id: DatabaseId) -> Result<bool, ApiError> {
-        let state = self.catalog.get_state();
-        if state.databases.contains_key(&id) || state.deleted.get_record(id).is_some() {
-            return Ok(false);
-        }
-        // The tombstone of a pending purge may still be recoverable.
-        Ok(state.pending_purges.contains(&id)
-            || read_manifest(&self.bucket, id).await?.is_some_and(|it| it.manifest.is_purged()))
+    /// Returns whether the deleted database `id` continues under an id that has not been purged.
+    async fn is_undeleted(&self, id: DatabaseId) -> Result<bool, ApiError> {
+        let tombstone = self.term.read_manifest(id).await?;
+        let references = self.term.load_branch_references(&tombstone).await?;
+        // Unlike a branch, it has the parent of the deleted database.
+        let parent_id = tombstone.branch_point.map(|point| point.parent_id);
+        Ok(references.descendant_ids.iter().any(|id| references.parent_ids[id] == parent_id))
     }
 
     /// Returns the databases, direct branches or not, that may have data of a purged one.

@@ -13,15 +13,19 @@ use pagestore_types::{ApiError, DatabaseId};
 use crate::{catalog::Change, leader::Leader};
 
 /// Returns `None` for a call that is not recorded. An update has a `request_id` instead, and a deletion an
-/// id, whose lookup is recorded. A second finalization changes nothing. A prefix token has an id.
+/// id, whose lookup is recorded. A second finalization changes nothing.
 pub(crate) fn find_call_digest(header: CallHeader, request: &ControllerRequest) -> Option<u128> {
     use ControllerRequest::*;
     (header.is_idempotency_key
-        && !matches!(
-            request,
-            UpdateDatabase { .. } | DeleteDatabase { .. } | FinalizeCluster | PrefixToken(_)
-        ))
+        && !matches!(request, UpdateDatabase { .. } | DeleteDatabase { .. } | FinalizeCluster))
     .then(|| compute_call_digest(header.call_id, request))
+}
+
+/// Returns whether the repetition of a completed call must get the current state instead of its first
+/// response, because the caller continues with the database or token in that.
+pub(crate) fn needs_current_state(header: CallHeader, request: &ControllerRequest) -> bool {
+    use ControllerRequest::*;
+    header.is_idempotency_key && matches!(request, CreateDatabase { .. } | PrefixToken(_))
 }
 
 impl Leader {
@@ -64,7 +68,7 @@ impl Leader {
             LogServer(
                 LogServerRequest::Drain { server } | LogServerRequest::Activate { server },
             ) => Response::encode_json(&self.log_servers.describe_server(&server)?),
-            // The removal of a server has no result.
+            // The removal of a server and a revocation have no result.
             _ => Response::encode_json(&()),
         })
     }

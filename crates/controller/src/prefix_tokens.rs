@@ -4,7 +4,8 @@
 //! - Page servers never see one. Its holder exchanges it for database tokens, which expire no later.
 //! - No rename changes which tokens cover a database. So none gives access, and revoking the tokens of
 //!   the covered databases ends everything that was obtained with a prefix token.
-//! - Its requests reach only [`PrefixTokens::serve_request`], which refuses all that it does not list.
+//! - [`authorize_prefix_request`] precedes any other work on its requests, and refuses all that it does not
+//!   list. The others reach only [`PrefixTokens::serve_request`].
 
 use pagestore_protocol::{
     Access, Authenticator, DatabaseGrant, Fence, Response,
@@ -21,6 +22,7 @@ use crate::{
     leader::Leader,
     listing::check_list_limit,
     routes::LookupPermits,
+    setting::Setting,
     tokens::compute_expiration_time,
 };
 
@@ -35,6 +37,7 @@ impl PrefixTokens<'_> {
     pub async fn serve_admin_request(
         &self,
         request: PrefixTokenRequest,
+        fence: &Fence,
     ) -> Result<Response, ApiError> {
         let now = self.leader.environment.get_wall_time();
         let (mut issued_token, mut removed_ids) = (None, Vec::new());
@@ -54,18 +57,15 @@ impl PrefixTokens<'_> {
                         return Err(ApiError::already_exists(format!("token id {id} is in use")));
                     }
                     check_issuance(state, rights)?;
+                    fence.record_change(Setting::PrefixToken(id))?;
                     state.push(Change::PutPrefixToken(info.clone()));
                     issued_token = Some(info.clone());
-                    let token = self.authenticator.issue_prefix_token(id, info.expires_at);
-                    Response::encode_json(&IssuedPrefixToken { token, info })
+                    self.encode_issued_token(info)
                 }
                 PrefixTokenRequest::List => Response::encode_json(&live),
                 PrefixTokenRequest::Revoke { id } => {
-                    let info = find_token(id).ok_or_else(|| {
-                        ApiError::invalid_argument(format!(
-                            "token id {id} is unknown, expired or revoked"
-                        ))
-                    })?;
+                    let info = find_token(id).ok_or_else(|| create_unknown_token_error(id))?;
+                    fence.try_record_change(Setting::PrefixToken(id));
                     let info = PrefixTokenInfo { is_revoking: true, ..info };
                     state.push(Change::PutPrefixToken(info.clone()));
                     Response::encode_json(&info)
@@ -89,6 +89,32 @@ impl PrefixTokens<'_> {
         Ok(response)
     }
 
+    fn encode_issued_token(&self, info: PrefixTokenInfo) -> Response {
+        let token = self.authenticator.issue_prefix_token(info.id, info.expires_at);
+        Response::encode_json(&IssuedPrefixToken { token, info })
+    }
+
+    /// Answers the repetition of a call with an idempotency key that has succeeded.
+    pub async fn answer_completed_call(
+        &self,
+        request: PrefixTokenRequest,
+    ) -> Result<Response, ApiError> {
+        self.leader.term.check_lease().await?;
+        let (state, now) =
+            (self.leader.catalog.get_state(), self.leader.environment.get_wall_time());
+        let find_token =
+            |id| state.prefix_tokens.get(&id).filter(|it| it.expires_at > now).cloned();
+        match request {
+            PrefixTokenRequest::Issue { id, .. } => (find_token(id).filter(|it| !it.is_revoking))
+                .map(|info| self.encode_issued_token(info))
+                .ok_or_else(|| create_unknown_token_error(id)),
+            PrefixTokenRequest::Revoke { id } => Ok(Response::encode_json(&find_token(id))),
+            PrefixTokenRequest::List | PrefixTokenRequest::Remove { .. } => {
+                unreachable!("the request has no call header")
+            }
+        }
+    }
+
     /// Serves a request of the token with `id` and `expires_at`. The caller has checked the lease.
     pub async fn serve_request(
         &self,
@@ -100,12 +126,9 @@ impl PrefixTokens<'_> {
         use ControllerRequest::*;
         // One state has both the token and the generations, so a later revocation ends an issued token.
         let (leader, state) = (self.leader, self.leader.catalog.get_state());
-        let token = (state.prefix_tokens.get(&id))
-            .filter(|token| !token.is_revoking && token.expires_at == expires_at)
-            .ok_or_else(|| ApiError::unauthenticated("the token has been revoked"))?;
+        let token = &authorize_prefix_request(&state, (id, expires_at), &request)?.clone();
         let rights = token.rights;
         let issue_token = |selector, access: Access, expires_at, oldest_lsn| {
-            require_right(Some(access) <= rights.access, &format!("{access} access"))?;
             let record = select_database(&state, token, &selector)?;
             let grant = DatabaseGrant {
                 token_generation: record.counters.token_generation,
@@ -121,12 +144,11 @@ impl PrefixTokens<'_> {
                 issue_token(database_id.into(), access, expires_at, Lsn::ZERO)
             }
             IssueToken { database, access, ttl_s, oldest_lsn } => {
-                require_right(rights.can_issue, "the right to issue tokens")?;
                 let expires_at =
                     compute_expiration_time(leader.environment.get_wall_time(), ttl_s)?;
                 issue_token(database, access, expires_at, oldest_lsn)
             }
-            GetDatabase { database, is_catalog_only: false, .. } => {
+            GetDatabase { database, .. } => {
                 let id = Some(select_database(&state, token, &database)?.id);
                 let selector = DatabaseSelector { id, ..database };
                 Ok(Response::encode_json(
@@ -134,15 +156,9 @@ impl PrefixTokens<'_> {
                 ))
             }
             CreateDatabase { name, options } => {
-                require_right(rights.can_create, "the right to create databases")?;
-                require_name(token, &name)?;
-                let allowed = CreateOptions { page_size: options.page_size, ..Default::default() };
-                require_right(options == allowed, "the admin token for any option but page_size")?;
                 Ok(Response::encode_json(&leader.create_database(&name, &options, fence).await?))
             }
             LockName { name, holder_id, duration_ms } => {
-                require_right(rights.access == Some(Access::Write), "write access")?;
-                require_name(token, &name)?;
                 Ok(Response::encode_json(&leader.lock_name(name, holder_id, duration_ms)))
             }
             ListDatabases { cursor, limit, .. } => {
@@ -161,9 +177,49 @@ impl PrefixTokens<'_> {
                     is_restarted: false,
                 }))
             }
-            _ => Err(ApiError::permission_denied("the request requires the admin token")),
+            _ => unreachable!("authorize_prefix_request has refused it"),
         }
     }
+}
+
+/// Returns the record of the token with `id` and `expires_at`, if that may make `request`.
+pub(crate) fn authorize_prefix_request<'a>(
+    state: &'a CatalogState,
+    (id, expires_at): (u64, Timestamp),
+    request: &ControllerRequest,
+) -> Result<&'a PrefixTokenInfo, ApiError> {
+    use ControllerRequest::*;
+    let token = (state.prefix_tokens.get(&id))
+        .filter(|token| !token.is_revoking && token.expires_at == expires_at)
+        .ok_or_else(|| ApiError::unauthenticated("the token has been revoked"))?;
+    let rights = token.rights;
+    let require_access =
+        |access: Access| require_right(Some(access) <= rights.access, &format!("{access} access"));
+    match request {
+        ExchangeToken { .. } => require_access(Access::Read)?,
+        IssueToken { database, access, .. } => {
+            require_right(rights.can_issue, "the right to issue tokens")?;
+            require_access(*access)?;
+            select_database(state, token, database)?;
+        }
+        GetDatabase { is_catalog_only: false, .. } | ListDatabases { .. } => {}
+        CreateDatabase { name, options } => {
+            require_right(rights.can_create, "the right to create databases")?;
+            require_name(token, name)?;
+            let allowed = CreateOptions { page_size: options.page_size, ..Default::default() };
+            require_right(*options == allowed, "the admin token for any option but page_size")?;
+        }
+        LockName { name, .. } => {
+            require_access(Access::Write)?;
+            require_name(token, name)?;
+        }
+        _ => require_right(false, "the admin token")?,
+    }
+    Ok(token)
+}
+
+fn create_unknown_token_error(id: u64) -> ApiError {
+    ApiError::invalid_argument(format!("token id {id} is unknown, expired or revoked"))
 }
 
 fn check_issuance(state: &CatalogState, rights: PrefixRights) -> Result<(), ApiError> {

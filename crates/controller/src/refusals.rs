@@ -16,7 +16,6 @@ fn is_refusal(error: &ApiError) -> bool {
 impl Leader {
     /// Returns `None` for a call whose refusal is not recorded.
     pub fn find_refusal_digest(
-        &self,
         header: Option<CallHeader>,
         request: &ControllerRequest,
     ) -> Option<u128> {
@@ -26,16 +25,6 @@ impl Leader {
                 Some(*request_id)
             }
             UpdateDatabase { update, .. } => update.request_id.filter(|_| !update.is_dry_run),
-            DeleteDatabase { database, mode, is_retry: true } => {
-                // It follows a `database_not_found` of the same call, and replaces that only for a purged id.
-                let state = self.catalog.get_state();
-                database.id.filter(|&id| {
-                    state.databases.contains_key(&id) || state.deleted.get_record(id).is_some()
-                })?;
-                let request =
-                    DeleteDatabase { database: database.clone(), mode: *mode, is_retry: false };
-                return self.find_refusal_digest(header, &request);
-            }
             _ => None,
         };
         let key = header.filter(|header| header.is_idempotency_key).map(|header| header.call_id);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_protocol::{
-    CallHeader, CallKey, Fence, Permission, Principal, Request, Response,
+    CallHeader, CallKey, Fence, Permission, Principal, Request, Response, compute_call_digest,
     control::{
         ControllerRequest, DatabaseSelector, DeletionMode, LogServerRequest, PrefixTokenRequest,
     },
@@ -14,9 +14,16 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::{
-    finalization::Finalization, fleet::FollowerCandidates, idempotency::find_call_digest,
-    leader::Leader, node::Node, prefix_tokens::PrefixTokens, request_record::RequestRecord,
-    routes::LookupPermits, tokens::TokenAdministration, usage::collect_usage,
+    finalization::Finalization,
+    fleet::FollowerCandidates,
+    idempotency::{find_call_digest, needs_current_state},
+    leader::Leader,
+    node::Node,
+    prefix_tokens::{PrefixTokens, authorize_prefix_request},
+    request_record::RequestRecord,
+    routes::LookupPermits,
+    tokens::TokenAdministration,
+    usage::collect_usage,
 };
 
 /// An operation that has been recorded continues after this, and a repeated request joins it.
@@ -74,10 +81,16 @@ impl Node {
             record.outcome = result.as_ref().map_or_else(|error| error.code.as_str(), |_| "ok");
             return result;
         }
-        // A stored response would bypass the authorization of a prefix token.
-        let is_prefix_token = matches!(principal, Principal::Prefix { .. });
-        let stored_header = header.filter(|_| !is_prefix_token);
-        let key = stored_header.map(|header| CallKey::new(header.call_id, &request));
+        if let Principal::Prefix { id, expires_at } = principal {
+            // A refused request leaves no record in the catalog or the audit log.
+            let leader = self.get_leader()?;
+            leader.term.check_lease().await?;
+            authorize_prefix_request(&leader.catalog.get_state(), (id, expires_at), &request)?;
+        }
+        // The calls of a tenant must neither answer nor displace those of an operator.
+        let stored_header = header.filter(|_| principal == Principal::Admin);
+        let key = (stored_header.filter(|&header| !needs_current_state(header, &request)))
+            .map(|header| CallKey::new(header.call_id, &request));
         if let Some(response) = key.and_then(|key| self.completed_calls.find_response(key)) {
             return Ok(response);
         }
@@ -101,17 +114,23 @@ impl Node {
     ) -> Result<Response, ApiError> {
         let mut record = RequestRecord::new(&self.metrics, principal, &request);
         let call_digest = header.and_then(|header| find_call_digest(header, &request));
-        let refusal_digest = leader.find_refusal_digest(header, &request);
+        let refusal_digest = Leader::find_refusal_digest(header, &request);
         let attempt = Box::pin(async {
             let find_call = |digest| {
                 leader.catalog.get_state().completed_calls.iter().find(|it| it.0 == digest).copied()
             };
             if let Some((_, database_id)) = call_digest.and_then(find_call) {
-                return leader.answer_completed_call(request, database_id).await;
+                let prefix_tokens = PrefixTokens { leader, authenticator: &self.authenticator };
+                return match request {
+                    ControllerRequest::PrefixToken(request) => {
+                        prefix_tokens.answer_completed_call(request).await
+                    }
+                    request => leader.answer_completed_call(request, database_id).await,
+                };
             }
             let needs_backup = changes_catalog_setting(&request);
             let dispatch =
-                self.dispatch_request(leader, principal, lookup_permits, request, &fence);
+                self.dispatch_request(leader, principal, lookup_permits, request, &fence, header);
             let response = dispatch.await?;
             if let Some(digest) = call_digest {
                 leader.record_completed_call(digest, &response).await?;
@@ -141,6 +160,7 @@ impl Node {
         lookup_permits: &LookupPermits,
         request: ControllerRequest,
         fence: &Fence,
+        header: Option<CallHeader>,
     ) -> Result<Response, ApiError> {
         use ControllerRequest::*;
         let prefix_tokens = PrefixTokens { leader, authenticator: &self.authenticator };
@@ -158,6 +178,7 @@ impl Node {
             })?;
         }
         let tokens = TokenAdministration { term: &leader.term, authenticator: &self.authenticator };
+        let call_digest = header.map(|header| compute_call_digest(header.call_id, &request));
         match request {
             CreateDatabase { name, options } => {
                 encode_result(leader.create_database(&name, &options, fence).await)
@@ -184,9 +205,9 @@ impl Node {
             CreateBranch { parent, name, version, request_id } => encode_result(
                 leader.create_branch(&parent, &name, version, request_id, fence).await,
             ),
-            DeleteDatabase { database, mode, is_retry } => {
+            DeleteDatabase { database, mode } => {
                 let selected_mode = mode.unwrap_or(DeletionMode::Recoverable);
-                let deletion = leader.delete_database(&database, selected_mode, is_retry, fence);
+                let deletion = leader.delete_database(&database, selected_mode, call_digest, fence);
                 encode_result(deletion.await.map(|result| mode.and(Some(result))))
             }
             LockName { name, holder_id, duration_ms } => {
@@ -207,7 +228,7 @@ impl Node {
             RevokeTokens { database_id, token_generation } => {
                 encode_result(tokens.revoke_tokens(database_id, token_generation).await)
             }
-            PrefixToken(request) => prefix_tokens.serve_admin_request(request).await,
+            PrefixToken(request) => prefix_tokens.serve_admin_request(request, fence).await,
             ExchangeToken { .. } => {
                 Err(ApiError::invalid_argument("only a prefix token can be exchanged"))
             }
@@ -223,7 +244,7 @@ impl Node {
                 encode_result(leader.servers.activate_server(&server, fence).await)
             }
             RemoveServer { server } => {
-                encode_result(leader.servers.remove_server(&server, fence).await)
+                encode_result(leader.servers.remove_server(&server, call_digest, fence).await)
             }
             GetCluster => encode_result(Ok(leader.servers.describe_cluster())),
             SetRebalancePaused { is_paused } => {

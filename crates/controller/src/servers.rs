@@ -121,10 +121,18 @@ impl ServerAdministration {
             .await
     }
 
-    pub async fn remove_server(&self, id: &ServerId, fence: &Fence) -> Result<(), ApiError> {
+    pub async fn remove_server(
+        &self,
+        id: &ServerId,
+        call_digest: Option<u128>,
+        fence: &Fence,
+    ) -> Result<(), ApiError> {
         self.term
             .catalog
             .transact(|transaction| {
+                if transaction.has_removal(call_digest) {
+                    return Ok(());
+                }
                 let is_down = transaction.get_server(id)?.is_down();
                 let database_count = transaction.count_assigned(id);
                 if database_count > 0 {
@@ -139,6 +147,7 @@ impl ServerAdministration {
                     transaction.edit_database(database_id, |record| record.home_server = None);
                 }
                 transaction.push(Change::RemoveServer(id.clone()));
+                transaction.record_removal(call_digest);
                 Ok(())
             })
             .await

@@ -14,6 +14,7 @@ pub(crate) enum Setting<'a> {
     Placement(DatabaseId),
     ServerState(&'a ServerId),
     LogServerState(&'a ServerId),
+    PrefixToken(u64),
     Rebalancing,
     Defaults,
 }

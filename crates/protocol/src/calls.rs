@@ -11,14 +11,14 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_platform::Environment;
-use pagestore_types::ApiError;
+use pagestore_types::{ApiError, Timestamp, VersionQuery};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::{
     FencingNumber, FrameWriter, Request, Response,
-    control::{ControllerRequest, LogServerRequest, ServerRequest},
+    control::{ControllerRequest, LogServerRequest, PrefixTokenRequest, ServerRequest},
     frame::{RequestId, decode_json, encode_json, kind},
 };
 
@@ -93,6 +93,8 @@ impl Request {
             **request,
             ControllerRequest::GetDatabase { is_catalog_only: true, .. }
                 | ControllerRequest::FinalizeCluster
+                | ControllerRequest::RevokeTokens { .. }
+                | ControllerRequest::PrefixToken(PrefixTokenRequest::Revoke { .. })
         )
     }
 
@@ -119,6 +121,7 @@ impl Request {
                 | RemoveServer { .. }
                 | SetRebalancePaused { .. }
                 | UpdateDefaults { .. }
+                | PrefixToken(PrefixTokenRequest::Issue { .. })
                 | LogServer(
                     LogServerRequest::Drain { .. }
                     | LogServerRequest::Activate { .. }
@@ -182,8 +185,17 @@ impl FrameWriter {
     }
 }
 
-/// Like [`CallKey`], but from the JSON of `request`, which later releases keep.
+/// Like [`CallKey`], but from the JSON of `request`, which later releases keep. It omits the values that
+/// a caller derives from its clock, because they differ between the attempts of one call.
 pub fn compute_call_digest(call_id: u64, request: &ControllerRequest) -> u128 {
+    let request = &mut request.clone();
+    match request {
+        ControllerRequest::CreateBranch { version: Some(VersionQuery::Time(time)), .. } => {
+            *time = Timestamp(0)
+        }
+        ControllerRequest::RevokeTokens { token_generation, .. } => *token_generation = 0,
+        _ => {}
+    }
     let hash = blake3::hash(&[&call_id.to_le_bytes()[..], &encode_json(request)].concat());
     u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -4,7 +4,7 @@ use pagestore_protocol::control::{
     ControllerRequest, DatabaseInfo, DatabaseSelector, DeletedDatabase, DeletedDatabaseList,
     DeletionMode, DeletionResult,
 };
-use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName};
 
 use super::Client;
 
@@ -33,29 +33,13 @@ impl Client {
         database: impl Into<DatabaseSelector>,
         mode: DeletionMode,
     ) -> Result<DeletionResult, ApiError> {
-        let (mut database, controller) = (database.into(), &self.0.controller);
+        let mut database = database.into();
         // A purge by id may mean a deleted database, which no lookup finds.
         if database.id.is_none() || mode == DeletionMode::Recoverable {
             let lookup = ControllerRequest::create_catalog_lookup(database.clone());
             database.id = Some(self.call_controller::<DatabaseInfo>(lookup).await?.id);
         }
-        let create_request = |is_retry| ControllerRequest::DeleteDatabase {
-            database: database.clone(),
-            mode: Some(mode),
-            is_retry,
-        };
-        let mut retry = self.create_retry(self.0.config.request_timeout);
-        let result = retry
-            .call_controller(controller, create_request(false), self.1, ApiError::is_retryable)
-            .await;
-        match result {
-            // An attempt whose response was lost may have purged it.
-            Err(error) if error.code == ErrorCode::DatabaseNotFound && retry.failure_count > 0 => {
-                let request = create_request(true);
-                retry.call_controller(controller, request, self.1, ApiError::is_retryable).await
-            }
-            result => result,
-        }
+        self.call_controller(ControllerRequest::DeleteDatabase { database, mode: Some(mode) }).await
     }
 
     /// Restores the most recently deleted database of `name`, or the one with `id`, with all its history.

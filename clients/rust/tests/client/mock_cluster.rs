@@ -44,6 +44,7 @@ pub struct Model {
     /// While set, each server names the other one as the owner.
     pub is_moving: bool,
     pub is_deleted: bool,
+    pub deletion_call_id: Option<u64>,
     pub faults: VecDeque<Fault>,
     pub commits: Vec<(WriterEpoch, Commit)>,
     /// The token and the start LSN of each epoch.
@@ -95,12 +96,12 @@ impl Model {
         host: &'static str,
         request: Request,
     ) -> Result<Response, ApiError> {
-        let request = match request {
-            Request::Call { request, .. } => *request,
-            request => request,
+        let (call_id, request) = match request {
+            Request::Call { header, request } => (Some(header.call_id), *request),
+            request => (None, request),
         };
         if let Request::Controller(request) = request {
-            return self.handle_controller_request(host, *request);
+            return self.handle_controller_request(host, call_id, *request);
         }
         if self.is_moving || self.is_deleted || host != self.owner {
             let other_server = if host == "server-a" { "server-b" } else { "server-a" };
@@ -201,13 +202,16 @@ impl Model {
     fn handle_controller_request(
         &mut self,
         host: &str,
+        call_id: Option<u64>,
         request: ControllerRequest,
     ) -> Result<Response, ApiError> {
         if host != self.active_controller {
             return Err(ApiError::unavailable("standby"));
         }
         match request {
-            ControllerRequest::DeleteDatabase { is_retry: true, .. } if self.is_deleted => {
+            ControllerRequest::DeleteDatabase { .. }
+                if self.is_deleted && call_id == self.deletion_call_id =>
+            {
                 Ok(Response::encode_json(&DeletionResult::default()))
             }
             _ if self.is_deleted => Err(ApiError::database_not_found("deleted")),
@@ -226,7 +230,7 @@ impl Model {
             }
             ControllerRequest::DeleteDatabase { database, .. } => self.apply_fault(|model| {
                 assert_eq!(database.id, Some(DATABASE_ID));
-                model.is_deleted = true;
+                (model.is_deleted, model.deletion_call_id) = (true, call_id);
                 Ok(Response::encode_json(&DeletionResult::default()))
             }),
             request => panic!("unexpected request {request:?}"),

@@ -10,6 +10,7 @@
 
 mod audit;
 mod backup;
+mod completed_removals;
 mod deleted;
 mod election;
 mod error;

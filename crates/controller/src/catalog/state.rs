@@ -14,7 +14,9 @@ use pagestore_types::{
 
 use super::{
     Change, DatabaseRecord, EndedLogState, MoveReason, NamingRequest, Operation, ServerRecord,
-    deleted::DeletedDatabases, naming_requests::NamingRequests,
+    completed_removals::{CompletedRemovals, REMOVAL_ID},
+    deleted::DeletedDatabases,
+    naming_requests::NamingRequests,
 };
 
 /// Covers a restart of every server of a large cluster. The header of an earlier log still shows
@@ -45,6 +47,7 @@ pub(crate) struct CatalogState {
     pub default_retention_version: u64,
     /// The latest calls with an idempotency key that have succeeded, oldest first.
     pub completed_calls: Vector<(u128, Option<DatabaseId>)>,
+    pub completed_removals: CompletedRemovals,
     /// The latest refusals of calls with a `request_id` or an idempotency key, oldest first.
     pub refused_calls: Vector<(u128, ApiError)>,
     /// The latest moves that have ended without reaching their destination, oldest first. That server may
@@ -112,6 +115,9 @@ impl CatalogState {
             Change::RemovePrefixToken(id) => _ = self.prefix_tokens.remove(&id),
             Change::SetDefaults(defaults) => self.defaults = defaults,
             Change::SetDefaultRetentionVersion(version) => self.default_retention_version = version,
+            Change::PutCompletedCall(digest, Some(REMOVAL_ID)) => {
+                self.completed_removals.insert_digest(digest)
+            }
             Change::PutCompletedCall(digest, id) => {
                 push_bounded(&mut self.completed_calls, (digest, id), MAX_COMPLETED_CALL_COUNT)
             }
@@ -220,6 +226,7 @@ impl CatalogState {
                     .iter()
                     .map(|&(digest, id)| Change::PutCompletedCall(digest, id)),
             )
+            .chain(self.completed_removals.iter_snapshot())
             .chain(self.refused_calls.iter().map(|(digest, error)| {
                 Change::PutRefusedCall(*digest, error.code, error.message.clone())
             }))

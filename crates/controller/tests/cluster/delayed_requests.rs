@@ -315,7 +315,7 @@ async fn a_delayed_attempt_of_a_refused_http_call_has_no_effect() {
 }
 
 /// Returns the error code, or `ok`.
-async fn send_keyed_call(cluster: &Cluster, key: &str, call: (&str, &str, &str)) -> String {
+pub async fn send_keyed_call(cluster: &Cluster, key: &str, call: (&str, &str, &str)) -> String {
     let (method, uri, body) = call;
     let request = axum::http::Request::builder().method(method).uri(uri);
     let request = request.header("Idempotency-Key", key);
@@ -360,7 +360,7 @@ async fn the_next_leader_repeats_a_refusal_whose_cause_has_ended() {
     cluster.start_server(1);
     cluster.restart_controller().await;
     sleep(Duration::from_secs(5)).await;
-    // After a retryable error, the client repeats a purge with `is_retry`.
+    // The refusal is also repeated after a retryable error.
     cluster.store.set_disconnected(CONTROLLER, true);
     sleep(Duration::from_secs(3)).await;
     let reconnect = async {

@@ -37,6 +37,7 @@ mod progress;
 mod purges;
 mod rare_flushes;
 mod rebalance;
+mod recorded_calls;
 mod resent_commits;
 mod retention_versions;
 mod retries;

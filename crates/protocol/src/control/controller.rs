@@ -56,10 +56,6 @@ pub enum ControllerRequest {
         database: DatabaseSelector,
         #[serde(default)]
         mode: Option<DeletionMode>,
-        /// An earlier attempt may have taken effect. If the id has been purged, the reply is then the
-        /// result of that purge, not `database_not_found`.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        is_retry: bool,
     },
     /// -> [`DeletedDatabaseList`](super::DeletedDatabaseList), in id order.
     ListDeletedDatabases { cursor: Option<DatabaseId> },
@@ -143,7 +139,7 @@ impl ControllerRequest {
     }
 
     pub fn create_deletion(id: DatabaseId, mode: Option<DeletionMode>) -> Self {
-        Self::DeleteDatabase { database: id.into(), mode, is_retry: false }
+        Self::DeleteDatabase { database: id.into(), mode }
     }
 
     /// The handler of `GetDatabase` must also check [`Principal::authorize_lookup`].

@@ -13,7 +13,7 @@ pub enum PrefixTokenRequest {
     /// -> `Vec<`[`PrefixTokenInfo`]`>`, without the expired ones.
     List,
     /// -> [`PrefixTokenInfo`]. The controller refuses the token from now on. The caller then revokes the
-    /// tokens of its databases, and sends `Remove`.
+    /// tokens of its databases, and sends `Remove`. A repeated idempotency key gets null after that.
     Revoke { id: u64 },
     /// -> `()`.
     Remove { id: u64 },

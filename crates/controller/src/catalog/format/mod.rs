@@ -155,7 +155,7 @@ pub(crate) enum Change {
     /// It rises with every call that sets the default retention.
     SetDefaultRetentionVersion(u64),
     /// The digest of a call with an idempotency key that has succeeded, and the
-    /// database that it has returned.
+    /// database that it has returned. With `REMOVAL_ID`, it is that of any call that has made a removal.
     PutCompletedCall(#[serde(serialize_with = "serialize_digest")] u128, Option<DatabaseId>),
     /// The digest of a call with a `request_id` or an idempotency key, and its error.
     PutRefusedCall(#[serde(serialize_with = "serialize_digest")] u128, ErrorCode, String),
