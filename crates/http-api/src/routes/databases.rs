@@ -250,24 +250,34 @@ pub(super) async fn update_database(
     limits.validate_values()?;
     let retention_condition = create_retention_condition(retention_s, expected_retention_version)?;
     let request_id = request_id.or(default_request_id);
-    let settings = OwnerSettingsUpdate { retention_s, retention_condition, limits };
-    // The controller validates every field before it applies one, and remembers a `request_id`. It does
-    // both for an update with a name, even an unchanged one.
-    let needs_name = request_id.is_some() || settings != OwnerSettingsUpdate::default();
+    let flags = DatabaseUpdate { is_protected, is_pinned, ..DatabaseUpdate::default() };
+    let (has_limits, has_flags) =
+        (limits != LimitsUpdate::default(), flags != DatabaseUpdate::default());
+    let request_count: usize =
+        [retention_s.is_some(), has_limits, has_flags].map(usize::from).iter().sum();
+    // For an update with a name, even an unchanged one, the controller remembers the `request_id`, and
+    // excludes every refusal before the first change.
+    let needs_name = request_id.is_some() || request_count > 1;
     let name = name.or(selector.name.clone().filter(|_| needs_name));
-    let owner_settings = name.is_some().then_some(settings);
-    let update = DatabaseUpdate {
-        name,
-        request_id,
-        owner_settings,
-        is_protected,
-        is_pinned,
-        ..DatabaseUpdate::default()
+    let update = match name {
+        Some(_) => {
+            let owner_settings =
+                Some(OwnerSettingsUpdate { retention_s, retention_condition, limits });
+            DatabaseUpdate { name, request_id, owner_settings, ..flags }
+        }
+        None => DatabaseUpdate { is_dry_run: !has_flags, ..flags },
     };
     let UpdatedDatabase { info, status } =
         client.update_database_with_status(selector, update).await?;
     if let Some(status) = status {
         return Ok(Json(DatabaseDetails::new(info, &status)));
+    }
+    // A single request to the owner also works while the controller cannot reach it.
+    let database = client.open_database_from_info(info.clone());
+    if let Some(retention_s) = retention_s {
+        database.set_retention_if(retention_s, retention_condition).await?;
+    } else if has_limits {
+        database.update_limits(limits).await?;
     }
     Ok(Json(DatabaseDetails::fetch(&client, info).await?))
 }
