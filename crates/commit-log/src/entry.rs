@@ -1,8 +1,8 @@
 //! What callers append to a log, and what makes it obsolete.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
-use pagestore_manifest::{Manifest, Ownership};
+use pagestore_manifest::{LogStream, Manifest, Ownership};
 use pagestore_types::{
     Commit, DatabaseId, Generation, Lsn, Timestamp, WriterEpoch, WriterEpochStart,
 };
@@ -38,6 +38,32 @@ pub struct CommitPart {
     pub is_last: bool,
 }
 
+/// The position of a whole entry in the history of its database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntrySpan {
+    pub previous_lsn: Lsn,
+    /// Equals `previous_lsn` for a writer epoch.
+    pub lsn: Lsn,
+    /// `None` for a writer epoch.
+    pub commit_time: Option<Timestamp>,
+}
+
+impl EntrySpan {
+    pub fn from_writer_epoch(start: WriterEpochStart) -> Self {
+        Self { previous_lsn: start.start_lsn, lsn: start.start_lsn, commit_time: None }
+    }
+
+    /// Returns the LSNs from which, and to which, each sequence of consecutive `spans` leads.
+    pub fn merge_into_ranges(spans: impl IntoIterator<Item = Self>) -> Vec<RangeInclusive<Lsn>> {
+        let mut ranges = Vec::<RangeInclusive<Lsn>>::new();
+        for span in spans {
+            let continued = ranges.pop_if(|range| *range.end() == span.previous_lsn);
+            ranges.push(continued.map_or(span.previous_lsn, |range| *range.start())..=span.lsn);
+        }
+        ranges
+    }
+}
+
 /// The entries of one generation that a committed manifest makes unnecessary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Coverage {
@@ -49,13 +75,14 @@ pub enum Coverage {
 }
 
 impl Coverage {
-    /// Returns what `manifest` covers of the entries of `generation`, unless it precedes that generation.
-    pub fn from_manifest(manifest: &Manifest, generation: Generation) -> Option<Self> {
-        if manifest.list_log_streams().iter().any(|stream| stream.generation == generation) {
+    /// Returns what `manifest` covers of the entries of `stream`, unless it precedes that generation.
+    /// [`Self::All`] then says nothing about lower generations, which the manifest may inherit.
+    pub fn from_manifest(manifest: &Manifest, stream: LogStream) -> Option<Self> {
+        if manifest.list_log_streams().contains(&stream) {
             let (flushed_lsn, writer_epoch) = (manifest.flushed.lsn, manifest.get_writer_epoch());
             return Some(Self::Through { flushed_lsn, writer_epoch });
         }
-        (manifest.generation >= generation || manifest.ownership == Ownership::Deleted)
+        (manifest.generation >= stream.generation || manifest.ownership == Ownership::Deleted)
             .then_some(Self::All)
     }
 }

@@ -26,7 +26,7 @@ mod retry;
 mod run_table;
 
 pub use config::{BatchPolicy, LogConfig};
-pub use entry::{CommitPart, Coverage, LogEntry, LogPayload, RecoveredEntry};
+pub use entry::{CommitPart, Coverage, EntrySpan, LogEntry, LogPayload, RecoveredEntry};
 pub use error::{LogClosed, LogError};
 pub use format::{LogHeader, LogState, ObjectDescription, describe_object, is_log_object};
 pub use owner::{

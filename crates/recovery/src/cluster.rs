@@ -5,15 +5,14 @@ use std::{
     ops::RangeInclusive,
 };
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::LogRecovery;
 use pagestore_controller::{CatalogRecovery, CatalogRepair, ManifestSummary};
 use pagestore_manifest::{Manifest, Ownership, RESTORED_GENERATION, list_database_ids};
 use pagestore_platform::Environment;
-use pagestore_store_identity::{
-    accept_losses, confirm_waiting_log_servers, find_waiting_log_server,
-};
+use pagestore_store_identity::{confirm_waiting_log_servers, find_waiting_log_server};
 use pagestore_types::{ClusterId, DatabaseId, DatabaseName, Generation, LogId, Lsn, Secret};
 
 use crate::{
@@ -26,6 +25,8 @@ use crate::{
 
 pub(crate) const DATABASE_CONCURRENCY: usize = 64;
 
+type StreamMap<T> = BTreeMap<LogId, BTreeMap<(DatabaseId, Generation), T>>;
+
 /// The manifests, after their repair.
 #[derive(Default)]
 pub(crate) struct ManifestIndex {
@@ -34,13 +35,24 @@ pub(crate) struct ManifestIndex {
     /// For each log, the databases that its process owns.
     pub owned_streams: BTreeMap<LogId, BTreeSet<(DatabaseId, Generation)>>,
     /// The LSNs that each stream of a damaged log continues, and may reach.
-    pub lsn_bounds: BTreeMap<(DatabaseId, Generation), RangeInclusive<Lsn>>,
+    pub lsn_bounds: StreamMap<RangeInclusive<Lsn>>,
+    /// The highest LSN that each stream with discarded entries keeps, if any.
+    pub cuts: StreamMap<Option<Lsn>>,
     /// The databases whose manifest is unreadable or outdated, so that nothing shows which commits they need.
     pub unproven_ids: BTreeSet<DatabaseId>,
 }
 
 impl ManifestIndex {
     fn insert(&mut self, id: DatabaseId, repair: DatabaseRepair, catalog: &CatalogRecovery) {
+        for (stream, bounds) in repair.lsn_bounds {
+            self.lsn_bounds
+                .entry(stream.log_id)
+                .or_default()
+                .insert((id, stream.generation), bounds);
+        }
+        for (stream, max_lsn) in repair.cuts {
+            self.cuts.entry(stream.log_id).or_default().insert((id, stream.generation), max_lsn);
+        }
         match &repair.manifest {
             Some(Manifest { ownership: Ownership::Owned { log_id, .. }, generation, .. }) => {
                 self.owned_streams.entry(*log_id).or_default().insert((id, *generation));
@@ -151,11 +163,13 @@ impl ClusterRecovery {
         self.ensure_stopped(&logs, &catalog).await?;
         let lost_log_ids = branches.iter_owner_log_ids().filter(|&id| !logs.contains(id)).collect();
         self.add_logs(&mut logs, lost_log_ids).await?;
+        findings.append(&mut logs.findings);
         self.check_catalog_is_current(&logs, &mut catalog, &branches).await?;
         let manifests =
             self.repair_manifests(ids, &logs, &catalog, branches, counters, &mut findings).await?;
         self.ensure_stopped(&logs, &catalog).await?;
         findings.extend(self.salvage_logs(&logs, &catalog, &manifests).await?);
+        self.cut_logs(&manifests).await?;
 
         let generate_log_id = || LogId(self.environment.generate_u64());
         let floors = counters.compute_floors();
@@ -174,9 +188,6 @@ impl ClusterRecovery {
             findings.iter().map(|finding| (finding.key.clone(), finding.database_id)).collect();
         let is_repeated = |it: &Finding| subjects.contains(&(it.key.clone(), it.database_id));
         findings.extend(earlier_findings.into_iter().filter(|finding| !is_repeated(finding)));
-        if !findings.is_empty() {
-            accept_losses(&self.bucket, &self.environment).await?;
-        }
         for finding in &mut findings {
             finding.database_name =
                 finding.database_id.and_then(|id| catalog.get_database_name(id));
@@ -252,14 +263,11 @@ impl ClusterRecovery {
             let branches = &branches;
             let repair = async |id| {
                 let database = DatabaseRecovery { cluster: self, logs, catalog, branches, id };
-                let repair = database.repair_manifest(counters).await?;
-                let lsn_bounds = database.list_lsn_bounds(repair.manifest.as_ref()).await?;
-                Ok::<_, RecoveryError>((id, repair, lsn_bounds))
+                Ok::<_, RecoveryError>((id, database.repair_database(counters).await?))
             };
             let mut results = stream::iter(selected_ids).map(repair).buffered(DATABASE_CONCURRENCY);
-            while let Some((id, mut repair, lsn_bounds)) = results.try_next().await? {
-                findings.extend(repair.finding.take());
-                index.lsn_bounds.extend(lsn_bounds);
+            while let Some((id, mut repair)) = results.try_next().await? {
+                findings.append(&mut repair.findings);
                 index.insert(id, repair, catalog);
             }
         }
@@ -268,9 +276,17 @@ impl ClusterRecovery {
 
     pub(crate) async fn keep_copy(&self, key: &str) -> Result<(), RecoveryError> {
         if let Some(object) = self.bucket.get(key).await? {
-            self.bucket.put(&format!("{}{key}", self.copy_prefix), object.content).await?;
+            self.store_replaced_object(key, object.content).await?;
         }
         Ok(())
+    }
+
+    pub(crate) async fn store_replaced_object(
+        &self,
+        key: &str,
+        content: Bytes,
+    ) -> Result<(), RecoveryError> {
+        Ok(self.bucket.put(&format!("{}{key}", self.copy_prefix), content).await?)
     }
 }
 

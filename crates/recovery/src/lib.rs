@@ -2,6 +2,8 @@
 //! reports what may be lost. `docs/operations/recovery.md` describes it for operators.
 //!
 //! Invariants:
+//! - Log entries alone never replace a readable manifest. They continue it without a gap, or are copied,
+//!   cut and reported, even from an intact log.
 //! - A manifest, layer, log or catalog object is copied before it is replaced or removed.
 //! - A manifest is replaced only in the version that was checked, and only if no page server has
 //!   started since the logs were sealed.

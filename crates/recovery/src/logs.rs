@@ -2,13 +2,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::RangeInclusive,
     pin::pin,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, lock::Mutex, stream};
 use pagestore_bucket::LOG_PREFIX;
-use pagestore_commit_log::{DamagedLog, LogError, RecoveredEntry, SalvageReport, SalvagedDatabase};
+use pagestore_commit_log::{
+    CommitPart, DamagedLog, EntrySpan, LogError, RecoveredEntry, SalvageReport, SalvagedDatabase,
+};
 use pagestore_controller::CatalogRecovery;
 use pagestore_manifest::LogStream;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
@@ -17,7 +18,7 @@ use crate::{
     ClusterRecovery, Finding, Outcome, RecoveryError,
     branch_index::BranchIndex,
     cluster::{DATABASE_CONCURRENCY, ManifestIndex},
-    database::DatabaseRecovery,
+    database::{DatabaseRecovery, UNREPORTED_DAMAGE_PREFIX},
 };
 
 const LOG_CONCURRENCY: usize = 8;
@@ -35,6 +36,11 @@ pub(crate) struct LogIndex {
     damaged_logs: BTreeMap<LogId, DamagedLog>,
     /// The generations of each database that have entries.
     streams: BTreeMap<DatabaseId, BTreeSet<LogStream>>,
+    /// The logs that are under `replaced/`.
+    copied_ids: Mutex<BTreeSet<LogId>>,
+    pub unreported_damage_keys: BTreeSet<String>,
+    /// The repairs that have made logs intact.
+    pub findings: Vec<Finding>,
 }
 
 impl LogIndex {
@@ -51,6 +57,10 @@ impl LogIndex {
         !self.damaged_logs.is_empty()
     }
 
+    pub fn iter_damaged_ids(&self) -> impl Iterator<Item = LogId> {
+        self.damaged_logs.keys().copied()
+    }
+
     pub fn are_intact(&self, streams: &[LogStream]) -> bool {
         streams.iter().all(|stream| self.is_intact(stream.log_id))
     }
@@ -64,73 +74,59 @@ impl LogIndex {
         self.streams.keys().copied()
     }
 
-    /// Returns the LSN that the first remaining entry of `stream` continues.
-    pub async fn find_start_lsn(
-        &self,
-        cluster: &ClusterRecovery,
-        id: DatabaseId,
-        LogStream { generation, log_id }: LogStream,
-    ) -> Result<Option<Lsn>, LogError> {
-        if let Some(log) = self.damaged_logs.get(&log_id) {
-            return Ok(log.list_commit_ranges(id, generation).await?.first().map(|it| *it.start()));
-        }
-        let entries = cluster.logs.find_entries(log_id, id, generation, Lsn::ZERO).await?;
-        let batch = match pin!(entries.read_parts(LOG_BATCH_BYTES)).try_next().await {
-            Err(LogError::Corrupt { .. })
-                if cluster.logs.has_stream_ended(id, generation).await? =>
-            {
-                None
-            }
-            batch => batch?,
-        };
-        Ok(batch.unwrap_or_default().first().map(|entry| match entry {
-            RecoveredEntry::WriterEpoch(start) => start.start_lsn,
-            RecoveredEntry::CommitPart(part) => part.commit.previous_lsn,
-        }))
-    }
-
-    /// Returns the LSNs from which, and to which, each sequence of consecutive commits of
-    /// `stream` leads, if it ends above `above_lsn`.
-    pub async fn list_commit_ranges(
+    /// Returns the whole entries of `stream` in ascending order, without the commits through `above_lsn`.
+    pub async fn list_entry_spans(
         &self,
         cluster: &ClusterRecovery,
         id: DatabaseId,
         stream @ LogStream { generation, log_id }: LogStream,
         above_lsn: Lsn,
-    ) -> Result<Vec<RangeInclusive<Lsn>>, LogError> {
+    ) -> Result<Vec<EntrySpan>, LogError> {
         if !self.list_streams(id).contains(&stream) {
             return Ok(Vec::new());
         }
         if let Some(log) = self.damaged_logs.get(&log_id) {
-            let mut ranges = log.list_commit_ranges(id, generation).await?;
-            ranges.retain(|range| *range.end() > above_lsn);
-            return Ok(ranges);
+            let mut spans = log.list_entry_spans(id, generation).await?;
+            spans.retain(|span| span.lsn > above_lsn || span.commit_time.is_none());
+            return Ok(spans);
         }
         let entries = cluster.logs.find_entries(log_id, id, generation, above_lsn).await?;
         let mut batches = pin!(entries.read_parts(LOG_BATCH_BYTES));
-        let mut ranges = Vec::<RangeInclusive<Lsn>>::new();
+        let mut spans = Vec::new();
         while let Some(batch) = batches.next().await {
             let batch = match batch {
                 // The stream has been erased, which counts as a trim.
                 Err(LogError::Corrupt { .. })
-                    if cluster.logs.has_stream_ended(id, generation).await? =>
+                    if cluster.logs.has_stream_ended(log_id, id, generation).await? =>
                 {
                     return Ok(Vec::new());
                 }
                 batch => batch?,
             };
-            for entry in batch {
-                if let RecoveredEntry::CommitPart(part) = entry
-                    && part.is_last
-                {
-                    let previous_lsn = part.commit.previous_lsn;
-                    let continued = ranges.pop_if(|range| *range.end() == previous_lsn);
-                    let start_lsn = continued.map_or(previous_lsn, |range| *range.start());
-                    ranges.push(start_lsn..=part.commit.lsn);
+            spans.extend(batch.into_iter().filter_map(|entry| match entry {
+                RecoveredEntry::WriterEpoch(start) => Some(EntrySpan::from_writer_epoch(start)),
+                RecoveredEntry::CommitPart(CommitPart { commit, time, is_last, .. }) => {
+                    let (previous_lsn, lsn) = (commit.previous_lsn, commit.lsn);
+                    is_last.then_some(EntrySpan { previous_lsn, lsn, commit_time: Some(time) })
                 }
-            }
+            }));
         }
-        Ok(ranges)
+        Ok(spans)
+    }
+
+    /// Copies the objects of a log to `replaced/`, once. The controller deletes those whose entries a
+    /// recovery has discarded.
+    pub async fn keep_copy(
+        &self,
+        cluster: &ClusterRecovery,
+        log_id: LogId,
+    ) -> Result<(), RecoveryError> {
+        let mut copied_ids = self.copied_ids.lock().await;
+        if !copied_ids.contains(&log_id) {
+            cluster.keep_log_objects(log_id).await?;
+            copied_ids.insert(log_id);
+        }
+        Ok(())
     }
 }
 
@@ -141,7 +137,9 @@ impl ClusterRecovery {
         mut log_ids: BTreeSet<LogId>,
     ) -> Result<LogIndex, RecoveryError> {
         log_ids.extend(self.logs.list_logs().await?);
-        let mut index = LogIndex::default();
+        let objects = self.bucket.list(UNREPORTED_DAMAGE_PREFIX).await?;
+        let unreported_damage_keys = objects.into_iter().map(|object| object.key).collect();
+        let mut index = LogIndex { unreported_damage_keys, ..LogIndex::default() };
         self.add_logs(&mut index, log_ids).await.map(|()| index)
     }
 
@@ -153,7 +151,14 @@ impl ClusterRecovery {
         let unfinished = self.bucket.list(UNFINISHED_SALVAGE_PREFIX).await?;
         let open_log = async |log_id| {
             let is_unfinished = unfinished.iter().any(|it| it.key == get_unfinished_key(log_id));
-            let (streams, damaged_log) = match self.seal_intact_log(log_id).await {
+            let (mut result, mut findings) = (self.seal_intact_log(log_id).await, Vec::new());
+            if let Err(LogError::Corrupt { .. }) = result {
+                findings = self.repair_segments(log_id).await?;
+                if !findings.is_empty() {
+                    result = self.seal_intact_log(log_id).await;
+                }
+            }
+            let (streams, damaged_log) = match result {
                 Ok(streams) if !is_unfinished => (streams, None),
                 Ok(_) | Err(LogError::Corrupt { .. }) => {
                     let log = self.open_damaged_log(log_id).await?;
@@ -161,10 +166,12 @@ impl ClusterRecovery {
                 }
                 Err(error) => return Err(RecoveryError::from(error)),
             };
-            Ok((log_id, streams, damaged_log))
+            Ok((log_id, streams, damaged_log, findings))
         };
         let mut results = stream::iter(log_ids).map(open_log).buffered(LOG_CONCURRENCY);
-        while let Some((log_id, streams, damaged_log)) = results.try_next().await? {
+        while let Some((log_id, streams, damaged_log, findings)) = results.try_next().await? {
+            index.findings.extend(findings);
+            index.copied_ids.get_mut().extend(damaged_log.as_ref().map(|_| log_id));
             match damaged_log {
                 Some(log) => _ = index.damaged_logs.insert(log_id, log),
                 None => _ = index.intact_ids.insert(log_id),
@@ -189,14 +196,49 @@ impl ClusterRecovery {
         self.logs.list_streams(log_id).await
     }
 
-    async fn open_damaged_log(&self, log_id: LogId) -> Result<DamagedLog, RecoveryError> {
-        // The controller deletes the objects whose commits a salvage has discarded.
-        if !self.is_dry_run {
-            let objects = self.bucket.list(&format!("{LOG_PREFIX}{log_id}/")).await?;
-            let copies = stream::iter(&objects).map(|object| self.keep_copy(&object.key));
-            copies.buffered(LOG_CONCURRENCY).try_collect::<()>().await?;
+    async fn repair_segments(&self, log_id: LogId) -> Result<Vec<Finding>, RecoveryError> {
+        let keys =
+            match self.logs.repair_segments(log_id, async |key| self.keep_copy(key).await).await {
+                Err(RecoveryError::Log(LogError::Corrupt { .. })) => Vec::new(),
+                result => result?,
+            };
+        let describe_repair = |key| {
+            Finding::new(
+                Outcome::Repaired,
+                key,
+                "it is missing or corrupt",
+                "it is restored from its copy",
+            )
+        };
+        Ok(keys.into_iter().map(describe_repair).collect())
+    }
+
+    async fn keep_log_objects(&self, log_id: LogId) -> Result<(), RecoveryError> {
+        if self.is_dry_run {
+            return Ok(());
         }
-        Ok(self.logs.open_damaged_log(log_id, create_unknown_server_id(), !self.is_dry_run).await?)
+        let objects = self.bucket.list(&format!("{LOG_PREFIX}{log_id}/")).await?;
+        let copies = stream::iter(&objects).map(|object| self.keep_copy(&object.key));
+        copies.buffered(LOG_CONCURRENCY).try_collect().await
+    }
+
+    async fn open_damaged_log(&self, log_id: LogId) -> Result<DamagedLog, RecoveryError> {
+        self.keep_log_objects(log_id).await?;
+        let log = self
+            .logs
+            .open_damaged_log(log_id, create_unknown_server_id(), !self.is_dry_run)
+            .await?;
+        let copies = stream::iter(log.list_replica_segments())
+            .map(|(key, content)| self.store_replaced_object(key, content.clone()));
+        copies.buffered(LOG_CONCURRENCY).try_collect::<()>().await?;
+        Ok(log)
+    }
+
+    /// Removes the entries that `manifests` have discarded. Every log must be intact or salvaged.
+    pub(crate) async fn cut_logs(&self, manifests: &ManifestIndex) -> Result<(), LogError> {
+        let cuts = stream::iter(&manifests.cuts)
+            .map(|(&log_id, max_lsns)| self.logs.cut_streams(log_id, max_lsns));
+        cuts.buffered(LOG_CONCURRENCY).try_collect().await
     }
 
     pub(crate) async fn salvage_logs(
@@ -221,7 +263,7 @@ impl ClusterRecovery {
         let branches = &BranchIndex::default();
         let move_layers = async |&(id, _)| {
             let database = DatabaseRecovery { cluster: self, logs, catalog, branches, id };
-            database.move_unfinished_flushes().await
+            database.move_stored_unfinished_flushes().await
         };
         let owned_streams = &manifests.owned_streams.get(&log_id).cloned().unwrap_or_default();
         let databases = stream::iter(owned_streams);
@@ -240,7 +282,7 @@ impl ClusterRecovery {
             .salvage_entries(
                 &manifests.unproven_ids,
                 owned_streams,
-                &manifests.lsn_bounds,
+                manifests.lsn_bounds.get(&log_id).unwrap_or(&BTreeMap::new()),
                 store_findings,
             )
             .await?;
@@ -292,9 +334,9 @@ fn describe_salvage(
             "no usable manifest needs this log",
         )];
     }
-    let owned_ids = BTreeSet::from_iter(owned_streams.iter().map(|&(id, _)| id));
     let describe_loss = |database: &SalvagedDatabase| {
-        let &SalvagedDatabase { database_id: id, recovered_lsn: lsn, highest_seen_lsn } = database;
+        let &SalvagedDatabase { database_id: id, recovered_lsn: lsn, highest_seen_lsn, .. } =
+            database;
         let detail = if highest_seen_lsn > lsn {
             format!("the commits above LSN {lsn} are lost; the log reached LSN {highest_seen_lsn}")
         } else {
@@ -305,7 +347,7 @@ fn describe_salvage(
     report
         .databases
         .iter()
-        .filter(|it| owned_ids.contains(&it.database_id))
+        .filter(|it| owned_streams.contains(&(it.database_id, it.generation)))
         .map(describe_loss)
         .collect()
 }

@@ -10,7 +10,9 @@ impl ClusterRecovery {
     pub(crate) async fn store_findings(&self, findings: &[Finding]) -> Result<(), RecoveryError> {
         let Some(first) = findings.first() else { return Ok(()) };
         let content = serde_json::to_vec(findings).expect("a finding has no map");
-        Ok(self.bucket.put(&format!("{FINDING_PREFIX}{}", first.key), content).await?)
+        // Several databases can have a finding about one log.
+        let suffix = first.database_id.map(|id| format!("@{id}")).unwrap_or_default();
+        Ok(self.bucket.put(&format!("{FINDING_PREFIX}{}{suffix}", first.key), content).await?)
     }
 
     pub(crate) async fn load_stored_findings(&self) -> Result<Vec<Finding>, RecoveryError> {

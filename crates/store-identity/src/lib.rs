@@ -39,7 +39,7 @@ pub use keys::{
 };
 pub use marker::{ClusterMarker, raise_marker_levels, read_cluster_marker};
 pub use migration::migrate_cluster;
-pub use record::{ListedWitness, WitnessId, WitnessRecord, accept_losses};
+pub use record::{ListedWitness, WitnessId, WitnessRecord};
 pub use registry::WitnessRegistry;
 pub use restore::restore_markers;
 pub use sentinel_file::SentinelFiles;

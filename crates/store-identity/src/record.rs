@@ -168,7 +168,10 @@ impl WitnessRecord {
 }
 
 /// Records that an operator has accepted the loss of objects, so that no node vetoes the store for it.
-pub async fn accept_losses(bucket: &Bucket, environment: &Environment) -> Result<(), BucketError> {
+pub(crate) async fn accept_losses(
+    bucket: &Bucket,
+    environment: &Environment,
+) -> Result<(), BucketError> {
     let accept = |record: &mut WitnessRecord| record.accept_losses(environment.get_wall_time());
     WitnessRecord::update(bucket, environment, accept).await.map(drop)
 }

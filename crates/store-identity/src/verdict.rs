@@ -105,8 +105,10 @@ impl Testimony {
             Some(false) => Some("the last write that its sentinel file records".to_owned()),
             _ => missing_progress,
         };
-        if let Some(data) = missing_data.filter(|_| !file.lineage.is_superseded_by(&record.lineage))
-        {
+        if let Some(data) = missing_data {
+            if file.lineage.is_superseded_by(&record.lineage) {
+                return Ok((Verdict::Inconclusive, None));
+            }
             let (node, reason) = (Some(self.id.clone()), format!("it lacks {data}"));
             return Ok((
                 Verdict::Vetoes,

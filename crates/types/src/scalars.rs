@@ -45,6 +45,14 @@ define_counter! {
     Generation
 }
 
+impl Generation {
+    /// Returns the generation of the manifest with which this one's release refuses logged commits.
+    #[must_use]
+    pub fn skip_refused_commits(self) -> Self {
+        self.next().next()
+    }
+}
+
 define_counter! {
     /// Identifies a writer. The epochs of a database increase, with gaps, and are below 2^53.
     /// Epoch 0 means that no writer has been opened.

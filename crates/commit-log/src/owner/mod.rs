@@ -190,9 +190,10 @@ impl CommitLog {
         let ended_generation = (streams.first()).map_or(manifest.generation, |stream| {
             Generation(stream.generation.0.saturating_sub(1))
         });
-        for generation in streams.iter().map(|stream| stream.generation).chain([ended_generation]) {
-            if let Some(coverage) = Coverage::from_manifest(manifest, generation) {
-                self.mark_covered(manifest.database_id, generation, coverage);
+        self.mark_covered(manifest.database_id, ended_generation, Coverage::All);
+        for stream in streams {
+            if let Some(coverage) = Coverage::from_manifest(manifest, stream) {
+                self.mark_covered(manifest.database_id, stream.generation, coverage);
             }
         }
     }

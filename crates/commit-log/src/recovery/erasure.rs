@@ -35,15 +35,20 @@ impl LogRecovery {
     /// Returns whether the manifest shows that no entry of `generation` is needed any more.
     pub async fn has_stream_ended(
         &self,
+        log_id: LogId,
         database_id: DatabaseId,
         generation: Generation,
     ) -> Result<bool, LogError> {
-        has_stream_ended(&self.bucket, StreamId { database_id, generation }).await
+        has_stream_ended(&self.bucket, log_id, StreamId { database_id, generation }).await
     }
 }
 
-async fn has_stream_ended(bucket: &Bucket, stream: StreamId) -> Result<bool, LogError> {
-    Ok(matches!(read_coverage(bucket, stream).await?, Some(Coverage::All)))
+async fn has_stream_ended(
+    bucket: &Bucket,
+    log_id: LogId,
+    stream: StreamId,
+) -> Result<bool, LogError> {
+    Ok(matches!(read_coverage(bucket, log_id, stream).await?, Some(Coverage::All)))
 }
 
 /// `ended_streams` caches whether the generation of each stream has ended.
@@ -64,7 +69,7 @@ async fn erase_runs(
     let mut content = object.content.to_vec();
     for run in runs {
         if let Entry::Vacant(entry) = ended_streams.entry(run.stream) {
-            entry.insert(has_stream_ended(bucket, run.stream).await?);
+            entry.insert(has_stream_ended(bucket, log_id, run.stream).await?);
         }
         if ended_streams[&run.stream] {
             content[run.range.offset as usize..run.range.get_end() as usize].fill(0);

@@ -5,6 +5,8 @@ mod erasure;
 mod final_checkpoint;
 mod listing;
 mod pack_scan;
+mod remaining_objects;
+mod repair;
 mod replicas;
 mod request_cache;
 mod salvage;

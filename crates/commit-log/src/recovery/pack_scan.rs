@@ -3,23 +3,18 @@
 
 use pagestore_types::{LogId, Lsn};
 
-use super::{
-    LogRecovery, final_checkpoint::FIRST_SALVAGE_NUMBER, listing::LogListing, salvage::DamageList,
-    sealed_log::read_container,
-};
+use super::{LogRecovery, salvage::DamageList, sealed_log::read_container};
 use crate::{
     LogError,
     format::{FragmentHeader, ObjectName, Run, decode_fragments},
     run_table::RunTable,
 };
 
-/// Returns `later_runs`, preceded by the runs of all packs that do not end after them.
-///
-/// Merges make the order of the packs differ from that of the log, so the runs are sorted.
-/// They can overlap, and include covered commits and bulk data that was never acknowledged.
+/// Returns `later_runs`, preceded by the runs of all `packs` that do not end after them.
 pub(super) async fn prepend_pack_runs(
     recovery: &LogRecovery,
     log_id: LogId,
+    packs: impl Iterator<Item = &u64>,
     later_runs: &RunTable,
     damage: &mut DamageList,
 ) -> Result<RunTable, LogError> {
@@ -27,18 +22,32 @@ pub(super) async fn prepend_pack_runs(
         let mut lsns = later_runs.iter_stream_runs(run.stream).map(|later| later.bounds.max_lsn);
         lsns.find(|&lsn| lsn > Lsn::ZERO).is_none_or(|lsn| run.bounds.max_lsn <= lsn)
     };
-    let (bucket, mut runs) = (&recovery.bucket, Vec::new());
-    for &sequence in LogListing::read(bucket, log_id).await?.packs.range(..FIRST_SALVAGE_NUMBER) {
-        let pack = read_container(bucket, log_id, ObjectName::Pack(sequence)).await;
-        let pack_runs =
-            damage.record_corruption(pack)?.flatten().into_iter().flat_map(|it| it.runs);
-        runs.extend(pack_runs.filter(precedes_later_runs));
-    }
-    let mut runs = sort_runs(recovery, log_id, runs, damage).await?;
+    let mut runs = read_pack_runs(recovery, log_id, packs, precedes_later_runs, damage).await?;
     runs.extend(later_runs.iter_runs().cloned());
     let mut table = RunTable::default();
     table.append_runs(runs);
     Ok(table)
+}
+
+/// Returns the runs of `packs` that `is_selected` accepts.
+///
+/// Merges make the order of the packs differ from that of the log, so the runs are sorted.
+/// They can overlap, and include covered commits and bulk data that was never acknowledged.
+pub(super) async fn read_pack_runs(
+    recovery: &LogRecovery,
+    log_id: LogId,
+    packs: impl Iterator<Item = &u64>,
+    is_selected: impl Fn(&Run) -> bool,
+    damage: &mut DamageList,
+) -> Result<Vec<Run>, LogError> {
+    let mut runs = Vec::new();
+    for &sequence in packs {
+        let pack = read_container(&recovery.bucket, log_id, ObjectName::Pack(sequence)).await;
+        let pack_runs =
+            damage.record_corruption(pack)?.flatten().into_iter().flat_map(|it| it.runs);
+        runs.extend(pack_runs.filter(&is_selected).map(|run| Run { content: None, ..run }));
+    }
+    sort_runs(recovery, log_id, runs, damage).await
 }
 
 /// Sorts the runs of each stream by their last LSN, and then by their first fragment.

@@ -19,14 +19,13 @@ use pagestore_platform::Environment;
 use pagestore_protocol::SharedSecret;
 use pagestore_types::{
     ApiError, ENSEMBLE_SIZE, EnsembleMembers, ErrorCode, LogId, LogMember, QUORUM_SIZE,
-    compute_checksum,
 };
 use tokio::time::{sleep, timeout};
 
-use super::LogRecovery;
+use super::{LogRecovery, stored_segments::decode_intact_segment};
 use crate::{
     LogError,
-    format::{Container, ContainerKind, ObjectName, Run},
+    format::{Container, ContainerKind, ObjectName},
 };
 
 /// A member reads the header from object storage before it answers.
@@ -37,6 +36,11 @@ const THIRD_ANSWER_TIMEOUT: Duration = Duration::from_millis(200);
 const READ_TIMEOUT: Duration = Duration::from_secs(15);
 /// After this long, a read is also sent to the next member that has the segment.
 const READ_HEDGE_DELAY: Duration = Duration::from_millis(250);
+
+pub(super) struct ReplicaSegment {
+    pub content: Bytes,
+    pub container: Container,
+}
 
 struct MemberClient<'a> {
     environment: &'a Environment,
@@ -111,7 +115,7 @@ impl Replica<'_> {
         &mut self,
         log_id: LogId,
         position: u64,
-    ) -> Result<Vec<Container>, String> {
+    ) -> Result<Vec<ReplicaSegment>, String> {
         let request = MemberRequest::Read { log_id, position };
         let segments: Vec<_> = match self.client.send_request(request, READ_TIMEOUT).await {
             Ok(MemberResponse::Segments(contents)) => (contents.iter().zip(position..))
@@ -235,7 +239,7 @@ impl<'a> FencedReplicas<'a> {
     }
 
     /// Returns consecutive segments from `position`, or none if no member has that position intact.
-    pub async fn read_segments(&mut self, position: u64) -> Result<Vec<Container>, LogError> {
+    pub async fn read_segments(&mut self, position: u64) -> Result<Vec<ReplicaSegment>, LogError> {
         let (log_id, mut reads, mut failures) = (self.log_id, FuturesUnordered::new(), Vec::new());
         for (index, replica) in self.replicas.iter_mut().enumerate() {
             if replica.has_segment(position) {
@@ -275,7 +279,7 @@ impl<'a> FencedReplicas<'a> {
         if self.get_highest_end() > end {
             let last_segments = self.read_segments(self.get_highest_end() - 1).await?;
             is_proven_durable = last_segments.iter().any(|last| {
-                matches!(last.kind, ContainerKind::Segment { durable_position, .. } if durable_position > end)
+                matches!(last.container.kind, ContainerKind::Segment { durable_position, .. } if durable_position > end)
             });
         }
         self.ensure_no_answer_is_missing()?;
@@ -316,9 +320,7 @@ impl<'a> FencedReplicas<'a> {
 }
 
 /// Verifies the runs too, because another member may have an intact copy.
-fn decode_segment(log_id: LogId, position: u64, content: &Bytes) -> Option<Container> {
-    let container = Container::decode(log_id, ObjectName::Segment(position), content).ok()?;
-    let is_intact =
-        |run: &Run| run.content.as_ref().is_none_or(|data| compute_checksum(data) == run.checksum);
-    container.runs.iter().all(is_intact).then_some(container)
+fn decode_segment(log_id: LogId, position: u64, content: &Bytes) -> Option<ReplicaSegment> {
+    let container = decode_intact_segment(log_id, ObjectName::Segment(position), content)?;
+    Some(ReplicaSegment { content: content.clone(), container })
 }

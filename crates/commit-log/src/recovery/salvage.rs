@@ -7,9 +7,10 @@ use std::{
     pin::pin,
 };
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use pagestore_log_protocol::LogServerRecord;
-use pagestore_manifest::{generate_first_epoch, read_manifest, skip_attachment_epochs};
+use pagestore_manifest::{LogStream, generate_first_epoch, read_manifest, skip_attachment_epochs};
 use pagestore_types::{
     DatabaseId, Generation, LogId, LogMember, Lsn, ServerId, WriterEpoch, WriterEpochStart,
     WriterToken,
@@ -17,17 +18,11 @@ use pagestore_types::{
 use serde::Serialize;
 
 use super::{
-    LogRecovery,
-    final_checkpoint::{FinalCheckpoint, is_added_by_salvage},
-    listing::LogListing,
-    pack_scan::prepend_pack_runs,
-    replicas::FencedReplicas,
-    seal::fence_store_writes,
-    sealed_log::read_container,
-    stored_segments::get_seal_size,
+    LogRecovery, final_checkpoint::FinalCheckpoint, remaining_objects::RemainingObjects,
+    replicas::FencedReplicas, seal::fence_store_writes,
 };
 use crate::{
-    Coverage, LogError, LogHeader, LogPayload, LogState,
+    Coverage, EntrySpan, LogError, LogHeader, LogPayload, LogState,
     format::{
         ContainerBuilder, ContainerKind, Fragment, FragmentHeader, HeaderCas, ObjectName, Run,
         StoredHeader, StreamId, decode_fragments, split_payload,
@@ -58,6 +53,7 @@ pub struct DamagedObject {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct SalvagedDatabase {
     pub database_id: DatabaseId,
+    pub generation: Generation,
     /// The durable LSN after the next attach.
     pub recovered_lsn: Lsn,
     /// The highest LSN that any remaining object mentions.
@@ -77,6 +73,10 @@ impl DamageList {
         let Err(LogError::Corrupt { key, reason }) = result else { return result.map(Some) };
         self.0.entry(key).or_insert(reason);
         Ok(None)
+    }
+
+    pub fn has_checkpoint(&self) -> bool {
+        self.0.keys().any(|key| matches!(ObjectName::parse(key), Some(ObjectName::Checkpoint(_))))
     }
 }
 
@@ -144,6 +144,8 @@ pub struct DamagedLog {
     end: u64,
     /// A stream can have an entry several times.
     candidates: RunTable,
+    /// The segments of the log servers, by the key that they would have in the store.
+    replica_segments: Vec<(String, Bytes)>,
     damage: BTreeMap<String, String>,
 }
 
@@ -152,36 +154,45 @@ impl DamagedLog {
         self.candidates.iter_streams().map(|(id, _)| (id.database_id, id.generation)).collect()
     }
 
-    /// Returns the LSNs from which, and to which, each sequence of intact commits leads, in ascending order.
-    pub async fn list_commit_ranges(
+    /// Returns the segments that only log servers have, with their keys. They erase them after the salvage.
+    pub fn list_replica_segments(&self) -> &[(String, Bytes)] {
+        &self.replica_segments
+    }
+
+    /// Returns the intact entries of a stream, in ascending order.
+    pub async fn list_entry_spans(
         &self,
         database_id: DatabaseId,
         generation: Generation,
-    ) -> Result<Vec<RangeInclusive<Lsn>>, LogError> {
-        let mut ranges = Vec::<RangeInclusive<Lsn>>::new();
+    ) -> Result<Vec<EntrySpan>, LogError> {
+        let mut spans = Vec::new();
         // The `previous_lsn` of the latest commit, and the index of its next batch.
         let mut expected = (Lsn::ZERO, 0);
         for run in self.candidates.iter_stream_runs(StreamId { database_id, generation }) {
             for fragment in self.read_fragments(run, &mut DamageList::default()).await? {
-                let FragmentHeader::Batch { commit, batch_index, .. } = fragment.header else {
-                    continue;
+                let (commit, batch_index) = match fragment.header {
+                    FragmentHeader::Batch { commit, batch_index, .. } => (commit, batch_index),
+                    FragmentHeader::WriterEpoch(start) => {
+                        spans.push(EntrySpan::from_writer_epoch(start));
+                        continue;
+                    }
                 };
-                if commit.previous_lsn > expected.0 {
-                    expected = (commit.previous_lsn, 0);
+                let (previous_lsn, lsn) = (commit.previous_lsn, commit.lsn);
+                if previous_lsn > expected.0 {
+                    expected = (previous_lsn, 0);
                 }
-                if (commit.previous_lsn, batch_index) != expected {
+                if (previous_lsn, batch_index) != expected {
                     continue;
                 }
                 expected.1 += 1;
                 if commit.is_last_batch(batch_index) {
-                    let continued = ranges.pop_if(|range| *range.end() == commit.previous_lsn);
-                    let start_lsn = continued.map_or(commit.previous_lsn, |range| *range.start());
-                    ranges.push(start_lsn..=commit.lsn);
-                    expected = (commit.lsn, 0);
+                    spans.push(EntrySpan { previous_lsn, lsn, commit_time: Some(commit.time) });
+                    expected = (lsn, 0);
                 }
             }
         }
-        Ok(ranges)
+        spans.sort_by_key(|span| (span.previous_lsn, span.lsn));
+        Ok(spans)
     }
 
     /// Keeps, for each database, the commits that continue its manifest without a gap, and discards
@@ -207,10 +218,11 @@ impl DamagedLog {
             let stream = StreamId { database_id, generation };
             let chain = match unproven_ids.contains(&database_id) {
                 true => {
-                    let ranges = self.list_commit_ranges(database_id, generation).await?;
-                    Some(Chain::from_ranges(&ranges))
+                    let mut spans = self.list_entry_spans(database_id, generation).await?;
+                    spans.retain(|span| span.commit_time.is_some());
+                    Some(Chain::from_ranges(&EntrySpan::merge_into_ranges(spans)))
                 }
-                false => recovery.start_chain(stream, &mut damage).await?,
+                false => recovery.start_chain(log_id, stream, &mut damage).await?,
             };
             let Some(mut chain) = chain else { continue };
             if let Some(bounds) = lsn_bounds.get(&(database_id, generation)) {
@@ -244,7 +256,12 @@ impl DamagedLog {
                 });
                 epoch_runs.extend(encode_runs(log_id, stream, split_payload(&payload)));
             }
-            databases.push(SalvagedDatabase { database_id, recovered_lsn, highest_seen_lsn });
+            databases.push(SalvagedDatabase {
+                database_id,
+                generation,
+                recovered_lsn,
+                highest_seen_lsn,
+            });
         }
         checkpoint.append_salvage_epochs(epoch_runs).await?;
         let damaged_objects =
@@ -304,12 +321,13 @@ impl LogRecovery {
         damage.record_corruption(self.verify_log(log_id).await)?;
         let current = self.freeze_header(log_id, server_id, &mut damage).await?;
         let end = fence_store_writes(&self.bucket, &current.header).await?;
-        let mut candidates = self.index_remaining_objects(log_id, &mut damage).await?;
         let header = &current.header;
+        let mut objects = RemainingObjects::read(self, header, &mut damage).await?;
+        let mut replica_segments = Vec::new();
         if header.checkpoint == Some(LOST_CHECKPOINT) && is_header_stored {
             let members = self.list_log_servers().await?;
             let replicas = FencedReplicas::fence_any_members(self, log_id, &members).await?;
-            index_replicas(replicas, 0, &mut candidates).await?;
+            replica_segments = index_replicas(log_id, replicas, 0, &mut objects.runs).await?;
         } else if let Some(ensemble) = header.ensemble.as_ref().filter(|_| !header.is_sealed()) {
             let members = &ensemble.members;
             let replicas = match FencedReplicas::fence_members(self, log_id, members).await {
@@ -319,16 +337,12 @@ impl LogRecovery {
                 }
                 result => result?,
             };
-            index_replicas(replicas, header.trim_position, &mut candidates).await?;
+            replica_segments =
+                index_replicas(log_id, replicas, header.trim_position, &mut objects.runs).await?;
         }
-        if damage
-            .0
-            .keys()
-            .any(|key| matches!(ObjectName::parse(key), Some(ObjectName::Checkpoint(_))))
-        {
-            candidates = prepend_pack_runs(self, log_id, &candidates, &mut damage).await?;
-        }
-        Ok(DamagedLog { recovery: self.clone(), current, end, candidates, damage: damage.0 })
+        let candidates = objects.add_unreferenced_packs(self, header, &mut damage).await?;
+        let (recovery, damage) = (self.clone(), damage.0);
+        Ok(DamagedLog { recovery, current, end, candidates, replica_segments, damage })
     }
 
     /// Seals a log and reads all its uncovered entries. The error names the first damaged object.
@@ -338,7 +352,7 @@ impl LogRecovery {
         self.seal(log_id).await?;
         let log = self.get_sealed_log(log_id).await?;
         for stream in log.runs.iter_streams().map(|(stream, _)| stream).collect::<Vec<_>>() {
-            let chain = self.start_chain(stream, &mut DamageList::default()).await?;
+            let chain = self.start_chain(log_id, stream, &mut DamageList::default()).await?;
             let Some(Chain { end_lsn, .. }) = chain else { continue };
             let reader = self.find_entries(log_id, stream.database_id, stream.generation, end_lsn);
             let mut batches = pin!(reader.await?.read_parts(VERIFICATION_BATCH_BYTES));
@@ -365,37 +379,6 @@ impl LogRecovery {
         }
     }
 
-    /// Returns the runs of every checkpoint and segment, whatever the header says. A stream can have
-    /// an entry several times.
-    async fn index_remaining_objects(
-        &self,
-        log_id: LogId,
-        damage: &mut DamageList,
-    ) -> Result<RunTable, LogError> {
-        let listing = LogListing::read(&self.bucket, log_id).await?;
-        let mut names: Vec<_> =
-            listing.checkpoints.into_iter().map(ObjectName::Checkpoint).collect();
-        for (position, size) in listing.segment_sizes {
-            names.push(ObjectName::Segment(position));
-            // A fenced owner can store a copy where a seal has refused its segment.
-            if listing.copies.contains(&position) && size != get_seal_size(log_id, position) {
-                names.push(ObjectName::SegmentCopy(position));
-            }
-        }
-        let mut table = RunTable::default();
-        for name in names {
-            let container = read_container(&self.bucket, log_id, name).await;
-            let Some(mut container) = damage.record_corruption(container)?.flatten() else {
-                continue;
-            };
-            // This salvage adds its own.
-            container.runs.retain(|run| !is_added_by_salvage(run));
-            container.runs.iter_mut().for_each(|run| run.content = None);
-            table.append_runs(container.runs);
-        }
-        Ok(table)
-    }
-
     /// Returns the latest process of every log server that has stored a record.
     async fn list_log_servers(&self) -> Result<Vec<LogMember>, LogError> {
         let objects = self.bucket.list(LOG_SERVER_PREFIX).await?;
@@ -413,14 +396,18 @@ impl LogRecovery {
     /// stream, only a history from LSN 0 can be used.
     async fn start_chain(
         &self,
+        log_id: LogId,
         stream: StreamId,
         damage: &mut DamageList,
     ) -> Result<Option<Chain>, LogError> {
         let stored = read_manifest(&self.bucket, stream.database_id).await.map_err(LogError::from);
         let stored = damage.record_corruption(stored)?.flatten();
-        let (end_lsn, writer_epoch) = match stored
-            .and_then(|stored| Coverage::from_manifest(&stored.manifest, stream.generation))
-        {
+        let (end_lsn, writer_epoch) = match stored.and_then(|stored| {
+            Coverage::from_manifest(
+                &stored.manifest,
+                LogStream { generation: stream.generation, log_id },
+            )
+        }) {
             Some(Coverage::All) => return Ok(None),
             Some(Coverage::Through { flushed_lsn, writer_epoch }) => (flushed_lsn, writer_epoch),
             None => (Lsn::ZERO, WriterEpoch::ZERO),
@@ -429,7 +416,7 @@ impl LogRecovery {
     }
 }
 
-fn encode_runs(
+pub(super) fn encode_runs(
     log_id: LogId,
     stream: StreamId,
     fragments: impl IntoIterator<Item = Fragment>,
@@ -441,15 +428,21 @@ fn encode_runs(
 }
 
 /// Adds every segment from `position` that one of `replicas` still has, also those after a gap.
+/// Returns their keys and contents.
 async fn index_replicas(
+    log_id: LogId,
     mut replicas: FencedReplicas<'_>,
     mut position: u64,
     table: &mut RunTable,
-) -> Result<(), LogError> {
+) -> Result<Vec<(String, Bytes)>, LogError> {
+    let mut objects = Vec::new();
     while let Some(next_position) = replicas.find_stored_position(position) {
         let segments = replicas.read_segments(next_position).await?;
         position = next_position + segments.len().max(1) as u64;
-        segments.into_iter().for_each(|segment| table.append_runs(segment.runs));
+        for (segment, position) in segments.into_iter().zip(next_position..) {
+            objects.push((ObjectName::Segment(position).get_key(log_id), segment.content));
+            table.append_runs(segment.container.runs);
+        }
     }
-    Ok(())
+    Ok(objects)
 }

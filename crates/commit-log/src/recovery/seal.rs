@@ -137,7 +137,7 @@ impl LogRecovery {
                     break;
                 }
                 end += segments.len() as u64;
-                for segment in segments {
+                for segment in segments.into_iter().map(|segment| segment.container) {
                     next_checkpoint.match_runs(&segment.runs);
                     final_checkpoints.match_runs(&segment.runs);
                     checkpoint.append_runs(segment.runs).await?;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
-use pagestore_manifest::read_manifest;
+use pagestore_manifest::{LogStream, read_manifest};
 use pagestore_types::{DatabaseId, LogId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -92,9 +92,11 @@ impl SealedLog {
         bucket: &Bucket,
         stream: StreamId,
     ) -> Result<Option<DatabaseId>, LogError> {
-        let is_covered = read_coverage(bucket, stream).await?.is_some_and(|coverage| {
-            self.runs.iter_stream_runs(stream).all(|run| run.bounds.is_covered_by(coverage))
-        });
+        let is_covered = read_coverage(bucket, self.stored.header.log_id, stream)
+            .await?
+            .is_some_and(|coverage| {
+                self.runs.iter_stream_runs(stream).all(|run| run.bounds.is_covered_by(coverage))
+            });
         Ok((!is_covered).then_some(stream.database_id))
     }
 }
@@ -102,13 +104,15 @@ impl SealedLog {
 /// A damaged manifest covers nothing, and must not hide the other databases.
 pub(super) async fn read_coverage(
     bucket: &Bucket,
+    log_id: LogId,
     stream: StreamId,
 ) -> Result<Option<Coverage>, LogError> {
     let stored = match read_manifest(bucket, stream.database_id).await.map_err(LogError::from) {
         Err(LogError::Corrupt { .. }) => None,
         result => result?,
     };
-    Ok(stored.and_then(|stored| Coverage::from_manifest(&stored.manifest, stream.generation)))
+    let stream = LogStream { generation: stream.generation, log_id };
+    Ok(stored.and_then(|stored| Coverage::from_manifest(&stored.manifest, stream)))
 }
 
 pub(super) async fn read_container(

@@ -9,12 +9,12 @@ use std::ops::Range;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, WriteOutcome};
-use pagestore_types::LogId;
+use pagestore_types::{LogId, compute_checksum};
 
 use super::{listing::LogListing, sealed_log::read_container};
 use crate::{
     LogError, LogHeader,
-    format::{Container, ContainerBuilder, ContainerKind, ObjectName},
+    format::{Container, ContainerBuilder, ContainerKind, ObjectName, Run},
 };
 
 const MAX_CONCURRENT_REQUESTS: usize = 32;
@@ -25,6 +25,18 @@ pub(super) fn encode_seal(log_id: LogId, position: u64) -> Bytes {
 
 pub(super) fn get_seal_size(log_id: LogId, position: u64) -> u64 {
     encode_seal(log_id, position).len() as u64
+}
+
+/// Returns `None` if the index or any run of `content` is corrupt.
+pub(super) fn decode_intact_segment(
+    log_id: LogId,
+    name: ObjectName,
+    content: &Bytes,
+) -> Option<Container> {
+    let container = Container::decode(log_id, name, content).ok()?;
+    let is_intact =
+        |run: &Run| run.content.as_ref().is_none_or(|data| compute_checksum(data) == run.checksum);
+    container.runs.iter().all(is_intact).then_some(container)
 }
 
 /// Returns the first position from `position` that has a seal, or neither a segment nor a copy.

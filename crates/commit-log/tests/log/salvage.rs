@@ -60,6 +60,27 @@ async fn each_database_keeps_its_intact_prefix() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn packs_replace_a_checkpoint_that_is_lost_together_with_the_header() {
+    let fixture = create_log().await;
+    for suffix in ["header", ".checkpoint"] {
+        fixture.store.remove_object(&fixture.list_keys(suffix)[0]);
+    }
+    salvage_log(&fixture).await.unwrap();
+    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=5));
+}
+
+#[tokio::test(start_paused = true)]
+async fn copy_replaces_a_segment_that_is_truncated_to_the_size_of_a_seal() {
+    let fixture = create_log().await;
+    fixture.create_recovery().seal(fixture.log.get_id()).await.unwrap();
+    let (store, key) = (&fixture.store, fixture.get_segment_key(6));
+    let seal_size = store.get_object(&fixture.get_segment_key(10)).unwrap().len();
+    store.set_object(&key, store.get_object(&key).unwrap().slice(..seal_size));
+    salvage_log(&fixture).await.unwrap();
+    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=5));
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_checkpoint_loses_no_commit_of_merged_or_bulk_packs() {
     let fixture = Fixture::new().await;
     let create_payload = |lsn| match lsn % 10 {
@@ -157,6 +178,25 @@ async fn write_in_flight_below_the_last_segment_is_fenced() {
     assert_eq!(report.databases[0].recovered_lsn.0, 5);
     drop(stall);
     assert_eq!(tokio::join!(stalled_ticket, later_ticket), (Err(LogClosed), Err(LogClosed)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn segment_above_the_seal_stays_discarded_without_the_header() {
+    let fixture = create_log().await;
+    advance_until_idle().await;
+    let stall = fixture.intercept_owner_puts(&fixture.get_segment_key(10), Interception::Stall);
+    let _copy_stall = fixture.intercept_owner_puts(&fixture.get_copy_key(10), Interception::Stall);
+    let _stalled_ticket = fixture.append(FIRST, create_small_commit(6));
+    stall.wait_until_reached().await;
+    let _later_ticket = fixture.append(SECOND, create_small_commit(6));
+    while fixture.store.get_object(&fixture.get_segment_key(11)).is_none() {
+        tokio::time::sleep(LATENCY).await;
+    }
+    fixture.store.set_disconnected("owner", true);
+    fixture.create_recovery().seal(fixture.log.get_id()).await.unwrap();
+    fixture.store.remove_object(&fixture.list_keys("header")[0]);
+    salvage_log(&fixture).await.unwrap();
+    assert_eq!(fixture.recover(SECOND, 0).await.unwrap(), create_small_commits(1..=5));
 }
 
 #[tokio::test(start_paused = true)]

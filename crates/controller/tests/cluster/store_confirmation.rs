@@ -492,6 +492,18 @@ async fn a_recovery_overrules_no_veto_without_an_acceptance() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_recovery_of_other_damage_overrules_no_veto() {
+    let (mut deployment, mut counter) = Deployment::start(1, 0).await;
+    let copy = deployment.copy_and_commit(&mut counter).await;
+    deployment.kill_all_nodes().await;
+    deployment.restore_objects(&copy, "logs/");
+    deployment.cluster.store.remove_object("catalog/head");
+    assert_ne!(deployment.create_recovery().recover_cluster(None).await.unwrap(), []);
+    deployment.start_nodes([0]).await;
+    deployment.assert_waiting(&counter, "vetoes").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_witness_record_is_stored_again() {
     let (mut deployment, mut counter) = Deployment::start(1, 0).await;
     deployment.cluster.store.set_object(WITNESS_RECORD_KEY, "damaged");

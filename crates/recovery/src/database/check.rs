@@ -1,9 +1,8 @@
 //! Looks for evidence that a manifest is damaged or outdated. It changes nothing.
 
 use pagestore_manifest::{
-    Manifest, RESTORED_GENERATION, StoredManifest, get_copy_key, read_manifest,
+    Manifest, Ownership, RESTORED_GENERATION, StoredManifest, get_copy_key, read_manifest,
 };
-use pagestore_types::Lsn;
 
 use super::{DatabaseRecovery, Failure, find_copy_version, is_restored, is_superseded};
 use crate::RecoveryError;
@@ -15,6 +14,8 @@ pub(super) struct ManifestCheck {
     pub problem: Option<String>,
     /// A later version has provably been stored.
     pub is_outdated: bool,
+    /// The only evidence is a layer with a later commit, and no copy of the manifest is later.
+    pub has_unlisted_commit: bool,
 }
 
 impl DatabaseRecovery<'_> {
@@ -36,6 +37,10 @@ impl DatabaseRecovery<'_> {
         let mut evidence = self.find_later_version(manifest).await?;
         if evidence.is_none() {
             evidence = self.find_later_commit(manifest).await?;
+            check.has_unlisted_commit = evidence.is_some()
+                && manifest.ownership != Ownership::Deleted
+                && !self.catalog.excludes_database(self.id)
+                && find_copy_version(&self.list_objects().await?).is_some();
         }
         check.is_outdated = evidence.is_some();
         match evidence {
@@ -65,35 +70,19 @@ impl DatabaseRecovery<'_> {
         {
             return Ok(Some(key));
         }
-        let later_stream =
-            self.logs.list_streams(id).pop().filter(|it| it.generation > manifest.generation);
-        Ok(later_stream.map(|stream| format!("the entries in log {}", stream.log_id)))
+        Ok(None)
     }
 
-    /// Describes a commit that neither the layers of `manifest` nor its log reach. Fails if a layer is missing.
+    /// Returns the key of a layer that neither the layers of `manifest` nor its log reach. Fails if a layer is missing.
     async fn find_later_commit(&self, manifest: &Manifest) -> Result<Option<String>, Failure> {
         let mut unlisted = self.list_unlisted_objects(manifest).await?;
         unlisted.retain(|key, _| !is_superseded(key, manifest));
-        let (last_lsn, has_gap) = self.find_last_logged_lsn(manifest).await?;
-        let streams = manifest.list_log_streams();
         // The commits of a flush that did not finish may be lost with a log. Its salvage reports that.
-        if !self.logs.are_intact(&streams) {
+        if !self.logs.are_intact(&manifest.list_log_streams()) {
             return Ok(None);
         }
-        if let Some(stream) = streams.last().filter(|_| has_gap) {
-            return Ok(Some(format!("the entries in log {}", stream.log_id)));
-        }
-        let deltas = self.read_intact_deltas(unlisted, manifest.page_size).await?;
-        Ok(deltas.into_iter().rfind(|(_, it)| it.descriptor.end_lsn > last_lsn).map(|(key, _)| key))
-    }
-
-    /// Returns the LSN to which the log continues `manifest`, and whether it has commits after a gap.
-    pub(super) async fn find_last_logged_lsn(
-        &self,
-        manifest: &Manifest,
-    ) -> Result<(Lsn, bool), Failure> {
-        let flushed_lsn = manifest.flushed.lsn;
-        let chain = self.read_log_chain(&manifest.list_log_streams(), flushed_lsn).await?;
-        Ok(chain.find_last_lsn(flushed_lsn))
+        let last_lsn = self.find_last_logged_lsn(manifest).await?;
+        let layers = self.read_intact_layers(unlisted, manifest.page_size).await?;
+        Ok(layers.into_iter().rfind(|(_, it)| it.descriptor.end_lsn > last_lsn).map(|(key, _)| key))
     }
 }

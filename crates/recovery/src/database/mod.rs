@@ -3,25 +3,31 @@
 mod check;
 mod log_chain;
 mod rebuild;
+mod stream_selection;
 mod tombstone;
+mod truncation;
 mod unfinished_flushes;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
 use pagestore_bucket::{ObjectVersion, WriteOutcome};
 use pagestore_commit_log::LogError;
 use pagestore_controller::CatalogRecovery;
 use pagestore_layers::{rebuild_descriptor, validate_descriptors};
 use pagestore_manifest::{
-    LayerCatalog, LayerKind, Manifest, ManifestError, ObjectName, Ownership, RESTORED_GENERATION,
-    StoredManifest, generate_first_epoch, get_layer_prefix, get_manifest_key, parse_copy_version,
-    record_epoch_bound, store_copy,
+    LayerCatalog, LayerKind, LogStream, Manifest, ManifestError, ObjectName, Ownership,
+    RESTORED_GENERATION, StoredManifest, generate_first_epoch, get_layer_prefix, get_manifest_key,
+    parse_copy_version, record_epoch_bound, store_copy,
 };
 use pagestore_types::{
     DatabaseId, Generation, Lsn, PageSize, WriterEpoch, WriterEpochStart, WriterToken,
     envelope::{FormatError, StoredFormat},
 };
 use rebuild::RebuiltManifest;
+pub(crate) use truncation::UNREPORTED_DAMAGE_PREFIX;
 
 use crate::{
     ClusterRecovery, Finding, Outcome, RecoveryError, branch_index::BranchIndex,
@@ -63,6 +69,10 @@ impl Failure {
     }
 }
 
+fn is_layer(key: &str) -> bool {
+    key.ends_with(".delta") || key.ends_with(".image")
+}
+
 fn is_provisional(key: &str) -> bool {
     ObjectName::parse(key).is_some_and(ObjectName::is_provisional)
 }
@@ -89,7 +99,12 @@ pub(crate) struct DatabaseRepair {
     pub manifest: Option<Manifest>,
     /// The stored manifest, if it is readable but outdated.
     pub outdated_manifest: Option<Manifest>,
-    pub finding: Option<Finding>,
+    pub findings: Vec<Finding>,
+    /// The LSNs that each stream of a damaged log continues, and may reach.
+    pub lsn_bounds: Vec<(LogStream, RangeInclusive<Lsn>)>,
+    /// The highest LSN that each stream with discarded entries keeps, if any.
+    pub cuts: Vec<(LogStream, Option<Lsn>)>,
+    is_truncated: bool,
 }
 
 pub(crate) struct DatabaseRecovery<'a> {
@@ -101,7 +116,15 @@ pub(crate) struct DatabaseRecovery<'a> {
 }
 
 impl DatabaseRecovery<'_> {
-    pub async fn repair_manifest(
+    pub async fn repair_database(
+        &self,
+        counters: &LostCounters,
+    ) -> Result<DatabaseRepair, RecoveryError> {
+        let repair = self.repair_manifest(counters).await?;
+        self.update_unreported_damage(repair.manifest.is_some()).await.map(|()| repair)
+    }
+
+    async fn repair_manifest(
         &self,
         counters: &LostCounters,
     ) -> Result<DatabaseRepair, RecoveryError> {
@@ -116,27 +139,44 @@ impl DatabaseRecovery<'_> {
         let problem = match (check.problem, &check.stored) {
             (None, Some(stored)) => {
                 self.store_restored_copy(&stored.manifest).await?;
-                return self.complete_manifest(stored.clone(), counters).await;
+                return self.complete_manifest(stored.clone(), None, counters).await;
             }
             (problem, _) => problem.unwrap_or_default(),
         };
-        let current = check.stored.map(|stored| stored.manifest);
-        let (manifest, outcome, detail, lsn) =
-            match self.build_replacement(current.as_ref(), counters).await {
-                Ok(replacement) => replacement,
-                Err(failure) => {
-                    let detail =
-                        format!("the manifest cannot be rebuilt: {}", failure.into_damage()?);
-                    self.record_unlisted_database().await?;
-                    let finding = Finding::new(Outcome::NotRecovered, key, problem, detail);
-                    let (manifest, outdated_manifest) =
-                        if check.is_outdated { (None, current) } else { (current, None) };
-                    let finding = Some(finding.with_database(self.id, None));
-                    return Ok(DatabaseRepair { manifest, outdated_manifest, finding });
-                }
-            };
-        let finding = Finding::new(outcome, key, problem, detail).with_database(self.id, lsn);
-        self.store_manifest(object_version, manifest, Some(finding)).await
+        let current = check.stored.as_ref().map(|stored| &stored.manifest);
+        let cause = match self.build_replacement(current, counters).await {
+            Ok((mut manifest, outcome, detail, lsn)) => {
+                let finding =
+                    Finding::new(outcome, key, problem, detail).with_database(self.id, lsn);
+                let mut repair = DatabaseRepair::default();
+                self.truncate_history(&mut manifest, None, lsn, counters, &mut repair).await?;
+                repair.findings.insert(0, finding);
+                return self.store_manifest(object_version, manifest, repair).await;
+            }
+            Err(failure) => failure.into_damage()?,
+        };
+        let mut repair = match check.stored {
+            // A copy of the store can have a part of a flush, whose commits the log has dropped since.
+            Some(stored) if check.has_unlisted_commit => {
+                return self.complete_manifest(stored, Some(&problem), counters).await;
+            }
+            // The logs become intact in this run, so it must report their loss.
+            Some(stored) if !check.is_outdated => {
+                self.complete_manifest(stored, None, counters).await?
+            }
+            None if self.is_only_in_logs().await? && self.is_creation_pending() => {
+                return self.discard_all_streams().await;
+            }
+            stored => DatabaseRepair {
+                outdated_manifest: stored.map(|stored| stored.manifest),
+                ..DatabaseRepair::default()
+            },
+        };
+        self.record_unlisted_database().await?;
+        let detail = format!("the manifest cannot be rebuilt: {cause}");
+        let finding = Finding::new(Outcome::NotRecovered, key, problem, detail);
+        repair.findings.insert(0, finding.with_database(self.id, None));
+        Ok(repair)
     }
 
     /// Returns the new manifest, and the outcome, the detail and the LSN of its finding.
@@ -146,6 +186,14 @@ impl DatabaseRecovery<'_> {
         counters: &LostCounters,
     ) -> Result<(Manifest, Outcome, String, Option<Lsn>), Failure> {
         if let Some(tombstone) = self.rebuild_purged_tombstone(current).await? {
+            if self.is_only_in_logs().await? {
+                for stream in self.logs.list_streams(self.id) {
+                    self.logs.keep_copy(self.cluster, stream.log_id).await?;
+                }
+                let detail = "the catalog lacks the database, so it is purged or newer than the store; \
+                              its log entries are discarded";
+                return Ok((tombstone, Outcome::PossibleLoss, detail.to_owned(), None));
+            }
             let detail = "the tombstone of the purged database is written again";
             return Ok((tombstone, Outcome::Repaired, detail.to_owned(), None));
         }
@@ -199,27 +247,37 @@ impl DatabaseRecovery<'_> {
         Ok(())
     }
 
-    /// Adds what a usable manifest lacks: the ids of branches, and the flushes of a damaged log.
+    /// Adds what a readable manifest lacks: the ids of branches, and the flushes that its log has lost.
+    /// `problem` describes such a flush if the log is intact.
     async fn complete_manifest(
         &self,
         stored: StoredManifest,
+        problem: Option<&str>,
         counters: &LostCounters,
     ) -> Result<DatabaseRepair, RecoveryError> {
-        let mut manifest = self.append_unlogged_flushes(stored.manifest.clone()).await?;
+        let (mut manifest, mut repair) = (stored.manifest.clone(), DatabaseRepair::default());
+        if problem.is_some() || !self.logs.are_intact(&manifest.list_log_streams()) {
+            manifest = self.append_unlogged_flushes(manifest).await?;
+        }
+        self.truncate_history(&mut manifest, problem, None, counters, &mut repair).await?;
         let missing_ids = self.branches.list_omitted_branch_ids(&manifest);
-        let finding = missing_ids.first().map(|branch_id| {
+        repair.findings.extend(missing_ids.first().map(|branch_id| {
             let problem = format!("it is older than the creation of database id {branch_id}");
             let detail = "the databases that share its layers are listed again";
             Finding::new(Outcome::Repaired, get_manifest_key(self.id), problem, detail)
                 .with_database(self.id, None)
-        });
+        }));
         manifest.branch_ids.extend(missing_ids);
-        let finding = self.truncate_inherited_logs(&mut manifest, counters).await?.or(finding);
         if manifest == stored.manifest {
-            return Ok(DatabaseRepair { manifest: Some(manifest), ..DatabaseRepair::default() });
+            return Ok(DatabaseRepair { manifest: Some(manifest), ..repair });
         }
         manifest.version += 1;
-        self.store_manifest(Some(stored.object_version), manifest, finding).await
+        self.store_manifest(Some(stored.object_version), manifest, repair).await
+    }
+
+    fn is_creation_pending(&self) -> bool {
+        self.catalog.get_database_name(self.id).is_some()
+            && !self.catalog.list_databases().contains(&self.id)
     }
 
     fn list_possible_branch_ids(&self) -> BTreeSet<DatabaseId> {
@@ -249,15 +307,15 @@ impl DatabaseRecovery<'_> {
         Ok(unlisted)
     }
 
-    /// Returns the readable deltas of flushes and merges among `objects`, by key.
-    async fn read_intact_deltas(
+    /// Returns the readable layers of flushes and compactions among `objects`, by key.
+    async fn read_intact_layers(
         &self,
         objects: BTreeMap<String, u64>,
         page_size: PageSize,
     ) -> Result<BTreeMap<String, StoredLayer>, RecoveryError> {
         let mut layers = BTreeMap::new();
         for key in objects.into_keys() {
-            if key.ends_with(".delta") && !is_provisional(&key) && !is_restored(&key) {
+            if is_layer(&key) && !is_provisional(&key) && !is_restored(&key) {
                 match self.read_layer(&key, page_size).await {
                     Ok(layer) => _ = layers.insert(key, layer),
                     Err(failure) => _ = failure.into_damage()?,
@@ -271,12 +329,12 @@ impl DatabaseRecovery<'_> {
         &self,
         expected: Option<ObjectVersion>,
         mut manifest: Manifest,
-        finding: Option<Finding>,
+        repair: DatabaseRepair,
     ) -> Result<DatabaseRepair, RecoveryError> {
         let (bucket, key) = (&self.cluster.bucket, get_manifest_key(self.id));
         self.cluster.ensure_stopped(self.logs, self.catalog).await?;
         self.cluster.keep_copy(&key).await?;
-        self.cluster.store_findings(finding.as_slice()).await?;
+        self.cluster.store_findings(&repair.findings).await?;
         manifest.raise_format_level(bucket.get_format_level());
         let outcome = match expected {
             Some(version) => bucket.replace(&key, &version, manifest.encode()).await?,
@@ -284,7 +342,10 @@ impl DatabaseRecovery<'_> {
         };
         match outcome {
             WriteOutcome::Written(_) => {
-                Ok(DatabaseRepair { manifest: Some(manifest), outdated_manifest: None, finding })
+                if repair.is_truncated {
+                    self.move_unfinished_flushes(&manifest).await?;
+                }
+                Ok(DatabaseRepair { manifest: Some(manifest), ..repair })
             }
             WriteOutcome::Conflict(_) => Err(RecoveryError::ConcurrentWrite { key }),
         }
@@ -309,7 +370,7 @@ impl DatabaseRecovery<'_> {
         page_size: PageSize,
     ) -> Result<Vec<StoredLayer>, Failure> {
         let mut layers = Vec::new();
-        for key in objects.keys().filter(|key| key.ends_with(".delta") || key.ends_with(".image")) {
+        for key in objects.keys().filter(|key| is_layer(key)) {
             layers.push(self.read_layer(key, page_size).await?);
         }
         Ok(layers)

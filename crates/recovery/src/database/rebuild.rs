@@ -10,7 +10,8 @@ use pagestore_types::{Generation, Lsn, PageSize, ServerAddress, WriterEpoch};
 
 use super::{
     DatabaseRecovery, Failure, find_copy_version, is_provisional, is_restored, is_superseded,
-    log_chain::skip_generations,
+    log_chain::LogChain,
+    stream_selection::{check_commit_times, create_ambiguity_failure},
 };
 use crate::{
     RecoveryError,
@@ -71,23 +72,32 @@ impl DatabaseRecovery<'_> {
         if self.logs.has_damage() {
             self.cluster.bucket.put(&self.get_log_damage_key(), "damaged").await?;
         }
-        let streams = self.infer_log_streams(copy.as_ref());
+        let chain =
+            self.select_log_chain(&objects, copy.as_ref(), latest, has_current_retention).await?;
+        let streams = Vec::from_iter(chain.0.iter().map(|&(stream, _)| stream));
         let empty = Manifest {
             origin_id: branches.get_origin_id(self.id),
             ..Manifest::new(self.id, page_size, None, None)
         };
-        let chain = self.read_log_chain(&streams, Lsn::ZERO).await?;
         let mut ranges = chain.list_ranges();
         // In an intact log, only the commits after the last gap can continue the layers.
-        let is_log_damaged = !self.logs.are_intact(&streams)
-            || copy.as_ref().is_some_and(|copy| !self.logs.are_intact(&copy.inherited_logs));
+        let is_log_damaged = !self.logs.are_intact(&streams);
         let (mut manifest, last_lsn) = loop {
             let logged_lsns = ranges.pop();
-            match self.rebuild_layers(latest, copy.as_ref(), &empty, logged_lsns.clone()).await {
+            match self
+                .rebuild_layers(latest, copy.as_ref(), &empty, &chain, logged_lsns.clone())
+                .await
+            {
                 Err(Failure::Damage(_)) if is_log_damaged && logged_lsns.is_some() => {}
                 result => break result?,
             }
         };
+        let flushed_lsn = manifest.flushed.lsn;
+        if chain.find_last_lsn(flushed_lsn) != last_lsn {
+            let evidence = format!("no logged commit continues the layers at LSN {flushed_lsn}");
+            return Err(create_ambiguity_failure(evidence));
+        }
+        check_commit_times(&chain, manifest.flushed)?;
         if let Some(latest) = latest {
             if last_lsn < latest.flushed.lsn
                 || manifest.oldest_lsn.min(latest.flushed.lsn) > latest.oldest_lsn
@@ -120,18 +130,26 @@ impl DatabaseRecovery<'_> {
         let last_version = copy_version.max(current.map(|manifest| manifest.version));
         manifest.version = last_version.map_or(0, |version| version + 1);
         manifest.may_have_orphans = true;
+        // The layers that follow the copy may hold a rewind.
+        manifest.max_rewind_lsn = manifest.max_rewind_lsn.max(flushed_lsn);
         let last_generation = streams.last().map(|stream| stream.generation);
-        let mut needed_streams = chain.select_streams(manifest.flushed.lsn, last_lsn);
-        if let Some(&LogStream { generation, log_id }) = needed_streams.last()
-            && last_lsn > manifest.flushed.lsn
-        {
+        let mut prefixes = chain.list_prefixes(flushed_lsn, last_lsn);
+        prefixes.retain(|prefix| prefix.lsns.start() < prefix.lsns.end());
+        let mut needed_streams = Vec::from_iter(prefixes.iter().map(|prefix| prefix.stream));
+        // The new manifest may cover the other streams.
+        for stream in self.logs.list_streams(self.id) {
+            if !needed_streams.contains(&stream) {
+                let spans = self.logs.list_entry_spans(self.cluster, self.id, stream, flushed_lsn);
+                if spans.await?.iter().any(|span| span.commit_time.is_some()) {
+                    self.logs.keep_copy(self.cluster, stream.log_id).await?;
+                }
+            }
+        }
+        if let Some(&LogStream { generation, log_id }) = needed_streams.last() {
             let id = self.cluster.logs.get_header(log_id).await?.server_id;
             let server = ServerAddress { id, address: String::new() };
             manifest.ownership = Ownership::Owned { server, log_id };
             manifest.generation = manifest.generation.max(last_generation.unwrap_or(generation));
-            if needed_streams != chain.select_streams(manifest.flushed.lsn, Lsn::MAX) {
-                manifest.generation = skip_generations(manifest.generation);
-            }
             needed_streams.retain(|stream| stream.generation < manifest.generation);
             manifest.inherited_logs = needed_streams;
         } else {
@@ -162,13 +180,15 @@ impl DatabaseRecovery<'_> {
         latest: Option<&Manifest>,
         copy: Option<&Manifest>,
         empty: &Manifest,
+        chain: &LogChain,
         logged_lsns: Option<RangeInclusive<Lsn>>,
     ) -> Result<(Manifest, Lsn), Failure> {
-        let first_cause = match self.rebuild_from_copy(copy, empty, logged_lsns.clone()).await {
-            Err(Failure::Damage(cause)) => cause,
-            result => return result,
-        };
-        match self.rebuild_without_copy(latest, empty, logged_lsns).await {
+        let first_cause =
+            match self.rebuild_from_copy(copy, empty, chain, logged_lsns.clone()).await {
+                Err(Failure::Damage(cause)) => cause,
+                result => return result,
+            };
+        match self.rebuild_without_copy(latest, empty, chain, logged_lsns).await {
             Err(Failure::Damage(cause)) => Err(Failure::Damage(format!("{first_cause}; {cause}"))),
             result => result,
         }
@@ -179,6 +199,7 @@ impl DatabaseRecovery<'_> {
         &self,
         copy: Option<&Manifest>,
         empty: &Manifest,
+        chain: &LogChain,
         logged_lsns: Option<RangeInclusive<Lsn>>,
     ) -> Result<(Manifest, Lsn), Failure> {
         let has_copy = copy.is_some();
@@ -202,7 +223,7 @@ impl DatabaseRecovery<'_> {
         objects.retain(|key, _| {
             !is_provisional(key) && !is_restored(key) && !is_superseded(key, &base)
         });
-        let layers = self.read_history_layers(objects, base.page_size).await?;
+        let layers = self.read_history_layers(objects, chain, base.page_size).await?;
         match append_flushes(base, &layers, logged_lsns).map_err(Failure::Damage)? {
             (_, Lsn::ZERO) if !has_copy => Err(Failure::Damage("no flush is stored".into())),
             (manifest, Lsn::ZERO)
@@ -218,6 +239,7 @@ impl DatabaseRecovery<'_> {
         &self,
         latest: Option<&Manifest>,
         empty: &Manifest,
+        chain: &LogChain,
         logged_lsns: Option<RangeInclusive<Lsn>>,
     ) -> Result<(Manifest, Lsn), Failure> {
         if let Some(origin_id) = empty.origin_id {
@@ -229,7 +251,7 @@ impl DatabaseRecovery<'_> {
         if !self.catalog.is_published(self.id) && objects.keys().any(|key| is_restored(key)) {
             return Err(Failure::Damage("its restore may not have finished".into()));
         }
-        let layers = self.read_history_layers(objects, empty.page_size).await?;
+        let layers = self.read_history_layers(objects, chain, empty.page_size).await?;
         let (manifest, last_lsn) = match self
             .rebuild_single_partition(latest, empty, &layers, logged_lsns.clone())
             .await
@@ -284,16 +306,25 @@ impl DatabaseRecovery<'_> {
     async fn read_history_layers(
         &self,
         objects: BTreeMap<String, u64>,
+        chain: &LogChain,
         page_size: PageSize,
     ) -> Result<Vec<StoredLayer>, Failure> {
         let mut layers = self.read_layers(objects, page_size).await?;
-        let Some(stream) = self.logs.list_streams(self.id).pop() else { return Ok(layers) };
-        let is_earlier = |layer: &StoredLayer| layer.descriptor.name.generation < stream.generation;
-        if layers.iter().any(is_earlier) {
-            let ranges =
-                self.logs.list_commit_ranges(self.cluster, self.id, stream, Lsn::ZERO).await?;
-            let start_lsn = ranges.first().map_or(Lsn::MAX, |range| *range.start());
-            layers.retain(|layer| !is_earlier(layer) || layer.descriptor.end_lsn <= start_lsn);
+        let Some((stream, spans)) = chain.0.last() else { return Ok(layers) };
+        let Some(first) = spans.iter().find(|span| span.commit_time.is_some()) else {
+            return Ok(layers);
+        };
+        let is_refused = |StoredLayer { descriptor, .. }: &mut StoredLayer| {
+            descriptor.name.generation < stream.generation
+                && descriptor.end_lsn > first.previous_lsn
+        };
+        for layer in layers.extract_if(.., is_refused) {
+            if layer.commits.last().map(|commit| commit.time) > first.commit_time {
+                let key = layer.descriptor.get_key(self.id);
+                let evidence =
+                    format!("{key} is newer than a later generation in log {}", stream.log_id);
+                return Err(create_ambiguity_failure(evidence));
+            }
         }
         Ok(layers)
     }

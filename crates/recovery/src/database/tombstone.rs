@@ -40,6 +40,14 @@ impl DatabaseRecovery<'_> {
         format!("{UNLISTED_PREFIX}{}", self.id)
     }
 
+    /// Returns whether log entries are all that is left of a database of which the catalog has no record.
+    /// Without a tombstone, they would keep their logs from being trimmed.
+    pub(super) async fn is_only_in_logs(&self) -> Result<bool, RecoveryError> {
+        Ok(!self.catalog.is_purge_pending(self.id)
+            && !self.logs.list_streams(self.id).is_empty()
+            && self.list_objects().await?.is_empty())
+    }
+
     /// Returns the tombstone of a purged database. Without it, neither its own layers nor any of its
     /// ancestors' could ever be deleted. Fails if the catalog lacks the database, but that proves no purge.
     pub(super) async fn rebuild_purged_tombstone(
@@ -59,7 +67,9 @@ impl DatabaseRecovery<'_> {
                     get_copy_key(id, manifest.version)
                 )));
             }
-            if origin_id.is_none() && branches.list_branch_ids(id).is_empty()
+            if origin_id.is_none()
+                && branches.list_branch_ids(id).is_empty()
+                && !self.is_only_in_logs().await?
                 || find_copy_version(&self.list_objects().await?).is_some()
                 || self.was_unlisted().await?
             {

@@ -6,26 +6,24 @@ use super::{DatabaseRecovery, Failure};
 use crate::{RecoveryError, flush_chain::append_complete_flushes};
 
 impl DatabaseRecovery<'_> {
-    /// Adds the provably complete flushes to `manifest` if they lead further than its damaged log.
+    /// Adds the provably complete flushes to `manifest` if they lead further than its log.
     pub(super) async fn append_unlogged_flushes(
         &self,
         manifest: Manifest,
     ) -> Result<Manifest, RecoveryError> {
         let streams = manifest.list_log_streams();
-        if self.logs.are_intact(&streams) {
-            return Ok(manifest);
-        }
         let extension = async {
-            let unlisted = self.list_unlisted_objects(&manifest).await?;
-            let deltas = self.read_intact_deltas(unlisted, manifest.page_size).await?;
-            let mut layers = Vec::from_iter(deltas.into_values());
+            let mut unlisted = self.list_unlisted_objects(&manifest).await?;
+            unlisted.retain(|key, _| key.ends_with(".delta"));
+            let layers = self.read_intact_layers(unlisted, manifest.page_size).await?;
+            let mut layers = Vec::from_iter(layers.into_values());
             layers.retain(|layer| {
                 streams.iter().any(|it| it.generation == layer.descriptor.name.generation)
             });
             let extended =
                 append_complete_flushes(manifest.clone(), &layers).map_err(Failure::Damage)?;
             self.list_unlisted_objects(&extended).await?;
-            let (last_lsn, _) = self.find_last_logged_lsn(&manifest).await?;
+            let last_lsn = self.find_last_logged_lsn(&manifest).await?;
             Ok::<_, Failure>(Some(extended).filter(|extended| extended.flushed.lsn > last_lsn))
         };
         match extension.await {
@@ -34,23 +32,31 @@ impl DatabaseRecovery<'_> {
         }
     }
 
-    /// Moves the deltas of flushes that never finished out of the database. An attach would take one
-    /// whose commits a damaged log has lost as proof of an outdated manifest.
-    pub async fn move_unfinished_flushes(&self) -> Result<(), RecoveryError> {
+    pub async fn move_stored_unfinished_flushes(&self) -> Result<(), RecoveryError> {
+        match read_manifest(&self.cluster.bucket, self.id).await? {
+            Some(stored) => self.move_unfinished_flushes(&stored.manifest).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Moves the layers with commits that `manifest` lacks out of the database. An attach would take one
+    /// whose commits the log has lost as proof of an outdated manifest.
+    pub(super) async fn move_unfinished_flushes(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<(), RecoveryError> {
         let bucket = &self.cluster.bucket;
-        let Some(stored) = read_manifest(bucket, self.id).await? else { return Ok(()) };
-        let manifest = stored.manifest;
-        let catalog = match LayerCatalog::load(bucket, &manifest).await {
+        let catalog = match LayerCatalog::load(bucket, manifest).await {
             Ok(catalog) => catalog,
             Err(error) => return Failure::from(error).into_damage().map(drop),
         };
         let mut unlisted = self.list_objects().await?;
-        for layer in catalog.iter_layers(&manifest) {
+        for layer in catalog.iter_layers(manifest) {
             unlisted.remove(&layer.get_key(self.id));
         }
-        let mut deltas = self.read_intact_deltas(unlisted, manifest.page_size).await?;
-        deltas.retain(|_, layer| layer.descriptor.end_lsn > manifest.flushed.lsn);
-        let keys = Vec::from_iter(deltas.into_keys());
+        let mut layers = self.read_intact_layers(unlisted, manifest.page_size).await?;
+        layers.retain(|_, layer| layer.descriptor.end_lsn > manifest.flushed.lsn);
+        let keys = Vec::from_iter(layers.into_keys());
         if keys.is_empty() {
             return Ok(());
         }

@@ -23,14 +23,14 @@ use std::{
 };
 
 use futures::FutureExt;
-use pagestore_commit_log::Coverage;
+use pagestore_commit_log::{Coverage, LogEntry, LogPayload};
 use pagestore_layer_store::{FileMap, OutputOptions, Priority, RunWriter};
 use pagestore_lifecycle::Spawner;
 use pagestore_manifest::{
-    CasOutcome, MAX_READ_PERIOD, Ownership, replace_manifest, write_tombstone,
+    CasOutcome, MAX_READ_PERIOD, Manifest, Ownership, replace_manifest, write_tombstone,
 };
 use pagestore_scheduler::Permit;
-use pagestore_types::{ApiError, ServerAddress};
+use pagestore_types::{ApiError, ServerAddress, WriterEpochStart};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -343,7 +343,7 @@ impl Attachment {
             if has_refused_commit {
                 // Until this CAS lands, an attach can replay that commit into layers of the next
                 // generation. Only layers of an earlier generation prove no manifest out of date.
-                manifest.generation = store.generation.next().next();
+                manifest.generation = store.generation.skip_refused_commits();
             }
             self.manifest.usage.record_usage(&mut manifest);
             // The CAS of a streamed commit may have landed without having been published here.
@@ -369,6 +369,17 @@ impl Attachment {
             current = stored;
             may_have_orphans = true;
             flushed = Some((start_lsn, layers));
+        }
+        // The log has the refused commits until its next checkpoint. This entry ends them for a recovery
+        // that finds no manifest. It opens no epoch, and is covered at once.
+        if let Manifest { ownership: Ownership::Released { .. }, generation, .. } = current.manifest
+            && has_refused_commit
+            && generation == store.generation.skip_refused_commits()
+            && let Some(&start) = current.manifest.writer_epochs.last()
+        {
+            let start = WriterEpochStart { start_lsn: current.manifest.flushed.lsn, ..start };
+            let (database_id, payload) = (self.get_id(), LogPayload::WriterEpoch(start));
+            drop(self.services.log.append(LogEntry { database_id, generation, payload }));
         }
         // Either a release has landed, or a failover has begun. That may still need this log's entries.
         self.services.log.mark_covered_by(&current.manifest);

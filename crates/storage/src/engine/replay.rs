@@ -187,6 +187,9 @@ impl ReplayWriter<'_> {
             for entry in entries {
                 match entry {
                     RecoveredEntry::WriterEpoch(start) => {
+                        if start.start_lsn > flushed_lsn {
+                            self.replay.applier.check_continuity(start.start_lsn)?;
+                        }
                         self.replay.applier.apply_entry(DurableEntry::WriterEpoch(start))?;
                     }
                     RecoveredEntry::CommitPart(part) if part.commit.lsn <= flushed_lsn => {}

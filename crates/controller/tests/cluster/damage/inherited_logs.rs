@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_manifest::{get_manifest_key, read_existing_manifest};
-use pagestore_types::{DatabaseId, LogId, WriterEpoch};
+use pagestore_types::{DatabaseId, LogId, Lsn, WriterEpoch};
 
 use super::{CLEANUP_DURATION, Snapshot, copy_objects, mixed_cluster::read_version, run_paused};
-use crate::branches::add_value;
+use crate::{branches::add_value, harness::Cluster};
 
 /// Returns a crashed cluster in which the log at index `i` has a writer epoch and, if `i` is below
 /// `commit_count`, the commit with LSN `i + 1`.
@@ -79,6 +80,72 @@ fn recovery_adds_no_commit_of_a_writer_that_a_later_owner_has_fenced() {
         snapshot.start_nodes(&mut cluster).await.unwrap();
         assert_eq!(read_version(&cluster, id).await, Ok(1));
     });
+}
+
+#[test]
+fn recovery_keeps_a_copy_of_an_intact_log_whose_commits_it_discards() {
+    let (mut snapshot, _, log_ids, _) = create_chain(3, false);
+    snapshot.objects.retain(|key, _| !key.contains(&log_ids[0].to_string()));
+    let mut expected = snapshot.objects.clone();
+    expected.retain(|key, _| key.starts_with("logs/") && key.ends_with(".segment"));
+    run_paused(snapshot.run_recovery(false)).unwrap();
+    for (key, content) in &expected {
+        let is_copy = |(other, copy): (&String, _)| {
+            other.starts_with("replaced/") && other.ends_with(key) && copy == content
+        };
+        assert!(snapshot.objects.iter().any(is_copy), "{key}");
+    }
+}
+
+/// Returns a cluster with LSN 1 in a layer and LSN 2 in a log, after `crash_count` crashes without a flush.
+/// The last owner has opened a writer. It also returns the first log.
+async fn create_crashed_owners(crash_count: usize) -> (Snapshot, DatabaseId, LogId) {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.database.flush().await.unwrap();
+    counter.increment().await.unwrap();
+    let log_id = cluster.get_manifest(counter.id).await.list_log_streams()[0].log_id;
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    for index in 1..=crash_count {
+        let mut cluster = snapshot.create_cluster();
+        let uploads = RequestFilter::new(RequestKind::Put, ".delta");
+        let _stall = cluster.store.intercept_requests(uploads, Interception::Stall);
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        let database = cluster.client.open_database(counter.id).await.unwrap();
+        database.get_status().await.unwrap();
+        if index == crash_count {
+            database.open_writer().await.unwrap();
+        }
+        snapshot.capture_state(&cluster);
+    }
+    (snapshot, counter.id, log_id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebuild_keeps_a_log_that_several_idle_owners_have_inherited() {
+    let (mut snapshot, id, _) = create_crashed_owners(3).await;
+    snapshot.objects.retain(|key, _| !key.ends_with("manifest"));
+    snapshot.run_recovery(false).await.unwrap();
+    assert_eq!(snapshot.read_version(id).await, Ok(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_log_is_reported_although_objects_of_its_database_return_only_later() {
+    let (intact, id, log_id) = create_crashed_owners(1).await;
+    for suffixes in [&[".delta"][..], &[".delta", "manifest"]] {
+        let mut snapshot = intact.clone();
+        let is_absent = |key: &String, _: &mut _| suffixes.iter().any(|it| key.ends_with(it));
+        let absent_objects = Vec::from_iter(snapshot.objects.extract_if(.., is_absent));
+        snapshot.objects.retain(|key, _| !key.contains(&log_id.to_string()));
+        let mut findings = snapshot.run_recovery(false).await.unwrap();
+        snapshot.objects.extend(absent_objects);
+        findings.extend(snapshot.run_recovery(false).await.unwrap());
+        findings.retain(|finding| finding.database_id == Some(id));
+        assert!(findings.iter().any(|it| it.recovered_lsn == Some(Lsn(1))), "{findings:?}");
+        assert_eq!(snapshot.run_recovery(false).await.unwrap(), []);
+        assert_eq!(snapshot.read_version(id).await, Ok(1));
+    }
 }
 
 fn check_recovery_of_chain(has_late_objects: bool) {

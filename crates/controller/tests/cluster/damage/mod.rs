@@ -11,8 +11,11 @@ mod large_database;
 mod manifest_copies;
 mod markers;
 mod mixed_cluster;
+mod older_copies;
 mod pairs;
 mod partitions;
+mod refused_commits;
+mod segment_copies;
 pub mod settings;
 pub mod snapshot;
 

@@ -12,11 +12,12 @@ use pagestore_protocol::control::{CreateOptions, ServerRequest};
 use pagestore_recovery::{ClusterRecovery, Finding, RecoveryError};
 use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{
-    ApiError, ClusterId, Commit, Lsn, Operation, PageSize, RecordBatchBuilder, WriterToken,
-    envelope::FormatLevel,
+    ApiError, ClusterId, Commit, DatabaseId, Lsn, Operation, PageSize, RecordBatchBuilder,
+    WriterToken, envelope::FormatLevel,
 };
 use tokio::time::sleep;
 
+use super::mixed_cluster::read_version;
 use crate::harness::*;
 
 /// Server 0 has the first two and crashes. Server 1 has the others and shuts down.
@@ -197,6 +198,14 @@ impl Snapshot {
         let mut cluster = self.create_cluster();
         self.start_nodes(&mut cluster).await.unwrap();
         cluster
+    }
+
+    /// Starts a copy of the cluster, and returns the result of `read_version`.
+    pub async fn read_version(&self, id: DatabaseId) -> Result<u64, ApiError> {
+        let mut snapshot = self.clone();
+        let mut cluster = snapshot.create_cluster();
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        read_version(&cluster, id).await
     }
 
     pub fn create_cluster(&mut self) -> Cluster {

@@ -1,0 +1,154 @@
+//! Recovery after the main bucket has returned to an older copy, while the logs have kept the later history.
+
+use pagestore_manifest::get_manifest_key;
+use pagestore_recovery::{Finding, Outcome};
+use pagestore_types::{DatabaseId, ErrorCode, Lsn, VersionQuery};
+use tokio::time::{Duration, sleep};
+
+use super::{CLEANUP_DURATION, Objects, Snapshot, copy_objects};
+use crate::{branches::add_value, harness::*};
+
+/// Returns a crashed `cluster` that has `older_objects` in place of everything but its logs.
+fn restore_main_bucket(cluster: &Cluster, mut older_objects: Objects) -> Snapshot {
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(cluster);
+    snapshot.objects.retain(|key, _| key.starts_with("logs/"));
+    older_objects.retain(|key, _| !key.starts_with("logs/"));
+    snapshot.objects.extend(older_objects);
+    snapshot
+}
+
+fn list_results(findings: &[Finding]) -> Vec<(Outcome, Option<Lsn>)> {
+    findings.iter().map(|finding| (finding.outcome, finding.recovered_lsn)).collect()
+}
+
+/// The logs have LSNs 2 to 9 of an abandoned history in a later generation, and the layers have
+/// LSNs 2 and 3 of the current one.
+async fn create_two_histories() -> (Snapshot, DatabaseId) {
+    let cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    counter.database.flush().await.unwrap();
+    let older_objects = copy_objects(&cluster.store);
+    for index in [1, 0] {
+        cluster.client.move_database(counter.id, get_server_id(index)).await.unwrap();
+    }
+    for _ in 2..=9 {
+        add_value(&counter.database, [0], 100, 1).await;
+    }
+    let mut snapshot = restore_main_bucket(&cluster, older_objects);
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    let database = cluster.client.open_database(counter.id).await.unwrap();
+    for _ in 2..=3 {
+        add_value(&database, [0], 1, 1).await;
+    }
+    cluster.crash_controller(CONTROLLER);
+    for index in [0, 1] {
+        cluster.terminate_server(index).await;
+    }
+    snapshot.capture_state(&cluster);
+    (snapshot, counter.id)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_abandoned_history_does_not_replace_later_commits() {
+    let (intact, id) = create_two_histories().await;
+    for is_manifest_lost in [false, true] {
+        let mut snapshot = intact.clone();
+        snapshot.objects.retain(|key, _| !(is_manifest_lost && *key == get_manifest_key(id)));
+        let mut results = list_results(&snapshot.run_recovery(false).await.unwrap());
+        results.dedup();
+        assert_eq!(results, [(Outcome::PossibleLoss, Some(Lsn(3)))]);
+        assert_eq!(snapshot.run_recovery(false).await.unwrap(), []);
+        assert_eq!(snapshot.read_version(id).await, Ok(3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_histories_without_any_manifest_are_refused() {
+    let (mut snapshot, _) = create_two_histories().await;
+    snapshot.objects.retain(|key, _| !key.ends_with("manifest"));
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert_eq!(list_results(&findings), [(Outcome::NotRecovered, None)]);
+    assert!(findings[0].detail.contains("different histories"), "{findings:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_intact_log_is_cut_at_a_gap_and_keeps_the_commits_of_other_databases() {
+    for has_later_commit in [true, false] {
+        let cluster = Cluster::start(1).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        counter.database.flush().await.unwrap();
+        let mut other = cluster.create_counter("other", 0).await;
+        let older_objects = copy_objects(&cluster.store);
+        counter.increment().await.unwrap();
+        // No log has this commit.
+        counter.database.rewind_to_version(VersionQuery::Lsn(Lsn(1))).await.unwrap();
+        match has_later_commit {
+            true => add_value(&counter.database, [0], 100, 1).await,
+            false => drop(counter.database.open_writer().await.unwrap()),
+        }
+        other.increment().await.unwrap();
+        let mut snapshot = restore_main_bucket(&cluster, older_objects);
+        let code = snapshot.read_version(counter.id).await.map_err(|error| error.code);
+        assert_eq!(code, Err(ErrorCode::DataCorrupt));
+
+        let predicted = snapshot.run_recovery(true).await.unwrap();
+        let findings = snapshot.run_recovery(false).await.unwrap();
+        assert_eq!(list_results(&findings), [(Outcome::PossibleLoss, Some(Lsn(2)))]);
+        assert_eq!(findings, predicted);
+        assert!(
+            snapshot
+                .objects
+                .keys()
+                .any(|key| key.starts_with("replaced/") && key.contains("/logs/"))
+        );
+        assert_eq!(snapshot.run_recovery(false).await.unwrap(), []);
+        assert_eq!(snapshot.read_version(counter.id).await, Ok(2));
+        assert_eq!(snapshot.read_version(other.id).await, Ok(2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unlisted_flush_is_kept_if_the_log_has_a_gap_after_it() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let mut older_objects = copy_objects(&cluster.store);
+    counter.database.flush().await.unwrap();
+    older_objects.extend(
+        copy_objects(&cluster.store).into_iter().filter(|(key, _)| key.ends_with(".delta")),
+    );
+    counter.increment().await.unwrap();
+    counter.database.flush().await.unwrap();
+    counter.increment().await.unwrap();
+    // A checkpoint drops the flushed commits.
+    sleep(Duration::from_secs(11)).await;
+    let mut snapshot = restore_main_bucket(&cluster, older_objects);
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert_eq!(list_results(&findings), [(Outcome::PossibleLoss, Some(Lsn(1)))]);
+    assert_eq!(snapshot.read_version(counter.id).await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_entries_of_a_database_that_is_newer_than_the_copy_leave_the_log() {
+    const CONTENT: &str = "content of a later database";
+    let cluster = Cluster::start(1).await;
+    cluster.create_counter("orders", 0).await;
+    let older_objects = copy_objects(&cluster.store);
+    cluster.create_counter("later", 0).await.increment_and_write(CONTENT).await.unwrap();
+    let mut snapshot = restore_main_bucket(&cluster, older_objects);
+    let findings = snapshot.run_recovery(false).await.unwrap();
+    assert_eq!(list_results(&findings), [(Outcome::PossibleLoss, None)]);
+    assert_eq!(snapshot.run_recovery(false).await.unwrap(), []);
+
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    sleep(CLEANUP_DURATION).await;
+    let mut objects = copy_objects(&cluster.store);
+    objects.retain(|_, content| content.windows(CONTENT.len()).any(|it| it == CONTENT.as_bytes()));
+    assert!(
+        !objects.is_empty() && objects.keys().all(|key| key.starts_with("replaced/")),
+        "{:?}",
+        objects.keys()
+    );
+}
