@@ -180,6 +180,24 @@ impl Cluster {
     pub fn iter_hosts(&self) -> impl Iterator<Item = &Rc<Host>> {
         self.servers.iter().chain(&self.controllers).chain(&self.log_servers)
     }
+
+    /// Stops the hosts with `roles` until the next call, and lets all others run.
+    pub async fn stop_roles(&self, context: &Context, roles: &'static [Role]) {
+        context.stopped_roles.send_replace(roles);
+        let stop_hosts = |modes: &[StopMode]| {
+            for host in self.iter_hosts().filter(|host| roles.contains(&host.role)) {
+                let (mode, disk) = (context.random.choose_one(modes), DiskOutcome::Intact);
+                host.request_stop(StopRequest { mode, disk, downtime: Duration::ZERO });
+            }
+        };
+        if !roles.is_empty() {
+            stop_hosts(&[StopMode::Kill, StopMode::Kill, StopMode::Terminate]);
+            sleep(SHUTDOWN_TIMEOUT).await;
+            // A process that is still starting ignores a termination.
+            stop_hosts(&[StopMode::Kill]);
+            sleep(RESTART_DELAY).await;
+        }
+    }
 }
 
 /// Creates the cluster, and then accepts the store whenever lost disks or objects keep it unconfirmed.
@@ -206,7 +224,8 @@ async fn operate_store(context: Rc<Context>) {
                     && LOST_WITNESS_REASONS.iter().any(|text| reason.contains(text))
             }
         };
-        if is_justified && client.accept_store(&description).await.is_ok() {
+        let is_replaced = context.is_store_replaced.get() && description.reason.is_some();
+        if (is_justified || is_replaced) && client.accept_store(&description).await.is_ok() {
             context.recorder.record_event("store accepted", format_args!("{reason}"));
         }
     }
@@ -262,6 +281,8 @@ async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
 
         let request = *process.stop_request.borrow();
         sleep(request.map_or(RESTART_DELAY, |request| request.downtime)).await;
+        // The wait cannot fail, because `context` owns the sender.
+        let _ = context.stopped_roles.subscribe().wait_for(|it| !it.contains(&host.role)).await;
         let outcome = request.map_or(DiskOutcome::Intact, |request| request.disk);
         let disk = recover_disk(&context, &old_disks, outcome);
         let journal = match (outcome, host.has_unreliable_journal) {

@@ -12,6 +12,7 @@ use pagestore_types::DatabaseId;
 use tokio::sync::watch;
 
 use crate::{
+    cluster::Role,
     random::Random,
     report::Recorder,
     scenario::{Profile, Scenario},
@@ -25,6 +26,10 @@ pub(crate) struct Context {
     pub store: MemoryStore,
     /// Every node has the disk with which it last ran, so a start must need no operator.
     pub has_intact_witnesses: Cell<bool>,
+    /// The store has been restored or damaged on purpose, so the operator accepts it for any reason.
+    pub is_store_replaced: Cell<bool>,
+    /// No host with one of these roles restarts.
+    pub stopped_roles: watch::Sender<&'static [Role]>,
     /// The cluster was created at the latest format level, or a finalization has returned.
     pub is_finalized: Cell<bool>,
     /// The highest token generation whose revocation has returned. A deletion ends all of them.
@@ -51,6 +56,8 @@ impl Context {
             network,
             store,
             has_intact_witnesses: Cell::new(false),
+            is_store_replaced: Cell::new(false),
+            stopped_roles: watch::Sender::default(),
             ended_token_generations: RefCell::default(),
             damage_reports: watch::Sender::default(),
         })

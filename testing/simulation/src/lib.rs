@@ -15,6 +15,7 @@ mod model;
 mod monitor;
 mod phases;
 mod random;
+mod recovery;
 mod report;
 mod runner;
 mod scenario;

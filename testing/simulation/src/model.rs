@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     time::Duration,
 };
 
@@ -48,13 +49,15 @@ pub(crate) struct DatabaseModel {
     pub history: History,
     /// The shortest retention that has been requested.
     pub min_retention: Option<Duration>,
-    /// Earlier versions belong to an ancestor.
+    /// Earlier versions belong to an ancestor, or are reported as lost.
     branch_lsn: u64,
     /// The LSN at which each opened epoch started.
     start_lsns: BTreeMap<WriterEpoch, u64>,
     /// The final LSN that the writer of each fenced epoch was told.
     final_lsns: BTreeMap<WriterEpoch, u64>,
     submission_times: BTreeMap<u64, Instant>,
+    /// The earlier values of `history` and `submission_times` whose last commits have been discarded.
+    abandoned_histories: Vec<(History, BTreeMap<u64, Instant>)>,
 }
 
 impl DatabaseModel {
@@ -67,6 +70,7 @@ impl DatabaseModel {
             start_lsns: BTreeMap::new(),
             final_lsns: BTreeMap::new(),
             submission_times: BTreeMap::new(),
+            abandoned_histories: Vec::new(),
         }
     }
 
@@ -129,6 +133,44 @@ impl DatabaseModel {
             .map(|()| model)
     }
 
+    fn truncate_history(&mut self, lsn: u64) {
+        if lsn < self.history.get_last_lsn() {
+            self.abandoned_histories.push((self.history.clone(), self.submission_times.clone()));
+        }
+        self.history.truncate_after(lsn);
+        self.submission_times.split_off(&(lsn + 1));
+    }
+
+    /// Continues with `lsns`, at whose end the database has `pages`, after a recovery or a restore of the store.
+    /// Only with `may_be_abandoned` can that be a version of an earlier history.
+    pub fn restart_at(
+        &mut self,
+        lsns: RangeInclusive<u64>,
+        pages: &[Vec<u8>],
+        may_be_abandoned: bool,
+    ) -> Result<(), Violation> {
+        let (oldest_lsn, lsn) = lsns.into_inner();
+        self.branch_lsn = self.branch_lsn.max(oldest_lsn);
+        let has_version = |(history, times): &&(History, BTreeMap<u64, Instant>)| {
+            let read_page = |page| history.read_page(page, lsn).unwrap_or_default();
+            (lsn == 0 || times.contains_key(&lsn))
+                && (0..history.get_page_count(lsn)).map(read_page).eq(pages.iter().cloned())
+        };
+        let current = (self.history.clone(), self.submission_times.clone());
+        if !has_version(&&current) {
+            let found = self.abandoned_histories.iter().rfind(has_version).cloned();
+            ensure!(found.is_some(), "P2: the version at LSN {lsn} is part of no history");
+            ensure!(may_be_abandoned, "P2: the version at LSN {lsn} had been discarded");
+            (self.history, self.submission_times) = found.expect("it has been checked");
+            self.abandoned_histories.push(current);
+        }
+        self.truncate_history(lsn);
+        self.knowledge =
+            Knowledge { durable_lsn: lsn, oldest_lsn: self.branch_lsn, ..Knowledge::default() };
+        (self.start_lsns, self.final_lsns) = Default::default();
+        Ok(())
+    }
+
     fn check_commit_lsn(&self, lsn: u64) -> Result<(), Violation> {
         let is_commit_lsn = lsn == 0 || self.submission_times.contains_key(&lsn);
         ensure!(is_commit_lsn, "P1: LSN {lsn} is reported, but no surviving commit has it");
@@ -184,8 +226,7 @@ impl DatabaseModel {
         );
         // The reply may have been overtaken by that of a later epoch.
         let expected_lsn = self.get_end_lsn(epoch).unwrap_or_else(|| {
-            self.history.truncate_after(start_lsn);
-            self.submission_times.split_off(&(start_lsn + 1));
+            self.truncate_history(start_lsn);
             self.knowledge.durable_lsn
         });
         ensure!(

@@ -17,6 +17,7 @@ use crate::{
     leaks::wait_for_cleanup,
     model::Existence,
     monitor::monitor_cluster,
+    recovery::{check_recovery_finds_nothing, run_disaster},
     report::{Violation, ensure},
     upgrade::start_upgrade,
     workload::{
@@ -37,6 +38,9 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     let backups =
         context.scenario.has_backups.then(|| BackupWorkload::start(&workload, &mut clients));
     let end_time = Instant::now() + context.scenario.duration;
+    if context.scenario.has_disaster {
+        return run_disaster(context, &cluster, &workload, clients, end_time).await;
+    }
     let stop_clients = async {
         sleep_until(end_time).await;
         drop(clients);
@@ -92,10 +96,10 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
         context.recorder.add_to_count("cleanup verified", 1);
     }
     cluster.servers.iter().for_each(|host| host.get_process().record_engine_counters(context));
-    Ok(())
+    check_recovery_finds_nothing(context, &cluster).await
 }
 
-async fn run_check(
+pub(crate) async fn run_check(
     context: &Context,
     name: &str,
     check: impl Future<Output = Result<(), Violation>>,
@@ -119,7 +123,7 @@ async fn check_each(
 }
 
 /// Ends the drains, and waits until every server is active.
-async fn activate_servers(context: &Context) -> Result<(), Violation> {
+pub(crate) async fn activate_servers(context: &Context) -> Result<(), Violation> {
     let client = create_client(context);
     loop {
         let mut servers = client.list_servers().await.unwrap_or_default();

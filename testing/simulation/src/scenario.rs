@@ -41,6 +41,8 @@ pub enum Profile {
     Partition,
     /// Like one of the other small profiles, on a cluster that starts at the previous format level and is finalized under faults
     Upgrade,
+    /// Like one of the other small profiles. All nodes then stop, the store returns to an older copy or loses objects, and `cluster recover` runs
+    Recovery,
 }
 
 #[derive(Debug)]
@@ -61,6 +63,7 @@ pub(crate) struct Scenario {
     pub max_size_bytes: Option<u64>,
     pub has_branches: bool,
     pub has_backups: bool,
+    pub has_disaster: bool,
     /// When the finalization starts. With `None`, the cluster is created at the latest format level.
     pub finalization_delay: Option<Duration>,
     pub deletion_grace_period: Duration,
@@ -163,6 +166,12 @@ impl Scenario {
                 let delay = random.choose_one(&[delay, delay, delay, LONG_GRACE_PERIOD]);
                 Self { finalization_delay: Some(delay), ..scenario }
             }
+            Profile::Recovery => {
+                use Profile::{Branching, Replicated, Small, Streaming};
+                let base = random.choose_one(&[Small, Replicated, Streaming, Branching]);
+                let finalization_delay = random.generate_bool(0.15).then_some(LONG_GRACE_PERIOD);
+                Self { has_disaster: true, finalization_delay, ..Self::generate(base, random) }
+            }
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
                 Self { faults: [&small.faults[..], &write_faults].concat(), ..small }
@@ -192,6 +201,7 @@ impl Scenario {
             max_size_bytes: None,
             has_branches: false,
             has_backups: false,
+            has_disaster: false,
             finalization_delay: None,
             deletion_grace_period: LONG_GRACE_PERIOD,
             duration: random.generate_duration(3000..=30_000),

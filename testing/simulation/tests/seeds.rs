@@ -117,6 +117,13 @@ fn damaged_store_gives_the_right_answer_or_an_error_that_names_the_object() {
 }
 
 #[test]
+fn recovery_keeps_one_history_and_reports_every_loss() {
+    let events =
+        ["database recovered", "finding: possible loss", "object damaged", "store restored"];
+    check_seeds(Profile::Recovery, 64, &events);
+}
+
+#[test]
 fn seed_reproduces_its_run() {
     let mut digests = BTreeSet::new();
     for seed in 100..116 {

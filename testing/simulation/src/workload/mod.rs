@@ -49,7 +49,7 @@ pub(crate) struct TrackedDatabase {
 }
 
 impl TrackedDatabase {
-    fn get_model(&self) -> RefMut<'_, DatabaseModel> {
+    pub fn get_model(&self) -> RefMut<'_, DatabaseModel> {
         self.model.borrow_mut()
     }
 

@@ -1,0 +1,107 @@
+//! What happens to the store of a stopped cluster: a return to an older copy, or damage to objects.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use pagestore_bucket::LOG_PREFIX;
+use pagestore_manifest::{Manifest, get_layer_prefix, get_manifest_key};
+use pagestore_types::{DatabaseId, envelope::StoredFormat};
+
+use crate::{context::Context, model::Knowledge, workload::Workload};
+
+pub(super) type Objects = BTreeMap<String, Bytes>;
+
+pub(super) fn copy_objects(context: &Context, prefix: &str) -> Objects {
+    let get_entry = |key: String| context.store.get_object(&key).map(|content| (key, content));
+    context.store.list_keys(prefix).into_iter().filter_map(get_entry).collect()
+}
+
+pub(super) fn read_stored_manifest(context: &Context, id: DatabaseId) -> Option<Manifest> {
+    Manifest::decode(&context.store.get_object(&get_manifest_key(id))?).ok()
+}
+
+/// An atomic copy of the store, and what the clients knew at its time.
+pub(super) struct StoreCopy {
+    pub objects: Objects,
+    pub knowledge: BTreeMap<DatabaseId, Knowledge>,
+}
+
+impl StoreCopy {
+    pub fn capture(context: &Context, workload: &Workload) -> Self {
+        let databases = workload.list_databases();
+        let knowledge = databases.iter().map(|it| (it.info.id, it.get_knowledge())).collect();
+        Self { objects: copy_objects(context, ""), knowledge }
+    }
+
+    pub fn restore_buckets(&self, context: &Context, buckets: Buckets) {
+        context.recorder.record_event("store restored", format_args!("{buckets:?}"));
+        let is_restored = |key: &str| match buckets {
+            Buckets::All => true,
+            Buckets::Main => !key.starts_with(LOG_PREFIX),
+            Buckets::Logs => key.starts_with(LOG_PREFIX),
+        };
+        let store = &context.store;
+        store
+            .list_keys("")
+            .iter()
+            .filter(|key| is_restored(key))
+            .for_each(|key| store.remove_object(key));
+        for (key, content) in self.objects.iter().filter(|(key, _)| is_restored(key)) {
+            store.set_object(key, content.clone());
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Buckets {
+    All,
+    Main,
+    Logs,
+}
+
+/// Damages one or two objects that the database `id` may depend on. Returns their keys.
+pub(super) fn damage_objects(
+    context: &Context,
+    id: DatabaseId,
+    older: &Objects,
+) -> BTreeSet<String> {
+    let Context { random, store, recorder, .. } = context;
+    let streams =
+        read_stored_manifest(context, id).map(|it| it.list_log_streams()).unwrap_or_default();
+    let list_log_keys = |log_id| store.list_keys(&format!("{LOG_PREFIX}{log_id}/"));
+    let mut keys = store.list_keys(&get_layer_prefix(id));
+    keys.extend(streams.iter().flat_map(|stream| list_log_keys(stream.log_id)));
+    keys.extend([get_manifest_key(id), "catalog/head".to_owned()]);
+    // Each kind of object is equally likely, however many of it there are.
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for key in &keys {
+        let kind = key.rfind(['.', '/']).map(|index| &key[index..]);
+        groups.entry(kind).or_default().push(key.clone());
+    }
+    let groups = Vec::from_iter(groups.into_values());
+    let mut damaged_keys = BTreeSet::new();
+    if random.generate_bool(0.3) {
+        damaged_keys.insert(get_manifest_key(id));
+    }
+    for _ in damaged_keys.len()..random.choose_one(&[1, 2, 2, 2]) {
+        damaged_keys.insert(random.choose_one(&random.choose_one(&groups)));
+    }
+    for key in &damaged_keys {
+        let content = store.get_object(key).unwrap_or_default();
+        let older_content =
+            older.get(key).filter(|it| **it != content && key.ends_with("/manifest"));
+        let (kind, replacement) = match random.generate_in_range(0..4) {
+            0 if !content.is_empty() => {
+                ("truncated", Some(content.slice(..random.generate_in_range(0..content.len()))))
+            }
+            1 if older_content.is_some() => ("older", older_content.cloned()),
+            _ => ("removed", None),
+        };
+        recorder.record_event("object damaged", format_args!("{key} is {kind}"));
+        match replacement {
+            Some(content) => store.set_object(key, content),
+            None => store.remove_object(key),
+        }
+    }
+    damaged_keys
+}
