@@ -12,6 +12,7 @@ use pagestore_commit_log::{
 };
 use pagestore_controller::CatalogRecovery;
 use pagestore_manifest::LogStream;
+use pagestore_store_identity::SALVAGED_LOG_PREFIX;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
 
 use crate::{
@@ -276,7 +277,10 @@ impl ClusterRecovery {
             self.bucket.put(&key, "unfinished").await?;
         }
         let store_findings = async |report: &SalvageReport| {
-            self.store_findings(&describe_salvage(log_id, report, owned_streams)).await
+            self.store_findings(&describe_salvage(log_id, report, owned_streams)).await?;
+            Ok::<_, RecoveryError>(
+                self.bucket.put(&format!("{SALVAGED_LOG_PREFIX}{log_id}"), "salvaged").await?,
+            )
         };
         let report = log
             .salvage_entries(

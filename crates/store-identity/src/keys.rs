@@ -13,3 +13,6 @@ pub const PROCESS_MARKER_PREFIX: &str = "processes/";
 pub const SEQUENCE_QUERY_PREFIX: &str = "write-sequence-query/";
 pub(crate) const SENTINEL_PREFIX: &str = "sentinels/";
 pub(crate) const CATALOG_HEAD_KEY: &str = "catalog/head";
+/// Has an object for each log that `cluster recover` has salvaged. Its report has named every database that
+/// may have lost commits there, so no node vetoes the store for the end of that log.
+pub const SALVAGED_LOG_PREFIX: &str = "salvaged-logs/";

@@ -35,7 +35,8 @@ pub use cluster::{
 pub use error::VerificationError;
 pub use identity::StoreIdentity;
 pub use keys::{
-    CLUSTER_KEY, PROCESS_MARKER_PREFIX, SEQUENCE_QUERY_PREFIX, STATEMENT_PREFIX, WITNESS_RECORD_KEY,
+    CLUSTER_KEY, PROCESS_MARKER_PREFIX, SALVAGED_LOG_PREFIX, SEQUENCE_QUERY_PREFIX,
+    STATEMENT_PREFIX, WITNESS_RECORD_KEY,
 };
 pub use marker::{ClusterMarker, raise_marker_levels, read_cluster_marker};
 pub use migration::migrate_cluster;

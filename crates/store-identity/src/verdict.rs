@@ -12,7 +12,7 @@ use pagestore_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    keys::{CATALOG_HEAD_KEY, SEQUENCE_QUERY_PREFIX},
+    keys::{CATALOG_HEAD_KEY, SALVAGED_LOG_PREFIX, SEQUENCE_QUERY_PREFIX},
     record::{Veto, WitnessId, WitnessRecord},
     sentinel::has_sentinel,
     sentinel_file::SentinelFile,
@@ -164,7 +164,9 @@ async fn find_missing_progress(
     if stored_version.is_ok_and(|version| version < catalog_version) {
         return Ok(Some(format!("version {catalog_version} of {CATALOG_HEAD_KEY}")));
     }
-    Ok((!has_position?).then(|| format!("position {log_position} of log {log_id}")))
+    let is_lost =
+        !has_position? && bucket.get(&format!("{SALVAGED_LOG_PREFIX}{log_id}")).await?.is_none();
+    Ok(is_lost.then(|| format!("position {log_position} of log {log_id}")))
 }
 
 /// The one field of the catalog head that every node reads.
