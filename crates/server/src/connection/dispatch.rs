@@ -93,7 +93,8 @@ impl Connection {
             }
             Request::GetStatus { database_id } => {
                 let response = get_status(self.server.clone(), self.principal, database_id);
-                self.respond_later(request_id, 0, response)?;
+                self.respond_later(request_id, 0, response)
+                    .inspect_err(|_| self.server.engine.queue_attach(database_id))?;
             }
             Request::Server { database_id, request } => {
                 self.start_control_request(request_id, database_id, *request, None)?;
@@ -131,12 +132,17 @@ impl Connection {
                 ServerRequest::ReserveCommit(_) => Principal::Admin,
                 _ => self.principal,
             };
+            let needs_attachment = !matches!(request, ServerRequest::ListFollowers);
             let (response, heap_bytes) =
                 create_query(&self.server, self.principal, database_id, request, header);
-            return match runs_to_completion {
+            let result = match runs_to_completion {
                 true => self.respond_after_completion(request_id, heap_bytes, response),
                 false => self.respond_later_as(waiting_principal, request_id, heap_bytes, response),
             };
+            if result.is_err() && needs_attachment {
+                self.server.engine.queue_attach(database_id);
+            }
+            return result;
         }
         let server = self.server.clone();
         let key = header.map(|header| CallKey::new(header.call_id, &(database_id, &request)));

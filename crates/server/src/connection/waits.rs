@@ -3,6 +3,7 @@
 
 use futures::TryFutureExt;
 use pagestore_protocol::{Principal, RequestId, Response};
+use pagestore_scheduler::{Consumer, Permit};
 use pagestore_types::ApiError;
 
 use super::{Connection, Event};
@@ -13,6 +14,17 @@ const WAIT_OVERHEAD_BYTES: usize = 512;
 const MAX_UNRESERVED_RESPONSE_BYTES: usize = 1024;
 
 impl Connection {
+    /// Charges a wait whose future and its allocations have `byte_count` bytes.
+    pub(super) fn reserve_wait(
+        &self,
+        consumer: Consumer,
+        byte_count: usize,
+    ) -> Result<Permit, ApiError> {
+        let resource = &self.server.resources.wait_memory;
+        let permit = resource.try_acquire(consumer, (byte_count + WAIT_OVERHEAD_BYTES) as u64);
+        Ok(permit.ok_or_else(|| resource.record_refusal())?)
+    }
+
     /// Handles the event or the error of `operation` later. `heap_bytes` is the memory that it
     /// retains outside its future.
     pub(super) fn start_wait(
@@ -32,10 +44,7 @@ impl Connection {
         heap_bytes: usize,
         operation: impl Future<Output = Result<Event, ApiError>> + Send + 'static,
     ) -> Result<(), ApiError> {
-        let resource = &self.server.resources.wait_memory;
-        let byte_count = size_of_val(&operation) + heap_bytes + WAIT_OVERHEAD_BYTES;
-        let permit = resource.try_acquire(self.consumer, byte_count as u64);
-        let permit = permit.ok_or_else(|| resource.record_refusal())?;
+        let permit = self.reserve_wait(self.consumer, size_of_val(&operation) + heap_bytes)?;
         // Without the box, each enclosing future would have room for another copy.
         let operation = Box::pin(operation);
         let server = self.server.clone();

@@ -211,6 +211,7 @@ impl Connection {
                 None
             }
             (attachment, operation) => {
+                let needs_attach = attachment.is_none();
                 let admission = wait_for_admission(
                     self.server.clone(),
                     self.principal,
@@ -218,9 +219,23 @@ impl Connection {
                     header,
                     operation.into_waiting(),
                 );
-                Some(
-                    admission.map(move |it| Event::Write(WriteEvent::Admitted(header, it))).boxed(),
-                )
+                // The attachments bound the number of the other waits of a connection.
+                let consumer = Consumer::new(WorkClass::Commit, header.database_id);
+                let permit =
+                    needs_attach.then(|| self.reserve_wait(consumer, size_of_val(&admission)));
+                let permit = match permit.transpose() {
+                    Ok(permit) => permit,
+                    Err(refusal) => {
+                        self.server.engine.queue_attach(header.database_id);
+                        self.finish_admission(header, Admission::AttachFailed(refusal));
+                        return None;
+                    }
+                };
+                let event = admission.map(move |admission| {
+                    drop(permit);
+                    Event::Write(WriteEvent::Admitted(header, admission))
+                });
+                Some(event.boxed())
             }
         }
     }

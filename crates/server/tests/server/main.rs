@@ -1,6 +1,7 @@
 //! Tests of a whole server through its listening port. Tests of timeouts use the simulated network
 //! and a paused clock; all others use TCP on loopback.
 
+mod attach_queue;
 mod authorization;
 mod bad_input;
 mod commits;

@@ -21,10 +21,16 @@ const LONG_REPLAY_BYTES: u64 = 4 << 20;
 
 impl StorageEngine {
     /// Starts to attach a database whose owner's log, `log_id`, the controller is sealing. Returns once
-    /// requests wait for that attach. [`Self::attach`] then joins or repeats it.
+    /// requests wait for that attach. [`Self::attach`] then joins or repeats it. It does nothing if the queue
+    /// of attaches is full.
     pub async fn start_claim(self: &Arc<Self>, database_id: DatabaseId, log_id: LogId) {
+        // A claim outlives its administrative operation.
+        let Ok(queue_entry) = self.enter_attach_queue(database_id, AttachMode::OnDemand) else {
+            return;
+        };
         let (start_sender, start_receiver) = oneshot::channel::<()>();
         let attach = self.run_operation(database_id, "attach", |engine, slot| async move {
+            let _queue_entry = queue_entry;
             let _operation = slot.operation_lock.lock().await;
             drop(start_sender);
             let claim = Some(Claim { log_id, permits: Vec::new() });

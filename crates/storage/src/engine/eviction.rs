@@ -39,6 +39,10 @@ const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_IDLE_FACTOR: u32 = 5;
 const REQUEST_AGE_FACTOR: u32 = 3;
 const MAINTENANCE_AGE_FACTOR: u32 = 30;
+/// If more than this many attaches wait for each attachment, the first two ages shrink in proportion, at
+/// most to one part in `MAX_AGE_DIVISOR`. The queue would otherwise take longer than a client waits.
+const MAX_WAITERS_PER_ATTACHMENT: u64 = 4;
+const MAX_AGE_DIVISOR: u64 = 10;
 /// How often idle attachments are searched per `database_idle_timeout`.
 const IDLE_SCAN_COUNT: u32 = 16;
 /// Spreads out the releases of databases that became idle together.
@@ -58,8 +62,9 @@ impl StorageEngine {
         let consumer = Consumer::new(WorkClass::Read, database_id);
         let check_manifest = async {
             let _permit = self.attaches.acquire(consumer, 1).await;
-            let read = self.takeover.read_live_manifest(database_id, Priority::Foreground);
-            self.takeover.check_named_server(&Box::pin(read).await?.manifest, mode)
+            let read =
+                Box::pin(self.takeover.read_live_manifest(database_id, Priority::Foreground));
+            self.takeover.check_named_server(&read.await?.manifest, mode)
         };
         let memory = &self.files.memory.attachments;
         tokio::select! {
@@ -122,12 +127,20 @@ impl StorageEngine {
         let waiter_count = self.files.memory.attachments.create_report().waiter_count as u64;
         let request_count = waiter_count.saturating_sub(self.resumption_count.load(Relaxed));
         let compute_bytes = |count: u64| reserve_bytes.min(count * ATTACHMENT_BASE_BYTES);
-        for (free_bytes, max_work, age_factor) in [
-            (reserve_bytes, PendingWork::None, 1),
-            (compute_bytes(waiter_count), PendingWork::Requests, REQUEST_AGE_FACTOR),
-            (compute_bytes(request_count), PendingWork::Maintenance, MAINTENANCE_AGE_FACTOR),
+        let attachment_count = self.files.memory.attachments.count_consumers() as u64;
+        let attachment_count = attachment_count.saturating_sub(waiter_count).max(1);
+        let age_divisor = request_count.div_ceil(attachment_count * MAX_WAITERS_PER_ATTACHMENT);
+        let short_age = min_age / age_divisor.clamp(1, MAX_AGE_DIVISOR) as u32;
+        for (free_bytes, max_work, victim_age) in [
+            (reserve_bytes, PendingWork::None, short_age),
+            (compute_bytes(waiter_count), PendingWork::Requests, REQUEST_AGE_FACTOR * short_age),
+            (
+                compute_bytes(request_count),
+                PendingWork::Maintenance,
+                MAINTENANCE_AGE_FACTOR * min_age,
+            ),
         ] {
-            let is_victim = move |work, age, _| work <= max_work && age >= age_factor * min_age;
+            let is_victim = move |work, age, _| work <= max_work && age >= victim_age;
             self.evict_down_to(capacity.saturating_sub(free_bytes), is_victim).await;
         }
     }
@@ -217,7 +230,7 @@ impl StorageEngine {
         database_id: DatabaseId,
         handle_absence: impl FnOnce(),
     ) {
-        if self.ensure_attached(database_id, AttachMode::OnDemand).await.is_ok() {
+        if self.ensure_attached(database_id, AttachMode::OnDemand, false).await.is_ok() {
             return;
         }
         // The lock keeps the database from returning, and being evicted again, after the read.

@@ -8,6 +8,7 @@
 //! - A slot is removed only while nothing else refers to it.
 //! - Once `scope` is cancelled, no attachment stays active.
 
+mod attach_queue;
 mod attempt_error;
 mod checks;
 mod claims;
@@ -48,6 +49,7 @@ use tokio::{
 };
 
 use self::{
+    attach_queue::create_attach_queue,
     claims::DEFERRABLE_CLAIM_DIVISOR,
     followers::FollowerPlanner,
     housekeeping::run_housekeeping,
@@ -154,6 +156,8 @@ pub struct StorageEngine {
     scheduler: Scheduler,
     takeover: Takeover,
     slots: RwLock<FxHashMap<DatabaseId, Arc<Slot>>>,
+    /// The attaches from their arrival to their end.
+    attach_queue: Resource,
     attaches: Resource,
     /// Limits the share of `attaches` for the claims that no request waits for.
     deferrable_claims: Resource,
@@ -202,6 +206,7 @@ impl StorageEngine {
         let engine = Arc::new(Self {
             takeover: Takeover::new(files.clone(), attachments.clone(), recovery, server),
             follower_planner: Arc::new(FollowerPlanner::new(&files.config)),
+            attach_queue: create_attach_queue(&files.config, &scheduler),
             files,
             attachments,
             slots: RwLock::default(),
@@ -318,22 +323,26 @@ impl StorageEngine {
         database_id: DatabaseId,
         mode: AttachMode,
     ) -> Result<Arc<Attachment>> {
-        let attachment = self.ensure_attached(database_id, mode).await.inspect_err(|error| {
+        let is_request = mode != AttachMode::Ordered;
+        let attach = self.ensure_attached(database_id, mode, is_request);
+        let attachment = attach.await.inspect_err(|error| {
             // Their clients are sent to the owner, where they may also end them.
             if error.owner.is_some() {
                 self.takeover.early_holds.lock().remove_holds(database_id);
             }
         })?;
-        if mode != AttachMode::Ordered {
+        if is_request {
             attachment.store.activity.record_request();
         }
         Ok(attachment)
     }
 
+    /// With `is_request`, a new attachment counts as used even if the caller has stopped waiting.
     async fn ensure_attached(
         self: &Arc<Self>,
         database_id: DatabaseId,
         mode: AttachMode,
+        is_request: bool,
     ) -> Result<Arc<Attachment>> {
         if let Some(attachment) = self.get_attachment(database_id) {
             if attachment.is_active() {
@@ -343,13 +352,17 @@ impl StorageEngine {
             let is_leaving = !attachment.is_shutdown_finished()
                 && !attachment.is_releasing_to(&self.takeover.server);
             if mode != AttachMode::Ordered && (is_leaving || self.scope.is_cancelled()) {
-                return Err(self.explain_shutdown(&attachment).await);
+                return Err(Box::pin(self.explain_shutdown(&attachment)).await);
             }
         }
         if mode != AttachMode::Ordered
             && let Some(destination) = self.redirects.use_redirect(database_id)
         {
             return Err(create_not_owner_error(database_id, Some(destination)));
+        }
+        if !self.slots.read().contains_key(&database_id) {
+            // A refusal must not leave a slot behind.
+            drop(self.enter_attach_queue(database_id, mode)?);
         }
         let slot = self.get_or_create_slot(database_id);
         let arrival_number = slot.attempt_count.load(Ordering::SeqCst);
@@ -363,8 +376,9 @@ impl StorageEngine {
         if let Some(attachment) = slot.attachment.load_full().filter(|it| it.is_active()) {
             return Ok(attachment);
         }
-        self.run_operation(database_id, "attach", |engine, slot| async move {
-            let _client_guard = client_guard;
+        let queue_entry = self.enter_attach_queue(database_id, mode)?;
+        self.run_operation(database_id, "attach", move |engine, slot| async move {
+            let _guards = (client_guard, queue_entry);
             let mut last_failure = slot.operation_lock.lock().await;
             // A failure whose attempt began after this request arrived is its answer too.
             if let Some((number, error)) = last_failure.as_ref()
@@ -376,7 +390,11 @@ impl StorageEngine {
             let number = slot.attempt_count.fetch_add(1, Ordering::SeqCst) + 1;
             let outcome = engine.attach_locked(database_id, &slot, mode, None).await;
             *last_failure = outcome.as_ref().err().map(|error| (number, error.clone()));
-            outcome
+            outcome.inspect(|attachment| {
+                if is_request {
+                    attachment.store.activity.record_request();
+                }
+            })
         })
         .await
     }
@@ -417,6 +435,18 @@ impl StorageEngine {
         if let Some(claim) = &mut claim {
             claim.permits.extend(permit.take());
         }
+        // The box keeps the state of the takeover out of the tasks that wait above.
+        Box::pin(self.start_attachment(database_id, slot, mode, claim, memory)).await
+    }
+
+    async fn start_attachment(
+        self: &Arc<Self>,
+        database_id: DatabaseId,
+        slot: &Slot,
+        mode: AttachMode,
+        claim: Option<Claim>,
+        memory: MemoryReservation,
+    ) -> Result<Arc<Attachment>> {
         let (priority, _foreground_permit) = self.attachments.select_handover_priority(database_id);
         let engine = self.clone();
         let attach =
@@ -495,7 +525,8 @@ impl StorageEngine {
         let registry_bytes = self.registry.lock().get_deferred_maintenance_bytes();
         let follower_bytes = self.attachments.followers.get_memory_bytes()
             + self.follower_planner.get_link_services().backlog_bytes.load(Ordering::Relaxed);
-        self.files.resize_block_cache(registry_bytes + follower_bytes).await;
+        let queue_bytes = self.attach_queue.get_usage();
+        self.files.resize_block_cache(registry_bytes + follower_bytes + queue_bytes).await;
     }
 
     /// Returns the memory that the next checkpoint of the commit log will allocate.

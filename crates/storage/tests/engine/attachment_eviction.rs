@@ -279,9 +279,7 @@ async fn a_request_for_a_moved_or_deleted_database_waits_for_no_memory() {
     assert_eq!(error.code, ErrorCode::DatabaseNotFound);
 }
 
-/// A known issue: an attach waits for all earlier ones, each of which keeps its memory for `min_attachment_age`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an attach outlasts the timeout of a client")]
 async fn each_of_many_more_requested_databases_than_fit_is_attached_within_30_seconds() {
     let (cluster, a, _, _) = start_cluster(create_config(2)).await;
     let mut ids = Vec::new();

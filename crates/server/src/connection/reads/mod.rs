@@ -190,6 +190,7 @@ impl Connection {
                 }))
             }
         };
+        let unattached_id = matches!(source, ReadSource::Attach(_)).then_some(request.database_id);
         let heap_bytes = source.get_heap_bytes() + size_of_val(&request.pages[..]);
         let read = wait_until_durable(source, request_id, arrival_time, request);
         let event = read.map(|read| {
@@ -198,6 +199,7 @@ impl Connection {
             Ok(Event::Read(ReadEvent::Durable(read)))
         });
         self.start_wait(request_id, heap_bytes, event)
+            .inspect_err(|_| _ = unattached_id.map(|id| self.server.engine.queue_attach(id)))
     }
 
     /// Answers `read` with `error`. If only the substitute for its LSN has expired, it gets a later one.
