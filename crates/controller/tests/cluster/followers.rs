@@ -519,3 +519,19 @@ async fn a_follower_continues_its_downloads_once_it_has_a_lease_again() {
     sleep(Duration::from_secs(2)).await;
     assert!(disk.take_operations().iter().any(|it| it.kind == DiskOperationKind::WriteFile));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_database_has_one_pending_start_of_followers_while_its_manifest_cannot_be_written() {
+    // Its follower keeps the link open.
+    let (cluster, followed, _) = start_followed_counter(2).await;
+    let counter = cluster.create_counter("blocked", 0).await;
+    let filter = RequestFilter::new(RequestKind::Put, format!("{}/manifest", counter.id));
+    let outage = cluster.store.intercept_requests(filter, Interception::Fail);
+    assert!(tokio::time::timeout(ONE_TENTH_SECOND, counter.database.flush()).await.is_err());
+    let duration = Duration::from_secs(20);
+    tokio::join!(measure_read_pause(&counter, duration), measure_read_pause(&followed, duration));
+    let holders = counter.database.describe().await.unwrap().gate_holders;
+    assert!(holders.contains(&("follower start".to_owned(), 1)), "{holders:?}");
+    outage.release();
+    wait_for_ready_follower(&counter).await;
+}

@@ -15,15 +15,16 @@ const MAX_HOT_HISTORY_BYTES: u64 = 16 << 20;
 const HOT_PERIOD_S: u32 = 600;
 
 impl Attachment {
-    /// Starts a follower at the other end of `link`, unless there is one, and sends it the unflushed commits.
-    pub(crate) async fn start_follower(&self, link: &Arc<FollowerLink>) -> Result<()> {
-        {
-            let _updates = self.manifest.lock_updates().await;
-            let committed = self.manifest.load_committed();
-            if !self.feed.add_subscription(link, &committed.stored.manifest, &committed.catalog) {
-                return Ok(());
-            }
-        }
+    /// Starts a follower at the other end of `link`. Returns `false` if there is one, and otherwise
+    /// [`Self::backfill_follower`] must follow. It waits for as long as a manifest update takes.
+    pub(crate) async fn subscribe_follower(&self, link: &Arc<FollowerLink>) -> bool {
+        let _updates = self.manifest.lock_updates().await;
+        let committed = self.manifest.load_committed();
+        self.feed.add_subscription(link, &committed.stored.manifest, &committed.catalog)
+    }
+
+    /// Sends a new follower the unflushed commits.
+    pub(crate) async fn backfill_follower(&self, link: &Arc<FollowerLink>) -> Result<()> {
         // The feed has every later entry.
         let end_lsn = self.queue.wait_for_admitted_entries().await?;
         self.feed.send_backfill(link, end_lsn).await

@@ -195,9 +195,9 @@ impl FollowerPlanner {
             }
             _ => true,
         });
-        for link in links.iter().filter(|link| get_state(link).is_none() && link.is_connected()) {
-            _ = self.start_follower(attachment, link);
-        }
+        let new_links =
+            links.iter().filter(|link| get_state(link).is_none() && link.is_connected());
+        self.start_followers(attachment, new_links.cloned().collect());
 
         let is_lagging = (links.iter())
             .any(|link| get_state(link) == Some(FollowerState::Lagging) && link.has_lease());
@@ -218,19 +218,41 @@ impl FollowerPlanner {
         links
     }
 
-    fn start_follower(
+    /// Does nothing while an earlier start still waits, as it does throughout a store outage.
+    fn start_followers(
         self: &Arc<Self>,
         attachment: &Arc<Attachment>,
-        link: &Arc<FollowerLink>,
-    ) -> Result<TaskHandle<()>> {
-        let (planner, owner, link) = (self.clone(), attachment.clone(), link.clone());
+        links: Vec<Arc<FollowerLink>>,
+    ) {
+        if links.is_empty() || attachment.feed.has_pending_start.swap(true, Relaxed) {
+            return;
+        }
+        let (planner, owner) = (self.clone(), attachment.clone());
         let start = async move {
-            if owner.start_follower(&link).await.is_ok() {
+            for link in links {
+                if owner.subscribe_follower(&link).await {
+                    _ = planner.start_backfill(&owner, link);
+                }
+            }
+            owner.feed.has_pending_start.store(false, Relaxed);
+        };
+        let scope = attachment.view.get_request_scope();
+        _ = attachment.store.spawn(scope, Priority::Handover, "follower start", start);
+    }
+
+    fn start_backfill(
+        self: &Arc<Self>,
+        attachment: &Arc<Attachment>,
+        link: Arc<FollowerLink>,
+    ) -> Result<TaskHandle<()>> {
+        let (planner, owner) = (self.clone(), attachment.clone());
+        let backfill = async move {
+            if owner.backfill_follower(&link).await.is_ok() {
                 planner.send_hint(&owner, true);
             }
         };
         let scope = attachment.view.get_request_scope();
-        attachment.store.spawn(scope, Priority::Handover, "follower start", start)
+        attachment.store.spawn(scope, Priority::Handover, "backfill", backfill)
     }
 
     fn send_hint(&self, attachment: &Attachment, has_new_follower: bool) {
@@ -348,9 +370,12 @@ impl StorageEngine {
             plan.hint_number + 1
         };
         let link = planner.get_or_create_link(&destination);
-        let start = planner.start_follower(&attachment, &link)?;
         let warm_up = async {
-            _ = start.await;
+            if !attachment.subscribe_follower(&link).await {
+                planner.send_hint(&attachment, true);
+            } else if let Ok(backfill) = planner.start_backfill(&attachment, link.clone()) {
+                _ = backfill.await;
+            }
             link.wait_for_status(database_id, |status| status.hint_number >= hint_number).await;
         };
         attachment.view.wait_while_active(warm_up, deadline - Instant::now()).await?;

@@ -62,6 +62,8 @@ pub struct FollowerFeed {
     /// Is generated for the first follower.
     receipt_key: OnceLock<ReceiptKey>,
     has_links: AtomicBool,
+    /// A task waits to add subscriptions.
+    pub(crate) has_pending_start: AtomicBool,
     state: Mutex<FeedState>,
 }
 
@@ -73,9 +75,17 @@ impl FollowerFeed {
         manifest: &Manifest,
     ) -> Arc<Self> {
         let delay = FOLLOWER_LEASE_DURATION * u32::from(manifest.may_have_followers);
-        let (receipt_key, has_links, state) = Default::default();
+        let (receipt_key, has_links, has_pending_start, state) = Default::default();
         let earlier_lease_deadline = Instant::now() + delay;
-        Arc::new(Self { store, view, earlier_lease_deadline, receipt_key, has_links, state })
+        Arc::new(Self {
+            store,
+            view,
+            earlier_lease_deadline,
+            receipt_key,
+            has_links,
+            has_pending_start,
+            state,
+        })
     }
 
     /// Is called in log order, before the entry is appended. `queue_length` is the number of the

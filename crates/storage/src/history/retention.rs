@@ -305,13 +305,15 @@ impl Retention {
             .map(|lsn| DurabilityMark { lsn, time: latest });
         let mut provider = CacheProvider { store, priority: Priority::Compaction };
         let mut lsn =
-            provider.resolve(|source| map.find_retention_lsn(source, cutoff_time)).await?;
+            Box::pin(provider.resolve(|source| map.find_retention_lsn(source, cutoff_time)))
+                .await?;
         let marks = committed.stored.manifest.durability_marks.iter();
         lsn =
             marks.filter(|mark| mark.time <= cutoff_time).map(|mark| mark.lsn).fold(lsn, Lsn::max);
         if held_lsn < lsn {
             // `oldest_lsn` is always the LSN of a commit.
-            lsn = provider.resolve(|source| map.find_held_commit_lsn(source, held_lsn)).await?;
+            lsn = Box::pin(provider.resolve(|source| map.find_held_commit_lsn(source, held_lsn)))
+                .await?;
         }
         self.manifest
             .update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {

@@ -26,6 +26,7 @@ use crate::{
     Result,
     context::DatabaseContext,
     metadata::manifest_update::ManifestWriter,
+    services::BYTES_PER_STORE_OPERATION,
     tasks::{Callback, TaskSupervisor},
     view::{DatabaseView, durable_state::DurableState, epoch_history::select_flushed_epochs},
 };
@@ -171,13 +172,16 @@ impl Flusher {
         let flushed = contents.last().map_or(map.flushed, |content| content.get_last_commit());
 
         let memory_bytes = contents.iter().map(|content| content.get_memory_bytes()).sum();
-        let buffer =
-            store.memory.acquire_file_buffer(store.get_consumer(Priority::Flush), byte_count).await;
+        // The fixed part limits the number of small flushes that are in progress.
+        let fixed_bytes = BYTES_PER_STORE_OPERATION.min(store.config.file_buffer_bytes / 64);
+        let consumer = store.get_consumer(Priority::Flush);
+        let buffer = store.memory.acquire_file_buffer(consumer, fixed_bytes + byte_count).await;
         self.store.reach_failpoint("flush.before_upload").await?;
         let scope = self.tasks.scopes.flush.clone();
         let options =
             OutputOptions { scope, priority: Priority::Flush, is_urgent: false, is_cached: true };
-        let layers = RunWriter::write_memory_layers(&self.store, options, &map, &contents).await?;
+        let layers =
+            Box::pin(RunWriter::write_memory_layers(&self.store, options, &map, &contents)).await?;
         drop((buffer, contents, map));
         self.store.reach_failpoint("flush.before_manifest").await?;
         self.manifest

@@ -110,6 +110,15 @@ impl Compactor {
         // The jobs are planned again because the wait may be long, and a job pins its input.
         let consumer = self.store.get_consumer(Priority::Compaction);
         let permit = self.services.compactions.acquire(consumer, 1).await;
+        // The box keeps the state of the step out of the tasks that wait for a permit.
+        Box::pin(self.run_step(plan, permit)).await
+    }
+
+    async fn run_step(
+        self: &Arc<Self>,
+        plan: impl Fn(&FileMap) -> Jobs<'_>,
+        permit: Permit,
+    ) -> Result<bool> {
         // Between two flushes, the maintained versions are those of the flushed LSN.
         let flush_guard = match self.store.get_maintained_page_reads_per_s() {
             Some(_) => timeout(FLUSH_TIMEOUT, self.flusher.lock_flushes()).await.ok(),

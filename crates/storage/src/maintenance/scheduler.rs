@@ -115,6 +115,7 @@ pub struct Maintenance {
     is_damage_check_due: AtomicBool,
     /// The map has been searched for layers of version 1, which are rewritten.
     has_checked_layer_versions: AtomicBool,
+    has_cache_fill: AtomicBool,
 }
 
 impl Maintenance {
@@ -148,6 +149,7 @@ impl Maintenance {
             inherited_erased_lsn: Default::default(),
             is_damage_check_due: Default::default(),
             has_checked_layer_versions: Default::default(),
+            has_cache_fill: Default::default(),
         })
     }
 
@@ -363,9 +365,11 @@ impl Maintenance {
         let is_sweep_due =
             !is_sweep_forced && self.store.is_orphan_sweep_due() && self.store.claim_sweep();
         let _step = self.get_job(Job::Cleanup).lock.lock().await;
-        self.collector.delete_unused_objects().await?;
+        let consumer = self.store.get_consumer(Priority::Compaction);
+        let _permit = self.services.cleanups.acquire(consumer, 1).await;
+        Box::pin(self.collector.delete_unused_objects()).await?;
         if is_sweep_forced || is_sweep_due {
-            self.collector.sweep_orphans().await?;
+            Box::pin(self.collector.sweep_orphans()).await?;
         }
         Ok(())
     }
@@ -404,12 +408,13 @@ impl Maintenance {
     /// Samples the traffic, and fills the cache if flushes start to maintain its versions.
     /// `interval` is the time since the last call.
     pub(crate) fn check_cached_versions(self: &Arc<Self>, interval: Duration) {
-        if self.view.sample_rates(interval) {
-            let (view, services) = (self.view.clone(), self.services.clone());
+        if self.view.sample_rates(interval) && !self.has_cache_fill.swap(true, Ordering::SeqCst) {
+            let maintenance = self.clone();
             let consumer = self.store.get_consumer(Priority::Compaction);
             let task = async move {
-                let _permit = services.compactions.acquire(consumer, 1).await;
-                view.load_maintained_versions().await;
+                let _permit = maintenance.services.compactions.acquire(consumer, 1).await;
+                Box::pin(maintenance.view.load_maintained_versions()).await;
+                maintenance.has_cache_fill.store(false, Ordering::SeqCst);
             };
             self.tasks.spawn_task(
                 &self.tasks.scopes.maintenance,

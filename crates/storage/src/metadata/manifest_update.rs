@@ -7,7 +7,13 @@
 //! - A streamed commit is published only once its manifest has a copy. No log has that commit, so
 //!   nothing else would expose a manifest that goes back (I12).
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use arc_swap::{ArcSwap, Guard};
 use futures::future::join_all;
@@ -54,6 +60,7 @@ pub(crate) struct ManifestWriter {
     update_lock: tokio::sync::Mutex<()>,
     /// Every update stores it.
     pub usage: UsageMeter,
+    has_usage_task: AtomicBool,
 }
 
 impl ManifestWriter {
@@ -69,6 +76,7 @@ impl ManifestWriter {
                 .then(|| context.view.get_durable_state()),
             committed: ArcSwap::from_pointee(committed),
             update_lock: Default::default(),
+            has_usage_task: AtomicBool::new(false),
         })
     }
 
@@ -137,7 +145,7 @@ impl ManifestWriter {
         if std::mem::replace(&mut store.objects.lock().has_unfinished_update, true) {
             store.schedule_orphan_sweep();
         }
-        self.store_layer_lists(priority, &new_lists).await?;
+        Box::pin(self.store_layer_lists(priority, &new_lists)).await?;
 
         added.iter().for_each(|layer| layer.set_listed(true));
         let stored = self.replace_manifest(priority, &current.stored, manifest).await?;
@@ -186,7 +194,7 @@ impl ManifestWriter {
     /// Fails only once shutdown has begun.
     async fn store_copy_with_retries(&self, priority: Priority, manifest: &Manifest) -> Result<()> {
         let mut backoff = self.create_update_backoff();
-        while let Err(error) = self.store.store_manifest_copy(priority, manifest).await {
+        while let Err(error) = Box::pin(self.store.store_manifest_copy(priority, manifest)).await {
             self.view.ensure_active()?;
             self.tasks.record_background_error("manifest update", &error);
             backoff.sleep().await;
@@ -228,8 +236,11 @@ impl ManifestWriter {
     ) -> Result<StoredManifest> {
         let mut backoff = self.create_update_backoff();
         loop {
+            // It is held for one attempt, so that a manifest that cannot be written stops no other.
+            let consumer = self.store.get_consumer(priority);
+            let permit = self.services.manifest_writes.acquire(consumer, 1).await;
             let (bucket, guard) = self.store.enter_bucket(priority, "write manifest")?;
-            match replace_manifest(bucket, current, next.clone()).await {
+            match Box::pin(replace_manifest(bucket, current, next.clone())).await {
                 Ok(CasOutcome::Written(stored)) => return Ok(stored),
                 Err(ManifestError::Bucket(error)) => {
                     self.tasks.record_background_error("manifest update", &error.into());
@@ -242,14 +253,16 @@ impl ManifestWriter {
                     return Err(self.store.create_refusal());
                 }
             }
-            drop(guard);
+            drop((guard, permit));
             backoff.sleep().await;
         }
     }
 
     /// Stores the usage if that is due. `interval` is the time since the last call.
     pub(crate) fn check_unsaved_usage(self: &Arc<Self>, interval: Duration) {
-        if self.usage.is_save_due(self.peek_committed().stored.manifest.usage, interval) {
+        if self.usage.is_save_due(self.peek_committed().stored.manifest.usage, interval)
+            && !self.has_usage_task.swap(true, Ordering::SeqCst)
+        {
             let writer = self.clone();
             self.tasks.spawn_task(
                 &self.tasks.scopes.flush,
@@ -269,6 +282,7 @@ impl ManifestWriter {
                     if let Err(error) = update.await {
                         writer.tasks.record_background_error("usage update", &error);
                     }
+                    writer.has_usage_task.store(false, Ordering::SeqCst);
                 },
             );
         }

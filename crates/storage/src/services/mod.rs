@@ -22,6 +22,9 @@ use crate::{StorageConfig, follower::registry::FollowerRegistry};
 const MAX_FOREGROUND_HANDOVER_COUNT: u64 = 16;
 /// Bounds the connections to object storage when thousands of databases are released at once.
 const MAX_CONCURRENT_RELEASES: u64 = 256;
+/// The memory of one operation on a database's objects: its tasks, its buffers and its connection.
+pub(crate) const BYTES_PER_STORE_OPERATION: u64 = 128 << 10;
+const STORE_OPERATION_COUNT_RANGE: (u64, u64) = (64, 1024);
 /// A pipelining writer resends up to 1,024 commits after a reconnection.
 const MIN_RESEND_CHECK_COUNT: u64 = 2048;
 
@@ -42,6 +45,9 @@ pub(crate) struct AttachmentServices {
     pub(crate) is_signing_key_accepted: SigningKeyCheck,
     pub(crate) compactions: Resource,
     pub(crate) releases: Resource,
+    /// In an outage, every database would otherwise have one of each in progress.
+    pub(crate) manifest_writes: Resource,
+    pub(crate) cleanups: Resource,
     /// For small final flushes alone, while the commits of a store outage fill `final_flush_bytes`.
     pub(crate) final_flush_reserve: Resource,
     pub(crate) resend_checks: Resource,
@@ -66,7 +72,12 @@ impl AttachmentServices {
         followers: Arc<FollowerRegistry>,
         is_signing_key_accepted: SigningKeyCheck,
     ) -> Self {
+        let (min_count, max_count) = STORE_OPERATION_COUNT_RANGE;
+        let operation_count =
+            (config.file_buffer_bytes / BYTES_PER_STORE_OPERATION).clamp(min_count, max_count);
         Self {
+            manifest_writes: Resource::new("manifest_writes", operation_count),
+            cleanups: Resource::new("cleanups", operation_count / 2),
             log,
             followers,
             is_signing_key_accepted,

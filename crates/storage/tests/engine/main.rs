@@ -22,6 +22,7 @@ mod local_files;
 mod long_pages;
 mod memory;
 mod metadata_queries;
+mod outage_memory;
 mod ownership_races;
 mod page_versions;
 mod panics;
