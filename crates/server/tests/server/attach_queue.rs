@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_protocol::{Request, control::ServerRequest};
-use pagestore_types::{DatabaseId, ErrorCode};
+use pagestore_types::{DatabaseId, ErrorCode, Lsn};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -15,7 +15,7 @@ async fn a_request_without_memory_to_wait_is_refused_but_its_attach_is_queued() 
         |id| create_commit(id, 1, 1),
         create_open_writer,
         |database_id| Request::GetStatus { database_id },
-        |id| create_control(id, ServerRequest::Describe { may_lag: false }),
+        |id| create_control(id, ServerRequest::ListWrittenPages { first_page: 0, lsn: Lsn::ZERO }),
     ];
     let node = TestServer::start_simulated(|settings| settings.wait_memory_bytes = 1).await;
     let (busy_id, mut client) = (node.create_manifest().await, node.connect().await);
