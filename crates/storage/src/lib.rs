@@ -19,6 +19,7 @@
 
 mod attachment;
 mod context;
+mod deadline;
 mod engine;
 mod feed;
 mod follower;

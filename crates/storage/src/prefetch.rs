@@ -15,7 +15,7 @@ use pagestore_types::{DatabaseId, Lsn};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::watch, time::timeout};
 
-use crate::{Attachment, Result, attachment::followers::select_recent_layers};
+use crate::{Attachment, Result, attachment::followers::select_recent_layers, deadline::Deadline};
 
 /// More would lengthen the move and load both disks, for layers that are read less and less.
 const MAX_HOT_SET_BYTES: u64 = 384 << 20;
@@ -93,6 +93,8 @@ pub(crate) async fn prefetch_layers(
     }
     // A deletion that cannot reach this server waits for this timeout, so it covers every step.
     let start_time = tokio::time::Instant::now();
+    let environment = files.process.environment.clone();
+    let deadline = Deadline::new(&environment, download_timeout);
     let bucket = files.get_bucket(Priority::Prefetch);
     let read_catalog = async {
         let stored = read_manifest(bucket, database_id).await?;
@@ -115,6 +117,7 @@ pub(crate) async fn prefetch_layers(
     // Generation 0 never owns a manifest, so a layer that the source has compacted away meanwhile
     // is not reported as corruption.
     let store = LayerStore::new(files.clone(), database_id, Default::default(), manifest.page_size);
+    store.require_lease(Arc::new(move || !deadline.has_passed(&environment)));
     let _cancel_guard = store.cancel_on_drop();
     let layers: Vec<_> = catalog
         .iter_layers(&manifest)

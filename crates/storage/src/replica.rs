@@ -81,7 +81,7 @@ impl Replica {
     #[inline]
     pub fn check_lease(&self) -> Result<()> {
         match self {
-            Self::Owner(_) => Ok(()),
+            Self::Owner(attachment) => attachment.view.check_read_deadline(),
             Self::Follower(follower) => follower.check_lease(),
         }
     }

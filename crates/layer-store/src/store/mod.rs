@@ -3,7 +3,7 @@
 //! Invariants:
 //! - Every operation enters the revocable handle, and every task is spawned through the gate, so
 //!   nothing starts after [`LayerStore::close`] has returned (I7).
-//! - The store of a follower also starts no system call or request while it has no lease.
+//! - The store of a follower or a prefetch also starts no system call or request while it has no lease.
 //! - The local directory has a name that is never reused. A system call that was already blocked
 //!   at that time can therefore not affect a later attachment.
 
@@ -78,7 +78,7 @@ impl ObjectTracker {
     }
 }
 
-/// Returns whether the lease of a follower is valid now.
+/// Returns whether the lease of a follower, or the time limit of a prefetch, is valid now.
 pub type LeaseCheck = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// One disk operation of an attachment. It makes no further system call once the gate is closed, or

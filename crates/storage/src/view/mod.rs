@@ -23,7 +23,7 @@ pub(crate) mod traffic;
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU8, AtomicU64, Ordering},
     },
     time::Duration,
@@ -32,18 +32,18 @@ use std::{
 use arc_swap::{ArcSwapOption, Guard};
 use pagestore_layer_store::{FileMap, Layer, LayerStore, PageTable};
 use pagestore_lifecycle::TaskScope;
-use pagestore_manifest::Manifest;
+use pagestore_manifest::{MAX_READ_PERIOD, Manifest};
 use pagestore_types::{CommitInfo, Lsn};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::{durable_state::DurableState, lsn_waiters::LsnWaiters, traffic::Traffic};
-use crate::Result;
+use crate::{Result, deadline::Deadline};
 
 #[repr(u8)]
 enum Phase {
     Active,
-    /// Only reads of pages at or below the durable LSN are served.
+    /// Only reads of pages at or below the durable LSN are served, until `read_deadline`.
     ReadOnly,
     Closed,
 }
@@ -54,6 +54,7 @@ pub struct DatabaseView {
     /// The tasks and waits of requests. Shutdown cancels it first.
     request_scope: TaskScope,
     phase: AtomicU8,
+    read_deadline: OnceLock<Deadline>,
     map: ArcSwapOption<FileMap>,
     /// Serializes the writers of `map`.
     map_lock: Mutex<()>,
@@ -80,6 +81,7 @@ impl DatabaseView {
             request_scope: store.scope.create_child(),
             store,
             phase: AtomicU8::new(Phase::Active as u8),
+            read_deadline: OnceLock::new(),
             oldest_lsn: AtomicU64::new(map.oldest_lsn.0),
             page_table,
             map: ArcSwapOption::from_pointee(map),
@@ -134,11 +136,27 @@ impl DatabaseView {
     /// Returns whether reads at or below the durable LSN are served.
     #[inline]
     pub fn is_readable(&self) -> bool {
-        self.phase.load(Ordering::SeqCst) != Phase::Closed as u8
+        let phase = self.phase.load(Ordering::SeqCst);
+        phase == Phase::Active as u8
+            || (phase == Phase::ReadOnly as u8 && self.check_read_deadline().is_ok())
     }
 
-    /// Refuses new requests. With `serves_reads`, page reads continue until a call without it.
+    /// Fails once [`MAX_READ_PERIOD`] has passed since the start of a read period. A move, a deletion
+    /// and a revocation wait no longer for this server.
+    #[inline]
+    pub(crate) fn check_read_deadline(&self) -> Result<()> {
+        let has_passed = |deadline: &Deadline| deadline.has_passed(&self.store.process.environment);
+        match self.read_deadline.get().is_some_and(has_passed) {
+            true => Err(self.store.create_refusal()),
+            false => Ok(()),
+        }
+    }
+
+    /// Refuses new requests. With `serves_reads`, page reads continue until a call without it, but at
+    /// most for [`MAX_READ_PERIOD`].
     pub(crate) fn refuse_requests(&self, serves_reads: bool) {
+        let environment = &self.store.process.environment;
+        self.read_deadline.get_or_init(|| Deadline::new(environment, MAX_READ_PERIOD));
         let phase = if serves_reads { Phase::ReadOnly } else { Phase::Closed };
         self.phase.fetch_max(phase as u8, Ordering::SeqCst);
     }

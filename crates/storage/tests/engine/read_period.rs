@@ -4,7 +4,7 @@ use std::{pin::pin, time::Duration};
 
 use pagestore_manifest::MAX_READ_PERIOD;
 use pagestore_storage::AttachMode;
-use pagestore_types::{Lsn, WriterToken};
+use pagestore_types::{Lsn, ReadTarget, WriterToken};
 use tokio::time::{sleep, timeout};
 
 use crate::support::*;
@@ -117,4 +117,16 @@ async fn the_end_of_a_move_waits_for_an_attach_that_loses_to_the_destination() {
     expect_prompt(finish_release).await;
     cluster.expect_no_operations(&a, &database, || {}).await;
     assert_retryable(attach.await.unwrap());
+}
+
+/// The monotonic clock does not count a suspension of the machine, so no timer ends the period.
+#[tokio::test(start_paused = true)]
+async fn a_read_period_has_ended_for_the_first_read_after_a_suspension() {
+    let (_cluster, a, _b, database) = start_read_period().await;
+    let replica = a.engine.get_replica(database.id, ReadTarget::Owner).unwrap();
+    a.environment.failpoints.shift_clock(MAX_READ_PERIOD.as_millis() as i64);
+    assert!(a.engine.get_replica(database.id, ReadTarget::Owner).is_none());
+    assert_retryable(database.attachment.view.try_read_page(0, Lsn(1)));
+    // A read that has its pages already is refused too.
+    assert_retryable(replica.check_lease());
 }
