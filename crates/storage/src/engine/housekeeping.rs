@@ -31,6 +31,7 @@ pub(crate) async fn run_housekeeping(engine: Arc<StorageEngine>) {
         manage_databases(&engine),
         manage_disk(files),
         remove_deleted_spares(&engine),
+        engine.attachments.expiry_clock.run_ticks(),
         engine.run_evictions(),
         engine.run_idle_evictions(),
         engine.manage_followers(),

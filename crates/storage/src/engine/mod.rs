@@ -199,6 +199,7 @@ impl StorageEngine {
         let attachments = Arc::new(AttachmentServices::new(
             &files.config,
             &scheduler,
+            files.process.environment.clone(),
             log,
             FollowerRegistry::new(files.clone()),
             is_signing_key_accepted,

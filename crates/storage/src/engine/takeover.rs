@@ -414,7 +414,8 @@ impl Takeover {
                     // The suspension replaces these holds, which would otherwise cause one in every attach.
                     manifest.retain_holds(|hold| hold.expiration_time > now);
                 } else if !self.early_holds.lock().has_holds(database_id) {
-                    view.update_map(|map| expire_whole_files(&mut manifest, map, now));
+                    let expiry_time = self.attachments.expiry_clock.get_time();
+                    view.update_map(|map| expire_whole_files(&mut manifest, map, expiry_time));
                 }
                 for layer in new_layers {
                     layer.set_listed(true);

@@ -6,7 +6,6 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_layer_store::{BlockProvider, CacheProvider, FileMap, LayerStore, Priority};
 use pagestore_manifest::{DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, VersionHold};
-use pagestore_platform::TimeBounds;
 use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery};
 
 use super::{
@@ -22,6 +21,7 @@ use crate::{
         settings::{Settings, UpdateQueue},
         tokens::TokenValidity,
     },
+    services::expiry_clock::ExpiryClock,
     view::DatabaseView,
 };
 
@@ -104,6 +104,7 @@ pub struct Retention {
     flusher: Arc<Flusher>,
     versions: Arc<VersionQueries>,
     pending_holds: Arc<PendingHolds>,
+    expiry_clock: Arc<ExpiryClock>,
     /// For the holds of database tokens.
     token_queue: UpdateQueue,
     admin_queue: UpdateQueue,
@@ -126,6 +127,7 @@ impl Retention {
             flusher: flusher.clone(),
             versions: versions.clone(),
             pending_holds: pending_holds.clone(),
+            expiry_clock: context.services.expiry_clock.clone(),
             token_queue: UpdateQueue::default(),
             admin_queue: UpdateQueue::default(),
         })
@@ -183,8 +185,8 @@ impl Retention {
         token: Option<TokenValidity>,
         check_condition: impl FnOnce() -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        let TimeBounds { earliest: now, latest } =
-            self.store.process.environment.get_cluster_time();
+        let now = self.expiry_clock.get_time();
+        let latest = self.store.process.environment.get_cluster_time().latest;
         let queue = if token.is_some() { &self.token_queue } else { &self.admin_queue };
         let hold = create_hold(hold_id, lsn, duration, token, latest)?;
         let request =
@@ -222,7 +224,7 @@ impl Retention {
         let lsn = self.versions.find_version(VersionQuery::Lsn(lsn)).await?.lsn;
         // `oldest_lsn` is never above the flushed LSN.
         self.flusher.flush().await?;
-        let now = self.store.process.environment.get_cluster_time().earliest;
+        let now = self.expiry_clock.get_time();
         let retention = self.clone();
         self.settings
             .update_history_settings(&self.admin_queue, move |manifest| {
@@ -248,7 +250,7 @@ impl Retention {
 
     /// Returns whether a whole file has expired since the last collection.
     pub(crate) fn has_expired_file(&self) -> bool {
-        let now = self.store.process.environment.get_cluster_time().earliest;
+        let now = self.expiry_clock.get_time();
         let manifest = &self.manifest.peek_committed().stored.manifest;
         self.view
             .peek_map()
@@ -296,7 +298,8 @@ impl Retention {
                 .await?;
         }
         let (committed, map) = (self.manifest.load_committed(), self.view.load_map()?);
-        let TimeBounds { earliest: now, latest } = store.process.environment.get_cluster_time();
+        let now = self.expiry_clock.get_time();
+        let latest = store.process.environment.get_cluster_time().latest;
         let limits = get_retention_limits(&committed.stored.manifest, now);
         let Some((cutoff_time, held_lsn)) = limits else { return Ok(()) };
         let held_lsn =
@@ -332,7 +335,9 @@ impl Retention {
 
     /// Waits until the expiry of history is no longer suspended for holds that clients must resend.
     pub(crate) async fn wait_for_suspension_end(&self) {
-        if let Some(deadline) = self.pending_holds.get_suspension_end() {
+        let has_retention = self.manifest.peek_committed().stored.manifest.retention_s.is_some();
+        let delay_end = self.expiry_clock.get_delay_end().filter(|_| has_retention);
+        if let Some(deadline) = self.pending_holds.get_suspension_end().max(delay_end) {
             tokio::time::sleep_until(deadline).await;
         }
     }

@@ -1,5 +1,6 @@
 //! What the attachments of a server share, apart from their files.
 
+pub(crate) mod expiry_clock;
 pub(crate) mod open_layers;
 pub(crate) mod panic_backoff;
 
@@ -11,11 +12,12 @@ use std::{
 use arc_swap::ArcSwap;
 use pagestore_commit_log::CommitLog;
 use pagestore_layer_store::Priority;
+use pagestore_platform::Environment;
 use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
-use self::{open_layers::OpenLayers, panic_backoff::PanicBackoffs};
+use self::{expiry_clock::ExpiryClock, open_layers::OpenLayers, panic_backoff::PanicBackoffs};
 use crate::{StorageConfig, follower::registry::FollowerRegistry};
 
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
@@ -39,6 +41,7 @@ pub(crate) struct AttachmentServices {
     /// Those of other servers' databases.
     pub followers: Arc<FollowerRegistry>,
     pub open_layers: Arc<OpenLayers>,
+    pub expiry_clock: Arc<ExpiryClock>,
     pub active_count: AtomicU64,
     pub failures: Failures,
     pub default_limits: ArcSwap<DatabaseLimits>,
@@ -68,6 +71,7 @@ impl AttachmentServices {
     pub fn new(
         config: &StorageConfig,
         scheduler: &Scheduler,
+        environment: Environment,
         log: CommitLog,
         followers: Arc<FollowerRegistry>,
         is_signing_key_accepted: SigningKeyCheck,
@@ -81,6 +85,7 @@ impl AttachmentServices {
             log,
             followers,
             is_signing_key_accepted,
+            expiry_clock: Arc::new(ExpiryClock::new(environment)),
             open_layers: Default::default(),
             active_count: AtomicU64::new(0),
             failures: Failures::default(),

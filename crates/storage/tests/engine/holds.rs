@@ -243,3 +243,24 @@ async fn a_database_with_a_hold_is_not_released_for_being_idle() {
         assert!(!database.attachment.is_active());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn holds_that_have_ended_in_a_pause_of_the_server_can_be_renewed_after_it() {
+    for is_renewed in [true, false] {
+        let (cluster, _a, _b, database) = start_with_history().await;
+        let hold =
+            |id, duration| database.attachment.retention.hold_version(id, Lsn(id), duration, None);
+        for id in [1, 2] {
+            hold(id, 8 * SECOND).await.unwrap();
+        }
+        sleep(6 * SECOND).await;
+        tokio::time::advance(60 * SECOND).await;
+        for id in [2, 1].into_iter().filter(|_| is_renewed) {
+            sleep(4 * SECOND).await;
+            hold(id, HOLD_DURATION).await.unwrap();
+        }
+        sleep(12 * SECOND).await;
+        let oldest_lsn = cluster.read_manifest(&database).await.oldest_lsn;
+        assert_eq!(oldest_lsn.0, if is_renewed { 1 } else { 3 });
+    }
+}
