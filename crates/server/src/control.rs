@@ -189,7 +189,12 @@ async fn execute_request(
         ServerRequest::Compact => {
             encode_result(get_attachment().await?.maintenance.compact().await)
         }
-        ServerRequest::Evict => encode_result(get_attachment().await?.maintenance.evict().await),
+        ServerRequest::Evict => {
+            let maintenance = &get_attachment().await?.maintenance;
+            maintenance.evict().await?;
+            // These objects cannot be evicted, so no later read would find their damage.
+            encode_result(maintenance.verify_metadata().await)
+        }
         ServerRequest::SetRetention { retention_s }
         | ServerRequest::SetRetentionIf { retention_s, .. } => {
             let condition = match request {

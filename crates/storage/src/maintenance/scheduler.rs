@@ -213,6 +213,15 @@ impl Maintenance {
             .await
     }
 
+    /// Fails if the next attach would, because the manifest or a layer list is lost or corrupt.
+    pub async fn verify_metadata(self: &Arc<Self>) -> Result<()> {
+        let manifest = self.manifest.clone();
+        let check = async move { manifest.verify_stored_objects().await };
+        self.tasks
+            .run_task(&self.tasks.scopes.maintenance, Priority::Foreground, "eviction", check)
+            .await
+    }
+
     fn select_policy(&self, map: &FileMap) -> CompactionPolicy {
         let policy = self.store.config.compaction;
         match self.store.get_maintained_page_reads_per_s() {

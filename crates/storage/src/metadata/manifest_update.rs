@@ -20,7 +20,7 @@ use futures::future::join_all;
 use pagestore_layer_store::{FLUSH_TASK, Layer, LayerStore, Priority};
 use pagestore_manifest::{
     CasOutcome, LayerCatalog, LayerEdit, LayerList, Manifest, ManifestError, StoredManifest,
-    replace_manifest,
+    read_existing_manifest, replace_manifest,
 };
 use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, CommitInfo, envelope::StoredFormat};
@@ -285,6 +285,25 @@ impl ManifestWriter {
                     writer.has_usage_task.store(false, Ordering::SeqCst);
                 },
             );
+        }
+    }
+
+    /// Reads the manifest and the layer lists, which an attachment otherwise has only from memory.
+    pub(crate) async fn verify_stored_objects(&self) -> Result<()> {
+        let (bucket, _guard) = self.store.enter_bucket(Priority::Foreground, "read manifest")?;
+        loop {
+            let committed = self.load_committed();
+            let manifest = &committed.stored.manifest;
+            let catalog = LayerCatalog::load(bucket, manifest).await;
+            let stored = read_existing_manifest(bucket, self.store.database_id).await?;
+            stored.check_version(manifest.version)?;
+            // A later version may have dropped a list, whoever has written it.
+            if catalog.is_ok() || stored.manifest.version == manifest.version {
+                return Ok(catalog.map(drop)?);
+            }
+            if Arc::ptr_eq(&committed, &self.load_committed()) {
+                return Err(ApiError::unavailable("the manifest has changed during its check"));
+            }
         }
     }
 
