@@ -39,12 +39,9 @@ pub struct StorageConfig {
     pub max_streamed_commit_bytes: u64,
     pub local_disk_bytes: u64,
     pub max_open_file_count: usize,
-    /// A commit is flushed after half to all of this time at the latest, unless its layer is small.
+    /// A commit is flushed after half to all of this time at the latest. Until then, one pack of
+    /// the commit log may be its only copy in object storage.
     pub max_unflushed_age: Duration,
-    /// The same for an open layer of at most `max_small_layer_bytes`. The retention also limits it.
-    /// A value below `max_unflushed_age` has no effect.
-    pub max_small_layer_age: Duration,
-    pub max_small_layer_bytes: u64,
     pub compaction: CompactionPolicy,
     /// Zero disables background compaction; `Maintenance::compact` still works.
     pub max_concurrent_compactions: usize,
@@ -89,8 +86,6 @@ impl StorageConfig {
             local_disk_bytes,
             max_open_file_count: 8192,
             max_unflushed_age: Duration::from_secs(120),
-            max_small_layer_age: Duration::from_secs(60 * 60),
-            max_small_layer_bytes: MIB / 4,
             compaction: CompactionPolicy {
                 target_layer_bytes: (file_buffer_bytes / 6).clamp(MIB, 32 * MIB),
                 merge_run_count: 4,

@@ -252,8 +252,6 @@ fn generate_server_settings(random: &Random) -> ServerSettings {
     storage.shared_memory_bytes = storage.max_unflushed_bytes + random.choose_one(&[0, 4096 * KIB]);
     storage.buffer_cache_bytes = (storage.shared_memory_bytes - storage.max_unflushed_bytes) / 64;
     storage.max_unflushed_age = random.generate_duration(500..=120_000);
-    storage.max_small_layer_age = 4 * storage.max_unflushed_age;
-    storage.max_small_layer_bytes = storage.max_open_layer_bytes / 4;
     storage.max_open_file_count = random.choose_one(&[2, 64]);
     storage.is_compression_enabled = random.generate_bool(0.3);
     storage.is_page_cache_enabled = random.generate_bool(0.5);

@@ -237,12 +237,6 @@ impl Ledger {
         });
     }
 
-    pub fn has_corrupt_pack(&self) -> bool {
-        self.packs.iter().any(|(sequence, info)| {
-            info.earliest_merge_time.is_none() && !self.pending_packs.contains(sequence)
-        })
-    }
-
     pub fn estimate_checkpoint_bytes(&self) -> u64 {
         self.new_run_count * CHECKPOINT_BYTES_PER_RUN as u64
     }

@@ -246,12 +246,6 @@ impl CommitLog {
         self.0.shared.ledger.lock().estimate_checkpoint_bytes()
     }
 
-    /// Returns whether a merge has found a pack corrupt that the log still needs. Only a flush of the
-    /// databases in that pack makes their commits durable again.
-    pub fn has_corrupt_pack(&self) -> bool {
-        self.0.shared.ledger.lock().has_corrupt_pack()
-    }
-
     /// Returns whether segments go to log servers, or are about to.
     pub fn uses_log_servers(&self) -> bool {
         let destinations = self.0.shared.required_destinations.borrow();

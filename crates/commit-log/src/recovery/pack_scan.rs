@@ -1,5 +1,5 @@
 //! Replaces a damaged checkpoint by the indexes of the packs, for a salvage. A checkpoint is the only
-//! reference to up to an hour of commits of every small database.
+//! reference to the unflushed commits of every database.
 
 use pagestore_types::{LogId, Lsn};
 

@@ -35,7 +35,7 @@ mod outdated_manifests;
 mod overlap;
 mod progress;
 mod purges;
-mod rare_flushes;
+mod rarely_written_databases;
 mod rebalance;
 mod recorded_calls;
 mod resent_commits;

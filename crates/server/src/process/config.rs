@@ -164,10 +164,6 @@ impl ServerConfig {
             enable_failpoints: self.enable_failpoints,
             ..ServerSettings::new(self.id.clone(), memory_bytes, disk_bytes)
         };
-        // A separate log bucket may be less durable than the main one, so it gets no more unflushed commits.
-        if self.bucket.s3_log_bucket.is_some() {
-            settings.storage.max_small_layer_age = Duration::ZERO;
-        }
         self.tuning.apply_overrides(&mut settings.storage)?;
         // An eighth of the descriptors is for layer files, and an eighth for object storage.
         let descriptor_share = usize::try_from(descriptor_limit / 8).unwrap_or(usize::MAX);
@@ -206,33 +202,5 @@ impl ServerConfig {
                 .map(|available_bytes| available_bytes / 2)
                 .map_err(|cause| ServerError::DataDirectory { path: self.data_dir.clone(), cause }),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use clap::{Args, Command, FromArgMatches};
-    use pagestore_platform::SimulatedNetwork;
-
-    use super::*;
-
-    fn resolve_small_layer_age(options: &str) -> Duration {
-        let line = format!(
-            "server --id=a --data-dir=data --controller=controller:1 --s3-endpoints=http://store \
-             --memory-limit=256MiB --local-disk-limit=1GiB {options}"
-        );
-        let command = ServerConfig::augment_args(Command::new("server"));
-        let matches = command.try_get_matches_from(line.split_whitespace()).unwrap();
-        let environment =
-            pagestore_platform::Environment::simulated(&SimulatedNetwork::new(0), "a");
-        let config = ServerConfig::from_arg_matches(&matches).unwrap();
-        config.resolve_settings(&*environment.network, 1024).unwrap().storage.max_small_layer_age
-    }
-
-    #[test]
-    fn a_log_bucket_or_an_explicit_max_unflushed_age_prevents_deferred_flushes() {
-        assert_eq!(resolve_small_layer_age(""), Duration::from_secs(3600));
-        assert_eq!(resolve_small_layer_age("--s3-log-bucket=logs"), Duration::ZERO);
-        assert_eq!(resolve_small_layer_age("--max-unflushed-age=2m"), Duration::ZERO);
     }
 }

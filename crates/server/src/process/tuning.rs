@@ -23,7 +23,7 @@ pub struct StorageTuning {
     #[arg(long, value_name = "SIZE")]
     pub max_commit_size: Option<ByteSize>,
 
-    /// The longest time until a commit is flushed to a layer file [default: 2m, or 1h for small changes].
+    /// The longest time until a commit is flushed to a layer file [default: 2m].
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     pub max_unflushed_age: Option<Duration>,
 
@@ -63,7 +63,7 @@ impl StorageTuning {
                 let message = format!("max_unflushed_age {age:?} must be in {range:?}");
                 return Err(ServerError::InvalidConfig(message));
             }
-            (config.max_unflushed_age, config.max_small_layer_age) = (age, Duration::ZERO);
+            config.max_unflushed_age = age;
         }
         if let Some(timeout) = self.database_idle_timeout {
             if timeout < Duration::from_secs(1) {

@@ -119,12 +119,8 @@ async fn manage_databases(engine: &Arc<StorageEngine>) {
 /// Flushes the open layers that are too old, and then more until the rest fit their budget.
 async fn start_flushes(engine: &StorageEngine) {
     let (layers, now) = (&engine.attachments.open_layers, Instant::now());
-    let overdue_ids = layers.list_overdue_databases(now);
-    let allows_deferral = !overdue_ids.is_empty() && !engine.attachments.log.has_corrupt_pack();
-    for database_id in overdue_ids {
-        if let Some(attachment) = engine.get_attachment(database_id)
-            && !(allows_deferral && attachment.queue.try_defer_flush())
-        {
+    for database_id in layers.list_overdue_databases(now) {
+        if let Some(attachment) = engine.get_attachment(database_id) {
             attachment.flusher.start_flush();
         }
         consume_budget().await;

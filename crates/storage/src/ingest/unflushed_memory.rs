@@ -64,10 +64,6 @@ impl UnflushedMemory {
         self.ordinary.get_cost() - self.prepaid_bytes + self.large.get_cost()
     }
 
-    pub fn has_outage_memory(&self) -> bool {
-        self.outage.get_cost() > 0
-    }
-
     pub fn uses_outage_memory(&self, pool: &MemoryPool, byte_count: u64) -> bool {
         let backlog_bytes = self.queued_bytes + byte_count;
         let get_free_bytes =

@@ -10,7 +10,6 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Duration,
 };
 
 use pagestore_types::DatabaseId;
@@ -86,8 +85,6 @@ pub(crate) struct OpenPeriod {
     start_time: Instant,
     deadline: Instant,
     byte_count: u64,
-    /// The part of `max_age` up to which [`Self::try_extend_deadline`] succeeds. It starts at 0.
-    pub max_age_fraction: f64,
 }
 
 impl OpenPeriod {
@@ -103,24 +100,7 @@ impl OpenPeriod {
             start_time: Instant::now(),
             deadline,
             byte_count: 0,
-            max_age_fraction: 0.0,
         }
-    }
-
-    pub fn get_byte_count(&self) -> u64 {
-        self.byte_count
-    }
-
-    /// Returns `false`, and changes nothing, if the period would be too old at `deadline`.
-    pub fn try_extend_deadline(&mut self, deadline: Instant, max_age: Duration) -> bool {
-        if deadline - self.start_time > max_age.mul_f64(self.max_age_fraction) {
-            return false;
-        }
-        let by_deadline = &mut self.layers.index.lock().by_deadline;
-        by_deadline.remove(&(self.deadline, self.number));
-        by_deadline.insert((deadline, self.number), self.database_id);
-        self.deadline = deadline;
-        true
     }
 
     /// Records the size of the open layer, which never shrinks.
@@ -149,6 +129,8 @@ impl Drop for OpenPeriod {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]

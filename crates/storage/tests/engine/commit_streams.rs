@@ -22,8 +22,6 @@ const PAGES: [u64; 4] = [0, 3, 17, 39];
 async fn start_with_config(
     config: StorageConfig,
 ) -> (Cluster, Server, Server, Database, reference::Commit) {
-    // `expect_no_orphans` waits for the flush of the open layer.
-    let config = StorageConfig { max_small_layer_age: Duration::ZERO, ..config };
     let (cluster, a, b, mut database) = start_cluster(config).await;
     database.commit_additions(4).await;
     let create_records = |index: u64| {

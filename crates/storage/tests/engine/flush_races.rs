@@ -153,7 +153,7 @@ async fn many_small_open_layers_stay_within_the_memory_budget() {
     let config = StorageConfig {
         max_open_layer_bytes: 100_000,
         max_unflushed_bytes: 200_000,
-        max_small_layer_age: Duration::from_secs(180),
+        max_unflushed_age: Duration::from_secs(180),
         ..create_small_config()
     };
     let (mut cluster, a, _, _) = start_cluster(config).await;

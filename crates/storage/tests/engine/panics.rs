@@ -29,11 +29,7 @@ async fn a_panic_in_a_background_flush_or_compaction_attaches_the_database_again
         "compaction.before_manifest",
     ] {
         let max_unflushed_age = Duration::from_secs(1);
-        let config = StorageConfig {
-            max_unflushed_age,
-            max_small_layer_age: Duration::ZERO,
-            ..create_small_config()
-        };
+        let config = StorageConfig { max_unflushed_age, ..create_small_config() };
         let (mut cluster, a, _, mut database) = start_cluster(config).await;
         let panic = a.arm(failpoint, &database, FailpointAction::Panic);
         for _ in 0..10 {

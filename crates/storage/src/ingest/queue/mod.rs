@@ -14,7 +14,6 @@
 
 pub(crate) mod admission;
 pub(crate) mod commit_ticket;
-mod flush_deferral;
 mod inherited_entries;
 
 use std::{sync::Arc, time::Duration};
@@ -25,7 +24,7 @@ use pagestore_manifest::Manifest;
 use pagestore_platform::yield_after_time_slice;
 use pagestore_types::CommitInfo;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use self::{
     admission::{AdmissionState, AdmittedEntry, LoggedEntry, QueuedEntry},
@@ -239,8 +238,14 @@ impl IngestQueue {
                 self.view.get_traffic().ingested_bytes.add(commit.get_byte_count() as u64);
                 store.counters.ingested_bytes.add(commit.get_byte_count() as u64);
             }
-            let AppliedState { open_period, frozen, .. } = &mut *applied;
-            let period = open_period.get_or_insert_with(|| self.start_open_period(frozen));
+            let period = applied.open_period.get_or_insert_with(|| {
+                let age = store.process.environment.apply_jitter(store.config.max_unflushed_age);
+                OpenPeriod::start(
+                    &self.services.open_layers,
+                    store.database_id,
+                    Instant::now() + age,
+                )
+            });
             open_bytes.inspect(|&byte_count| period.set_byte_count(byte_count));
         }
 

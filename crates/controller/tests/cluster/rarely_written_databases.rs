@@ -1,4 +1,4 @@
-//! Databases with one small commit a minute stay unflushed for up to an hour, on log servers.
+//! Databases with one small commit a minute, on log servers.
 //!
 //! `PAGESTORE_DATABASE_COUNT` sets their number. The tests print their measurements.
 
@@ -14,8 +14,6 @@ use tokio::time::{Instant, interval, sleep};
 use crate::harness::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
-/// The longest time for which every small layer stays unflushed.
-const UNFLUSHED_MINUTE_COUNT: u32 = 26;
 
 struct Fixture {
     cluster: Cluster,
@@ -24,8 +22,8 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// The first server has all databases. Without `defers_flushes`, no server defers a flush.
-    async fn start(server_count: usize, defers_flushes: bool) -> Self {
+    /// The first server has all databases.
+    async fn start(server_count: usize) -> Self {
         let database_count =
             std::env::var("PAGESTORE_DATABASE_COUNT").map_or(50, |count| count.parse().unwrap());
         let mut cluster = Cluster::start(0).await;
@@ -39,9 +37,6 @@ impl Fixture {
                     controller_addresses: options.settings.controller_addresses.clone(),
                     ..ServerSettings::new(get_server_id(index), 8 << 30, 8 << 30)
                 };
-                if !defers_flushes {
-                    options.settings.storage.max_small_layer_age = Duration::ZERO;
-                }
             });
         }
         sleep(Duration::from_secs(10)).await;
@@ -73,68 +68,58 @@ impl Fixture {
         put_counts
     }
 
-    async fn count_unflushed_databases(&self) -> usize {
+    async fn list_flushed_lsns(&self) -> Vec<Lsn> {
         let manifests = join_all(self.counters.iter().map(|it| self.cluster.get_manifest(it.id)));
-        manifests.await.iter().filter(|manifest| manifest.flushed.lsn == Lsn::ZERO).count()
+        manifests.await.iter().map(|manifest| manifest.flushed.lsn).collect()
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_puts_of_2000_databases_are_at_most_four_per_second() {
-    let minute_count =
-        std::env::var("PAGESTORE_MINUTE_COUNT").map_or(60, |count| count.parse().unwrap());
-    let mut fixture = Fixture::start(1, true).await;
-    fixture.commit_for_minutes(30).await;
-    let put_counts = fixture.commit_for_minutes(minute_count).await;
-    let compute_rate = |put_count: u32| f64::from(put_count) / f64::from(60 * minute_count);
-    let mut scaled_rate = 0.0;
+async fn a_database_takes_at_most_three_puts_per_two_minutes() {
+    const MINUTE_COUNT: u32 = 30;
+    let mut fixture = Fixture::start(1).await;
+    fixture.commit_for_minutes(10).await;
+    let put_counts = fixture.commit_for_minutes(MINUTE_COUNT).await;
+    let mut database_put_count = 0;
     for (suffix, &put_count) in &put_counts {
-        println!("{suffix}: {:.3} PUT/s", compute_rate(put_count));
-        scaled_rate += match ["checkpoint", "header", "pack"].contains(&suffix.as_str()) {
-            true => compute_rate(put_count),
-            false => compute_rate(put_count) * 2000.0 / fixture.counters.len() as f64,
-        };
+        println!("{suffix}: {:.3} PUT/s", f64::from(put_count) / f64::from(60 * MINUTE_COUNT));
+        if !["checkpoint", "header", "pack"].contains(&suffix.as_str()) {
+            database_put_count += put_count;
+        }
     }
-    assert!(scaled_rate <= 4.0, "{scaled_rate} PUT/s: {put_counts:?}");
+    let max_put_count = fixture.counters.len() as u32 * MINUTE_COUNT * 3 / 2;
+    assert!(database_put_count <= max_put_count, "{put_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
-async fn deferred_flushes_lengthen_a_failover_by_under_250_ms() {
-    let mut pauses = Vec::new();
-    for defers_flushes in [false, true] {
-        let mut fixture = Fixture::start(2, defers_flushes).await;
-        fixture.commit_for_minutes(if defers_flushes { UNFLUSHED_MINUTE_COUNT } else { 3 }).await;
-        let expected_count = if defers_flushes { fixture.counters.len() } else { 0 };
-        assert_eq!(fixture.count_unflushed_databases().await, expected_count);
-        fixture.cluster.kill_server(0).await;
-        let start_time = Instant::now();
-        verify_all(&mut fixture.counters).await;
-        pauses.push(start_time.elapsed());
-        // The survivor defers no inherited commit, so the sealed log is trimmed as soon as before.
-        sleep(Duration::from_secs(20)).await;
-        assert_eq!(fixture.count_unflushed_databases().await, 0);
-    }
-    println!("the pauses without and with deferred flushes are {pauses:?}");
-    assert!(pauses[1] < pauses[0] + Duration::from_millis(250), "{pauses:?}");
+async fn the_survivor_of_a_failover_flushes_every_inherited_commit_within_20_s() {
+    let mut fixture = Fixture::start(2).await;
+    fixture.commit_for_minutes(3).await;
+    fixture.cluster.kill_server(0).await;
+    let start_time = Instant::now();
+    verify_all(&mut fixture.counters).await;
+    println!("the pause was {:?}", start_time.elapsed());
+    sleep(Duration::from_secs(20)).await;
+    assert!(fixture.list_flushed_lsns().await.iter().all(|&lsn| lsn >= Lsn(4)));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_shutdown_flushes_every_deferred_layer_within_30_s() {
-    let mut fixture = Fixture::start(1, true).await;
-    fixture.commit_for_minutes(UNFLUSHED_MINUTE_COUNT).await;
-    assert_eq!(fixture.count_unflushed_databases().await, fixture.counters.len());
+async fn a_shutdown_flushes_every_open_layer_within_30_s() {
+    let mut fixture = Fixture::start(1).await;
+    fixture.commit_for_minutes(3).await;
+    assert!(fixture.list_flushed_lsns().await.iter().any(|&lsn| lsn < Lsn(4)));
     let start_time = Instant::now();
     fixture.cluster.terminate_server(0).await;
     println!("the shutdown took {:?}", start_time.elapsed());
     assert!(start_time.elapsed() < Duration::from_secs(30));
-    assert_eq!(fixture.count_unflushed_databases().await, 0);
+    assert!(fixture.list_flushed_lsns().await.iter().all(|&lsn| lsn == Lsn(4)));
     fixture.cluster.start_server(0);
     verify_all(&mut fixture.counters).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn commits_continue_in_an_outage_and_return_its_memory_within_two_minutes() {
-    let mut fixture = Fixture::start(1, true).await;
+    let mut fixture = Fixture::start(1).await;
     fixture.commit_for_minutes(5).await;
     fixture.cluster.store.set_outage(true);
     fixture.commit_for_minutes(10).await;

@@ -1,4 +1,4 @@
-//! Small open layers stay in the commit log for up to an hour, without delaying any erasure.
+//! A commit depends on the commit log for at most two minutes, whatever the size of its open layer.
 
 use std::time::Duration;
 
@@ -25,35 +25,25 @@ fn has_secret_under(cluster: &Cluster, prefix: &str) -> bool {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_large_layer_is_flushed_within_two_minutes_and_a_small_one_within_an_hour() {
-    let (cluster, server, _, mut small) = start_cluster(create_default_config()).await;
-    let mut large = cluster.create_database(&server).await;
-    write_data(&mut small, [1], b"row").await;
-    for _ in 0..4 {
-        write_data(&mut large, 0..200, &[1; 400]).await;
+async fn lost_packs_cost_no_commit_that_is_older_than_two_minutes() {
+    for (commit_count, page_count) in [(1, 1), (4, 200)] {
+        let (mut cluster, server, _, mut database) = start_cluster(create_default_config()).await;
+        for _ in 0..commit_count {
+            write_data(&mut database, 0..page_count, &[1; 400]).await;
+        }
+        sleep(FLUSH_TIMEOUT).await;
+        let keys = cluster.store.list_keys("logs/");
+        for key in keys.iter().filter(|key| key.ends_with(".pack")) {
+            cluster.store.remove_object(key);
+        }
+        cluster.verify_after_crash(&server, &mut database).await;
     }
-    sleep(FLUSH_TIMEOUT).await;
-    assert!(!cluster.list_layer_keys(&large).is_empty());
-    sleep(25 * MINUTE).await;
-    assert!(cluster.list_layer_keys(&small).is_empty());
-    sleep(33 * MINUTE).await;
-    assert!(!cluster.list_layer_keys(&small).is_empty());
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_shortened_retention_ends_the_deferral() {
-    let (cluster, _server, _, mut database) = start_cluster(create_default_config()).await;
-    write_data(&mut database, [1], b"row").await;
-    sleep(5 * MINUTE).await;
-    assert!(cluster.list_layer_keys(&database).is_empty());
-    database.attachment.retention.set_retention(Some(60)).await.unwrap();
-    sleep(FLUSH_TIMEOUT).await;
-    assert!(!cluster.list_layer_keys(&database).is_empty());
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_unflushed_database_keeps_no_flushed_commit_of_another_in_the_log() {
-    let (mut cluster, server, _, mut unflushed) = start_cluster(create_default_config()).await;
+    let config = StorageConfig { max_unflushed_age: 60 * MINUTE, ..create_default_config() };
+    let (mut cluster, server, _, mut unflushed) = start_cluster(config).await;
     let mut flushed = cluster.create_database(&server).await;
     write_data(&mut unflushed, [1], b"row").await;
     write_data(&mut flushed, [1], SECRET).await;
@@ -94,10 +84,10 @@ async fn no_object_has_overwritten_data_after_the_erasure_deadline() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_corrupt_pack_ends_the_deferral_and_loses_no_commit() {
+async fn a_pack_that_is_lost_while_its_server_runs_costs_no_commit() {
     let (mut cluster, server, _, mut database) = start_cluster(create_default_config()).await;
     write_data(&mut database, [1], b"row").await;
-    sleep(5 * MINUTE).await;
+    sleep(MINUTE / 4).await;
     let mut pack_keys = cluster.store.list_keys("logs/");
     pack_keys.retain(|key| key.ends_with(".pack"));
     cluster.store.remove_object(&pack_keys[0]);
@@ -107,6 +97,5 @@ async fn a_corrupt_pack_ends_the_deferral_and_loses_no_commit() {
         sleep(MINUTE / 6).await;
     }
     sleep(FLUSH_TIMEOUT).await;
-    assert!(!server.log.has_corrupt_pack());
     cluster.verify_after_crash(&server, &mut database).await;
 }
