@@ -140,7 +140,8 @@ fn link_unnamed_file(file: &File, directory: &Path) -> io::Result<TempPath> {
         Ok(linkat(CWD, get_descriptor_path(file), CWD, path, AtFlags::SYMLINK_FOLLOW)?)
     };
     let link = tempfile::Builder::new().prefix(TEMPORARY_PREFIX).make_in(directory, create_link)?;
-    Ok(link.into_temp_path())
+    // A file system without a journal would otherwise keep the link count of zero in a power loss.
+    file.sync_all().map(|()| link.into_temp_path())
 }
 
 fn check_destination(source: &impl PageSource, path: &Path, may_overwrite: bool) -> Result<()> {

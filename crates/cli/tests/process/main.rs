@@ -13,6 +13,7 @@ mod durability;
 mod formats;
 mod http_api;
 mod operator_options;
+mod power_loss;
 mod recovery;
 mod status_page;
 mod store_identity;

@@ -10,13 +10,15 @@ use std::{
 
 use pagestore_node::{claim_directory, list_directory_entries};
 use pagestore_platform::disable_copy_on_write;
-use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, renameat};
 
 use super::header::MAGIC;
 
 pub(super) const OBJECTS_DIRECTORY: &str = "objects";
 const LOCK_FILE: &str = "lock";
 const INVENTORY_FILE: &str = "inventory";
+/// Follows the name of a file whose inode may not be durable yet.
+const NEW_FILE_SUFFIX: &str = ".new";
 const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -99,11 +101,18 @@ impl Directory {
         Ok(file)
     }
 
-    /// Entries with other names, such as `lost+found`, are ignored.
-    pub fn list_files(&self) -> io::Result<Vec<FileId>> {
+    /// Removes the files of an interrupted [`Self::create_files`], and lists the others. Entries with
+    /// other names, such as `lost+found`, are ignored.
+    pub fn recover_file_ids(&self) -> io::Result<Vec<FileId>> {
         let mut ids = Vec::new();
         for entry in fs::read_dir(&self.path)? {
-            ids.extend(FileId::parse_name(&entry?.file_name()));
+            let name = entry?.file_name();
+            match name.to_str().and_then(|name| name.strip_suffix(NEW_FILE_SUFFIX)) {
+                Some(stem) if FileId::parse_name(stem.as_ref()).is_some() => {
+                    fs::remove_file(self.path.join(name))?
+                }
+                _ => ids.extend(FileId::parse_name(&name)),
+            }
         }
         Ok(ids)
     }
@@ -117,14 +126,32 @@ impl Directory {
         self.path.join(id.format_name())
     }
 
-    pub fn create_file(&self, id: FileId) -> io::Result<()> {
-        self.open_with_flags(id, OFlags::CREATE | OFlags::EXCL).map(drop)
+    /// Durably creates empty files. Each gets its name only once its inode is durable, because a
+    /// file system without a journal could otherwise give it the blocks of the inode's former file.
+    pub fn create_files(&self, ids: &[FileId]) -> io::Result<()> {
+        for id in ids {
+            let new_name = id.format_name() + NEW_FILE_SUFFIX;
+            let file = self.open_with_flags(&new_name, OFlags::CREATE | OFlags::EXCL)?;
+            let result = file.sync_all().and_then(|()| {
+                Ok(renameat(&self.descriptor, &new_name, &self.descriptor, id.format_name())?)
+            });
+            result.inspect_err(|_| _ = fs::remove_file(self.path.join(&new_name)))?;
+        }
+        self.sync_entries()
     }
 
     pub fn open_file(&self, id: FileId) -> io::Result<File> {
-        self.open_with_flags(id, self.direct_flag)
+        self.open_with_flags(&id.format_name(), self.direct_flag)
     }
 
+    /// Durably removes files. They stay open until then, so that no other file gets their blocks.
+    pub fn remove_files(&self, ids: &[FileId]) -> io::Result<()> {
+        let _files: Vec<_> = ids.iter().map(|&id| self.open_file(id)).collect::<Result<_, _>>()?;
+        ids.iter().try_for_each(|&id| self.remove_file(id))?;
+        self.sync_entries()
+    }
+
+    /// Until [`Self::sync_entries`], the caller must keep the file open, or write no other one.
     pub fn remove_file(&self, id: FileId) -> io::Result<()> {
         Ok(rustix::fs::unlinkat(&self.descriptor, id.format_name(), AtFlags::empty())?)
     }
@@ -134,9 +161,9 @@ impl Directory {
         self.descriptor.sync_all()
     }
 
-    fn open_with_flags(&self, id: FileId, flags: OFlags) -> io::Result<File> {
+    fn open_with_flags(&self, name: &str, flags: OFlags) -> io::Result<File> {
         let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
-        Ok(rustix::fs::openat(&self.descriptor, id.format_name(), flags, FILE_MODE)?.into())
+        Ok(rustix::fs::openat(&self.descriptor, name, flags, FILE_MODE)?.into())
     }
 }
 

@@ -4,7 +4,10 @@
 //! that its removal would send to the disk. A file that is not reused is truncated, and removed
 //! only later, because ext4 without a journal creates files slowly after many removals.
 //!
-//! Invariant: a spare file has a durable directory entry and, durably, no header.
+//! Invariants:
+//! - A spare file has a durable directory entry and, durably, no header.
+//! - A file keeps its first block for as long as it durably has a name. Without a journal, a power
+//!   loss can return a released block to its former file, with what another file has written to it.
 
 use std::{
     collections::BTreeMap,
@@ -27,8 +30,9 @@ use super::{
 
 /// The reserve of new files, which absorbs a stall of the maintenance thread.
 const MIN_EMPTY_FILE_COUNT: usize = 256;
-/// This many new files share one sync of the directory.
-const EMPTY_FILE_BATCH_SIZE: usize = 64;
+/// This many creations or removals share one sync of the directory.
+const FILE_BATCH_SIZE: usize = 64;
+const TRUNCATED_FILE_SIZE: u64 = BLOCK_SIZE as u64;
 /// A released file is truncated above this total size, or after the lifetime. It is removed after
 /// another lifetime.
 const MAX_SPARE_BYTES: u64 = 1 << 30;
@@ -53,7 +57,7 @@ impl PoolState {
             |min, max| self.released_files.range((min, FileId(0))..=(max, FileId(u64::MAX)));
         let best_fit = (get_range(size, size.saturating_add(size / 4)).next())
             .or_else(|| get_range(size / 2, size).next_back())
-            .or_else(|| get_range(0, 0).next());
+            .or_else(|| get_range(0, TRUNCATED_FILE_SIZE).next());
         match best_fit {
             Some((&file, _)) => self.take_released_file(file).then_some(file),
             None => self.empty_files.pop().map(|id| (0, id)),
@@ -95,31 +99,36 @@ struct SharedPool {
 }
 
 impl SharedPool {
-    fn create_file(&self) -> io::Result<FileId> {
-        let id = FileId(self.next_file_id.fetch_add(1, Relaxed));
-        self.directory.create_file(id).map(|()| id)
+    fn create_files(&self, file_count: usize) -> io::Result<Vec<FileId>> {
+        let first_id = self.next_file_id.fetch_add(file_count as u64, Relaxed);
+        let ids: Vec<_> = (first_id..).take(file_count).map(FileId).collect();
+        self.directory.create_files(&ids).map(|()| ids)
     }
 
     fn replenish_empty_files(&self) -> io::Result<()> {
         while self.state.lock().empty_files.len() < MIN_EMPTY_FILE_COUNT {
-            let ids: Vec<_> =
-                (0..EMPTY_FILE_BATCH_SIZE).map(|_| self.create_file()).collect::<Result<_, _>>()?;
-            self.directory.sync_entries()?;
+            let ids = self.create_files(FILE_BATCH_SIZE)?;
             self.state.lock().empty_files.extend(ids);
         }
         Ok(())
     }
 
-    fn shrink_or_remove_file(&self, (capacity, id): (u64, FileId)) -> io::Result<()> {
-        if capacity == 0 {
-            return self.directory.remove_file(id);
-        }
-        let result = self
-            .directory
-            .open_file(id)
-            .and_then(|file| pagestore_platform::shrink_file_gradually(&file, 0));
-        self.state.lock().release_file(if result.is_ok() { 0 } else { capacity }, id);
+    fn shrink_file(&self, (capacity, id): (u64, FileId)) -> io::Result<()> {
+        let result = (self.directory.open_file(id))
+            .and_then(|file| pagestore_platform::shrink_file_gradually(&file, TRUNCATED_FILE_SIZE));
+        let capacity = if result.is_ok() { TRUNCATED_FILE_SIZE } else { capacity };
+        self.state.lock().release_file(capacity, id);
         result
+    }
+
+    /// `files` are truncated ones, or a single other one. The next start removes those that a
+    /// failed removal leaves.
+    fn shrink_or_remove_files(&self, files: &[(u64, FileId)]) -> io::Result<()> {
+        match *files {
+            [] => Ok(()),
+            [file] if file.0 > TRUNCATED_FILE_SIZE => self.shrink_file(file),
+            _ => self.directory.remove_files(&files.iter().map(|file| file.1).collect::<Vec<_>>()),
+        }
     }
 
     /// Leaves most of the disk's time to writes, unless the space is needed.
@@ -133,15 +142,18 @@ impl SharedPool {
 
     fn maintain_files(&self) -> io::Result<()> {
         let surplus_files = self.state.lock().list_surplus_files();
-        for file in surplus_files {
-            if self.state.lock().is_closed {
+        let truncated_count = surplus_files.partition_point(|file| file.0 <= TRUNCATED_FILE_SIZE);
+        let (truncated_files, other_files) = surplus_files.split_at(truncated_count);
+        for batch in truncated_files.chunks(FILE_BATCH_SIZE).chain(other_files.chunks(1)) {
+            let (mut state, mut files) = (self.state.lock(), batch.to_vec());
+            if state.is_closed {
                 return Ok(());
             }
-            if self.state.lock().take_released_file(file) {
-                let start_time = Instant::now();
-                self.shrink_or_remove_file(file)?;
-                self.pause_after_discard(start_time.elapsed());
-            }
+            files.retain(|&file| state.take_released_file(file));
+            drop(state);
+            let start_time = Instant::now();
+            self.shrink_or_remove_files(&files)?;
+            self.pause_after_discard(start_time.elapsed());
             // On a full disk this fails, and the removals must continue.
             let _ = self.replenish_empty_files();
         }
@@ -197,11 +209,7 @@ impl FilePool {
         drop(state);
         let (capacity, id) = match spare_file {
             Some(file) => file,
-            None => {
-                let id = self.shared.create_file()?;
-                self.shared.directory.sync_entries()?;
-                (0, id)
-            }
+            None => (0, self.shared.create_files(1)?[0]),
         };
         let (pool, capacity) = (self.shared.clone(), capacity.max(size));
         Ok(FileLease { pool, id, capacity, is_reusable: AtomicBool::new(true) })
@@ -280,13 +288,17 @@ mod tests {
     #[test]
     fn selects_the_file_that_fits_best() {
         let mut state = PoolState { empty_files: vec![FileId(1)], ..PoolState::default() };
-        for capacity in [0, 49, 50, 110, 125, 126] {
-            state.release_file(capacity, FileId(0));
+        for block_count in [1, 49, 50, 110, 125, 126] {
+            state.release_file(block_count * TRUNCATED_FILE_SIZE, FileId(0));
         }
-        let files: Vec<_> = std::iter::from_fn(|| state.take_file(100)).collect();
-        let expected = [(110, 0), (125, 0), (50, 0), (0, 0), (0, 1)];
-        assert_eq!(files, expected.map(|(capacity, id)| (capacity, FileId(id))));
-        assert_eq!(state.spare_bytes, 49 + 126);
+        let files: Vec<_> =
+            std::iter::from_fn(|| state.take_file(100 * TRUNCATED_FILE_SIZE)).collect();
+        let expected = [(110, 0), (125, 0), (50, 0), (1, 0), (0, 1)];
+        assert_eq!(
+            files,
+            expected.map(|(block_count, id)| (block_count * TRUNCATED_FILE_SIZE, FileId(id)))
+        );
+        assert_eq!(state.spare_bytes, (49 + 126) * TRUNCATED_FILE_SIZE);
     }
 
     #[test]

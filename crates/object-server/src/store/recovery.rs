@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, fs, io, panic::resume_unwind, thread};
 
-use crc_fast::CrcAlgorithm;
+use crc_fast::{CrcAlgorithm, Digest};
 use pagestore_types::compute_checksum;
 
 use super::{
@@ -45,8 +45,9 @@ pub(super) struct RecoveredState {
 
 pub(super) fn recover_directory(directory: &Directory) -> io::Result<RecoveredState> {
     let (inventory, mut entries) = Inventory::load(directory.open_inventory_file()?)?;
-    let ids = directory.list_files()?;
-    let mut files = select_current_files(directory, scan_files(directory, &ids)?, &mut entries)?;
+    let ids = directory.recover_file_ids()?;
+    let files = remove_copies(directory, scan_files(directory, &ids)?)?;
+    let mut files = select_current_files(directory, files, &mut entries)?;
     directory.sync_entries()?;
 
     for (key, file) in &files {
@@ -62,6 +63,27 @@ pub(super) fn recover_directory(directory: &Directory) -> io::Result<RecoveredSt
     });
     let next_file_id = ids.iter().max().map_or(FileId(0), |id| FileId(id.0 + 1));
     Ok(RecoveredState { objects: objects.collect(), inventory, next_file_id })
+}
+
+/// Keeps the most complete of the files that have the same header. The check of a file system gives
+/// a copy of a block to each file that claims it.
+fn remove_copies(
+    directory: &Directory,
+    files: Vec<(String, ObjectFile)>,
+) -> io::Result<Vec<(String, ObjectFile)>> {
+    let mut unique_files = BTreeMap::new();
+    for (key, mut file) in files {
+        let write = (key, file.header.metadata.version.0);
+        if let Some(mut other) = unique_files.remove(&write) {
+            let rank_file = |file| has_whole_content(directory, file).map(|it| (it, file.capacity));
+            if rank_file(&other)? > rank_file(&file)? {
+                std::mem::swap(&mut file, &mut other);
+            }
+            directory.remove_file(other.id)?;
+        }
+        unique_files.insert(write, file);
+    }
+    Ok(unique_files.into_iter().map(|((key, _), file)| (key, file)).collect())
 }
 
 /// Keeps the last complete file of each key, and removes the others.
@@ -161,19 +183,29 @@ fn scan_file(directory: &Directory, id: FileId) -> io::Result<Option<(String, Ob
 /// Returns whether the content is complete. If so, it is made durable, because a killed process
 /// may have left it in a volatile cache.
 fn verify_and_sync(directory: &Directory, object_file: &ObjectFile) -> io::Result<bool> {
-    let file = directory.open_file(object_file.id)?;
-    let Header { metadata, content_checksum, content_digest, .. } = object_file.header;
-    if metadata.byte_count <= MAX_SMALL_TRANSFER_SIZE {
-        if object_file.capacity < compute_file_size(metadata.byte_count) {
-            return Ok(false);
-        }
-        let content = read_range(&file, BLOCK_SIZE as u64, metadata.byte_count as usize)?;
-        let digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &content);
-        if compute_checksum(&content) != content_checksum
-            || content_digest.is_some_and(|expected| expected != digest)
-        {
-            return Ok(false);
-        }
+    // The content of a large object is durable before its header is written.
+    let is_large = object_file.header.metadata.byte_count > MAX_SMALL_TRANSFER_SIZE;
+    if !is_large && !has_whole_content(directory, object_file)? {
+        return Ok(false);
     }
-    file.sync_data().map(|()| true)
+    directory.open_file(object_file.id)?.sync_data().map(|()| true)
+}
+
+/// Compares the content with the length and the checksums that its header has.
+fn has_whole_content(directory: &Directory, object_file: &ObjectFile) -> io::Result<bool> {
+    let Header { metadata, content_checksum, content_digest, .. } = object_file.header;
+    if object_file.capacity < compute_file_size(metadata.byte_count) {
+        return Ok(false);
+    }
+    let file = directory.open_file(object_file.id)?;
+    let mut digest = Digest::new(CrcAlgorithm::Crc64Nvme);
+    for offset in (0..metadata.byte_count).step_by(MAX_SMALL_TRANSFER_SIZE as usize) {
+        let length = MAX_SMALL_TRANSFER_SIZE.min(metadata.byte_count - offset);
+        let piece = read_range(&file, BLOCK_SIZE as u64 + offset, length as usize)?;
+        if length == metadata.byte_count && compute_checksum(&piece) != content_checksum {
+            return Ok(false);
+        }
+        digest.update(&piece);
+    }
+    Ok(content_digest.is_none_or(|expected| expected == digest.finalize()))
 }

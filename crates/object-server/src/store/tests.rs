@@ -242,6 +242,31 @@ fn damaged_content_of_an_acknowledged_object_is_not_dropped() {
     assert_eq!(get_object(&open_store(&directory), "earlier"), Some(vec![9, 1]));
 }
 
+/// `e2fsck` gives a copy of a block to each file that claims it.
+#[test]
+fn partial_copy_of_a_file_does_not_replace_it() {
+    type Damage = fn(&mut Vec<u8>);
+    let damages: [Damage; 2] =
+        [|file| file.truncate(2 * BLOCK_SIZE), |file| file[2 * BLOCK_SIZE] ^= 1];
+    for (size, damage) in
+        [9000, LARGE_SIZE].into_iter().flat_map(|size| damages.map(|it| (size, it)))
+    {
+        for damages_copy in [false, true] {
+            let directory = TempDir::new().unwrap();
+            put_object(&open_store(&directory), "key", &vec![1; size]);
+            let path = find_file(&directory, "key");
+            let copy_path = path.with_file_name("000000000000ffff");
+            fs::copy(&path, &copy_path).unwrap();
+            modify_file(if damages_copy { &copy_path } else { &path }, damage);
+            for _ in 0..2 {
+                let content = get_object(&open_store(&directory), "key");
+                assert!(content == Some(vec![1; size]), "size {size}, damages_copy {damages_copy}");
+                assert_eq!(list_nonempty_files(&directory).len(), 1);
+            }
+        }
+    }
+}
+
 #[test]
 fn refuses_a_damaged_header_or_a_newer_format() {
     for (offset, expected) in [(0, "checksum"), (60, "checksum"), (4, "format version 3")] {
