@@ -24,6 +24,8 @@ pub(crate) fn replace_with_minio(
     let variables = [
         ("MINIO_ROOT_USER", &*secrets.access_key_id),
         ("MINIO_ROOT_PASSWORD", &secrets.secret_access_key),
+        // Otherwise an unfinished upload locks its key for 30 s.
+        ("MINIO_IDLE_TIMEOUT", "5s"),
         // These would open further ports or contact the vendor.
         ("MINIO_BROWSER", "off"),
         ("MINIO_UPDATE", "off"),
