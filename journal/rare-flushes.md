@@ -1,5 +1,7 @@
 # Rare flushes of small databases
 
+The deferral [was removed](bugs/lost-pack-cost-an-hour.md) after 0.4.0. The rewrite of packs from an age of 90 s remains.
+
 ## Problem
 
 Every changed database flushed after one to two minutes. For 2,000 databases with one commit a minute, that was about 34 PUT/s, although the log's checkpoints already had those commits in object storage.

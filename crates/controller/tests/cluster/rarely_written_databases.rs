@@ -114,7 +114,9 @@ async fn a_shutdown_flushes_every_open_layer_within_30_s() {
     assert!(start_time.elapsed() < Duration::from_secs(30));
     assert!(fixture.list_flushed_lsns().await.iter().all(|&lsn| lsn == Lsn(4)));
     fixture.cluster.start_server(0);
-    verify_all(&mut fixture.counters).await;
+    for counters in fixture.counters.chunks_mut(100) {
+        verify_all(counters).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
