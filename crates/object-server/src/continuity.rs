@@ -4,18 +4,19 @@
 //! directory is empty, is another cluster's or is an older copy, the node gets the errors of an
 //! outage. It therefore acknowledges nothing, and takes no missing object for a deleted one.
 //!
-//! When a process first serves a request, its sequence skips to the current time. Two directories with
-//! a common origin therefore never use the same number, and each lacks the writes of the other.
+//! When a process first serves a request, its sequence skips a random distance. Two directories with
+//! a common origin therefore use different numbers whatever their clocks, and each lacks the writes of the other.
 //!
 //! A starting node [asks](ContinuityCheck::answer_query) for the sequence in its sentinel file instead.
 
 use std::{
     collections::HashMap,
+    ops::Range,
     sync::{
         Once,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use hyper::HeaderMap;
@@ -35,6 +36,9 @@ const REFUSAL_PERIOD: Duration = Duration::from_secs(5);
 /// After a start, requests of nodes wait for this long, so that a proof arrives before any is
 /// executed. It is twice the longest retry delay, and twice the interval of a server's probes.
 const STARTUP_PERIOD: Duration = Duration::from_secs(1);
+/// A copy that takes a million writes reuses a given number with a probability of 1e-6. The 64 bits of
+/// a sequence number last for 30 million starts.
+const SKIPPED_COUNTS: Range<u64> = 1..1 << 40;
 
 pub(crate) struct ContinuityCheck {
     startup_end_time: Instant,
@@ -70,10 +74,7 @@ impl ContinuityCheck {
         headers: &HeaderMap,
     ) -> Result<(), S3Error> {
         // Unconfirmed nodes name no cluster, and their writes must not reuse the numbers of missing ones.
-        self.sequence_skip.call_once(|| {
-            let time = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-            store.skip_sequences(time.as_micros() as u64);
-        });
+        self.sequence_skip.call_once(|| store.skip_sequences(rand::random_range(SKIPPED_COUNTS)));
         let Some(cluster_id) = parse_header(headers, CLUSTER_ID_HEADER) else { return Ok(()) };
         self.check_cluster_id(store, bucket, cluster_id)?;
         let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
@@ -158,6 +159,7 @@ fn parse_header<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::store::tests::{open_store, put_object};
 
     #[test]
     fn refusal_ends_when_no_node_reports_a_missing_write() {
@@ -168,5 +170,23 @@ mod tests {
         check.check_sequence(&store, 6).unwrap_err();
         check.missing_write.write().as_mut().unwrap().0 -= REFUSAL_PERIOD;
         check.check_sequence(&store, 5).unwrap();
+    }
+
+    #[tokio::test]
+    async fn copy_reuses_no_sequence_number_that_is_ahead_of_its_clock() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(&directory);
+        store.skip_sequences(1 << 62);
+        put_object(&store, "key", &[1]);
+        // The original directory would report it after one more write.
+        let missing_sequence = store.get_write_sequence() + 1;
+        drop(store);
+
+        let store = open_store(&directory);
+        ContinuityCheck::new(&store).check_request(&store, "", &HeaderMap::new()).await.unwrap();
+        put_object(&store, "other", &[2]);
+        drop(store);
+        let store = open_store(&directory);
+        assert!(!ContinuityCheck::new(&store).has_write(&store, missing_sequence));
     }
 }

@@ -5,10 +5,18 @@
 //!
 //! Invariant: a connection thread holds a permit until it has released the store.
 
-use std::{io, num::NonZero, path::PathBuf, pin::pin, sync::Arc, thread, time::Duration};
+use std::{
+    io,
+    num::NonZero,
+    path::PathBuf,
+    pin::pin,
+    sync::Arc,
+    thread,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use hyper::{
-    header::{CONNECTION, HeaderValue},
+    header::{CONNECTION, DATE, HeaderValue},
     server::conn::http1,
     service::service_fn,
 };
@@ -69,6 +77,7 @@ impl ObjectServer {
         let shutdown = CancellationToken::new();
         let max_connections = limit_connection_count(config.max_connections);
         let context = ConnectionContext {
+            environment,
             permits: Arc::new(Semaphore::new(max_connections as usize)),
             max_connections,
             service,
@@ -107,6 +116,7 @@ fn limit_connection_count(max_connections: u32) -> u32 {
 
 #[derive(Clone)]
 struct ConnectionContext {
+    environment: Environment,
     permits: Arc<Semaphore>,
     max_connections: u32,
     service: Arc<Service>,
@@ -182,6 +192,11 @@ async fn serve_connection(
         if context.permits.available_permits() < context.max_connections as usize / 4 {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
+        // The cached date of hyper stays ahead after the clock has gone back, and nodes rely on this one.
+        let time = UNIX_EPOCH + Duration::from_micros(context.environment.get_wall_time().0);
+        let date =
+            HeaderValue::try_from(httpdate::fmt_http_date(time)).map_err(io::Error::other)?;
+        response.headers_mut().insert(DATE, date);
         io::Result::Ok(response)
     });
     let mut builder = http1::Builder::new();

@@ -72,12 +72,14 @@ impl ClusterClock {
     pub fn record_reading(&self, source: ClockSource, reading: ClockReading) {
         let now = reading.arrival_time;
         let current = &mut self.readings.write()[source as usize];
+        let bounds = current.map(|current| current.compute_bounds(now));
+        let common = bounds.and_then(|bounds| bounds.intersect(reading.compute_bounds(now)));
         // A slow response that only confirms a more precise reading does not replace it.
-        let is_redundant = current
-            .map(|current| current.compute_bounds(now))
-            .is_some_and(|bounds| bounds.intersect(reading.compute_bounds(now)) == Some(bounds));
-        if reading.uncertainty <= MAX_UNCERTAINTY && !is_redundant {
+        if reading.uncertainty <= MAX_UNCERTAINTY && (common.is_none() || common != bounds) {
             *current = Some(reading);
+        } else if common.is_none() {
+            // It is too imprecise to count, but proves that the remote clock has been set since.
+            *current = None;
         }
     }
 
@@ -157,6 +159,22 @@ mod tests {
             clock.record_reading(source, reading);
         }
         assert_eq!(clock.get_time(Timestamp(4_000_000)).latest, Timestamp(1_000_000));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_response_ends_a_reading_that_it_contradicts() {
+        let clock = ClusterClock::default();
+        for (source, time_s, uncertainty_s) in [
+            (ClockSource::ObjectStore, 1600, 2),
+            (ClockSource::ObjectStore, 1000, 5),
+            (ClockSource::Controller, 1000, 0),
+        ] {
+            let (time, uncertainty) =
+                (Timestamp(time_s * 1_000_000), Duration::from_secs(uncertainty_s));
+            let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty };
+            clock.record_reading(source, reading);
+        }
+        assert_eq!(clock.get_time(Timestamp(1_600_000_000)).earliest, Timestamp(1_000_000_000));
     }
 
     #[tokio::test(start_paused = true)]

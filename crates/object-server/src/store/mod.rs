@@ -23,7 +23,7 @@ mod recovery;
 mod scheduler;
 mod skipped_sequences;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod upload;
 
 use std::{
@@ -173,13 +173,11 @@ impl Store {
         self.write_sequence.load(SeqCst)
     }
 
-    /// Gives later writes a sequence number of at least `min_sequence`, and durably records the
+    /// Raises the sequence number of the next write by `skipped_count`, and durably records the
     /// values that [`Self::get_write_sequence`] will therefore never have.
-    pub fn skip_sequences(&self, min_sequence: u64) {
+    pub fn skip_sequences(&self, skipped_count: u64) {
         let sequences = &mut *self.sequences.lock();
-        if min_sequence <= sequences.next {
-            return;
-        }
+        let min_sequence = sequences.next + skipped_count;
         let mut skipped = self.skipped_sequences.read().clone();
         skipped.add_range(sequences.next + 1..min_sequence + 1);
         // After a failure the file may have the range, so the numbers are skipped in any case.

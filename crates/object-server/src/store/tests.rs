@@ -9,11 +9,11 @@ use super::{buffer::BLOCK_SIZE, *};
 
 const LARGE_SIZE: usize = MAX_SMALL_TRANSFER_SIZE as usize + 1;
 
-pub(super) fn open_store(directory: &TempDir) -> Store {
+pub(crate) fn open_store(directory: &TempDir) -> Store {
     Store::open(directory.path(), 1).unwrap()
 }
 
-pub(super) fn put_object(store: &Store, key: &str, content: &[u8]) -> Version {
+pub(crate) fn put_object(store: &Store, key: &str, content: &[u8]) -> Version {
     let mut upload = store.start_upload(content.len() as u64).unwrap();
     block_on(upload.append_chunk(content)).unwrap();
     let upload = block_on(upload.finish_content()).unwrap();

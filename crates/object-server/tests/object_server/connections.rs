@@ -5,8 +5,8 @@ use std::time::Duration;
 use crate::support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content, wait_until};
 use bytesize::ByteSize;
 use pagestore_bucket::{Bucket, BucketConfig, BucketError, RetryPolicy};
-use pagestore_object_server::{AdminClient, AdminError};
-use pagestore_platform::Environment;
+use pagestore_object_server::{AdminClient, AdminError, ObjectServer, ObjectServerConfig};
+use pagestore_platform::{Environment, SimulatedNetwork};
 use pagestore_store_identity::{
     VerificationError, create_cluster, create_cluster_at_level, restore_markers,
 };
@@ -253,4 +253,26 @@ async fn serves_tls_to_a_client_that_trusts_the_certificate() {
         Bucket::connect(&config).unwrap().with_retry_policy(policy).get("key").await.unwrap_err();
     assert!(error.to_string().contains("certificate"), "{error}");
     assert!(!send_unsigned_request(&server, "GET", "/health").await.contains("200 OK"));
+}
+
+#[tokio::test]
+async fn date_follows_a_corrected_clock_on_an_open_connection() {
+    let (directory, network) = (tempfile::tempdir().unwrap(), SimulatedNetwork::new(0));
+    let mut environment = Environment::simulated(&network, "store");
+    environment.network = Environment::system().network;
+    let config = ObjectServerConfig::new(directory.path(), ACCESS_KEY_ID, SECRET_ACCESS_KEY);
+    let server = ObjectServer::start(config, &environment).await.unwrap();
+    let mut stream = TcpStream::connect(server.get_address()).await.unwrap();
+    let mut dates = Vec::new();
+    for shift_ms in [780_000, -780_000] {
+        network.shift_wall_clock("store", shift_ms);
+        stream.write_all(b"GET /health HTTP/1.1\r\nHost: test\r\n\r\n").await.unwrap();
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            head.push(stream.read_u8().await.unwrap().into());
+        }
+        let date = head.lines().find_map(|line| line.strip_prefix("date: ")).unwrap();
+        dates.push(httpdate::parse_http_date(date).unwrap());
+    }
+    assert!(dates[1] < dates[0], "{dates:?}");
 }
