@@ -48,9 +48,21 @@ impl BackupId {
         Self(format!("{time:.15}Z-{random_number:08x}{}", suffix.unwrap_or_default()))
     }
 
-    /// Returns the backup below whose prefix `key` is.
+    /// Returns the backup that has written `key`, or `None` if the key has no form that a backup writes.
     pub(crate) fn extract_from_key(key: &str) -> Option<Self> {
-        key.strip_prefix(BACKUP_PREFIX)?.split_once('/')?.0.parse().ok()
+        let is_hexadecimal = |text: &str, length| {
+            text.len() == length && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+        };
+        let (id, path) = key.strip_prefix(BACKUP_PREFIX)?.split_once('/')?;
+        let (time, suffixes) = id.split_once("Z-")?;
+        let is_known_path = match path.split('/').collect::<Vec<_>>()[..] {
+            ["index", hash] => is_hexadecimal(hash, 64),
+            ["databases", database_id, _, ..] => is_hexadecimal(database_id, 32),
+            _ => false,
+        };
+        let is_generated_id =
+            time.len() == 15 && suffixes.split('-').all(|suffix| is_hexadecimal(suffix, 8));
+        id.parse().ok().filter(|_| is_generated_id && is_known_path)
     }
 
     pub(crate) fn get_prefix(&self) -> String {

@@ -1,7 +1,8 @@
-//! Deletes backups, and then every object that no remaining backup can need.
+//! Deletes backups, and then every object of a backup that no remaining backup can need.
 
 use std::{collections::BTreeSet, num::NonZeroUsize};
 
+use pagestore_bucket::ListedObject;
 use pagestore_types::ApiError;
 use serde::Serialize;
 
@@ -59,7 +60,7 @@ impl BackupStore {
             }
             DeletionScope::Backup(id) => {
                 // An interrupted call may have removed it from the catalog, and left its objects.
-                if !self.bucket.list(&id.get_prefix()).await?.is_empty() {
+                if !self.list_own_objects(&id.get_prefix()).await?.is_empty() {
                     deleted_ids.insert(id.clone());
                 }
             }
@@ -98,6 +99,13 @@ impl BackupStore {
         }
     }
 
+    /// Omits the objects that other programs have stored below `prefix`.
+    async fn list_own_objects(&self, prefix: &str) -> Result<Vec<ListedObject>, ApiError> {
+        let mut objects = self.bucket.list(prefix).await?;
+        objects.retain(|object| BackupId::extract_from_key(&object.key).is_some());
+        Ok(objects)
+    }
+
     /// `earlier_records` tell the clusters of backups that have just been deleted.
     async fn collect_garbage(
         &self,
@@ -105,7 +113,7 @@ impl BackupStore {
         earlier_records: &[BackupRecord],
     ) -> Result<DeletionReport, ApiError> {
         // In this order, the catalog has the backup of every listed object, unless it is deleted.
-        let mut objects = self.bucket.list(BACKUP_PREFIX).await?;
+        let mut objects = self.list_own_objects(BACKUP_PREFIX).await?;
         let (records, mut damaged_ids) = (self.read_catalog().await?.0.backups, BTreeSet::new());
         for record in &records {
             let id = &record.info.id;

@@ -52,6 +52,30 @@ async fn a_repeated_deletion_finishes_the_first_and_deletes_no_other_backup() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_deletion_keeps_the_objects_of_other_programs() {
+    let (cluster, backups) = start_cluster().await;
+    let id = backups.add_backup(&cluster).await;
+    backups.add_backup(&cluster).await;
+    let foreign_keys = [
+        "backups/orders.db".to_owned(),
+        "backups/postgres/databases/orders".to_owned(),
+        "backups/20270110T000000Z-nightly/index/1".to_owned(),
+        format!("backups/{id}/notes.txt"),
+    ];
+    for key in &foreign_keys {
+        backups.objects.set_object(key, "content");
+    }
+    let scope = DeletionScope::Backup("postgres".parse().unwrap());
+    let result = backups.store.delete_backups(&scope).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::InvalidArgument));
+    backups.store.delete_backups(&KEEP_ONE).await.unwrap();
+    for key in &foreign_keys {
+        assert!(backups.objects.get_object(key).is_some(), "{key} is deleted");
+    }
+    assert!(backups.objects.list_keys(&format!("backups/{id}/index/")).is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cluster_on_a_copy_of_the_bucket_has_its_own_backups() {
     let (mut cluster, backups) = start_cluster().await;
     let copy = start_other_cluster(copy_store(&cluster.store)).await;
