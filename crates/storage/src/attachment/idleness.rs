@@ -77,7 +77,11 @@ impl Attachment {
             || self.manifest.usage.has_unsaved_usage()
             || self.retention.is_expiry_suspended()
             // The signing key of a hold can be removed at any time.
-            || manifest.version_holds.iter().any(|hold| hold.expiration_time > now)
+            || manifest.version_holds.iter().any(|hold| {
+                let is_unlimited = manifest.retention_s.is_none();
+                hold.expiration_time > now
+                    && !(is_unlimited && hold.id == manifest.get_undelete_hold_id())
+            })
         {
             return Duration::ZERO;
         }

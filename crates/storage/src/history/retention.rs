@@ -151,9 +151,10 @@ impl Retention {
                 let old_s = manifest.retention_s;
                 check_condition(old_s, manifest.retention_version)?;
                 manifest.retention_version += 1;
-                if let Some((new_s, hold)) = retention_s.zip(find_undelete_hold(manifest))
+                if let Some(hold) = find_undelete_hold(manifest)
                     && hold.expiration_time > now
                 {
+                    let new_s = retention_s.unwrap_or(u64::MAX);
                     hold.expiration_time =
                         compute_undelete_hold_end(hold.expiration_time, old_s, new_s, now);
                 }

@@ -202,6 +202,24 @@ async fn a_higher_retention_extends_the_period_after_an_undelete() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_unlimited_retention_extends_the_period_after_an_undelete_unless_that_has_ended() {
+    for (delay_s, expected_lsn) in [(0, 0), (100, 3)] {
+        let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+        database.attachment.retention.set_retention(Some(70)).await.unwrap();
+        database.create_deltas(3).await;
+        delete_and_undelete(&cluster, &a, &mut database, 200).await;
+        sleep(Duration::from_secs(delay_s)).await;
+        database.attachment.retention.set_retention(None).await.unwrap();
+        sleep(Duration::from_secs(10_000)).await;
+        database.attachment.retention.set_retention(Some(90)).await.unwrap();
+        for (delay_s, expected_lsn) in [(85, expected_lsn), (10, 3)] {
+            sleep(Duration::from_secs(delay_s)).await;
+            assert_eq!(compute_oldest_lsn(&database).await, expected_lsn);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_sequence_of_retentions_shortens_the_minute_after_an_undelete() {
     let sequences: [&[Option<u64>]; 6] = [
         &[Some(3600), Some(9)],
