@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use pagestore_client::{Client, LogServerInfo, ReplicationInfo};
 use pagestore_http_api::models::{Server, ServerListing};
 use pagestore_types::ServerId;
@@ -84,17 +84,20 @@ impl NodeCommand {
     }
 }
 
-/// A page server takes precedence over a log server with the same id.
+/// Fails if `id` is ambiguous.
 async fn is_log_server(client: &Client, id: &ServerId) -> Result<bool> {
     let deadline = Instant::now() + LOG_SERVER_REPORT_TIMEOUT;
     loop {
         let cluster = client.get_cluster().await?;
-        if cluster.servers.iter().any(|server| server.id == *id) {
-            return Ok(false);
-        }
+        let is_server = cluster.servers.iter().any(|server| server.id == *id);
         let is_listed =
             cluster.replication.log_servers.iter().any(|server| server.member.id == *id);
-        if is_listed || Instant::now() >= deadline {
+        ensure!(
+            !(is_server && is_listed),
+            "{id} is the id of both a server and a log server; make the call under \
+             /v1/servers/{id} or /v1/log-servers/{id} of the HTTP API, and give each node its own id"
+        );
+        if is_server || is_listed || Instant::now() >= deadline {
             return Ok(is_listed);
         }
         sleep(LOG_SERVER_POLL_INTERVAL).await;

@@ -1,6 +1,6 @@
 //! Where commands take their tokens from, and what they report to an operator.
 
-use std::fs;
+use std::{fs, process::Stdio};
 
 use pagestore_local_cluster::Role;
 use rustix::process::Signal;
@@ -88,4 +88,26 @@ async fn show_prints_the_diagnostics_as_json_in_a_store_outage() {
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!((&report["id"], &report["diagnostics"]["admitted_lsn"]), (&id, &json!(1)));
     assert_eq!(report.get("durable_lsn"), None);
+}
+
+#[tokio::test]
+async fn node_commands_refuse_an_id_that_a_server_and_a_log_server_share() {
+    let cluster =
+        TestCluster::start_with(1, |config| config.log_servers = vec![Default::default(); 3]).await;
+    let log_server = cluster.processes.get_node(Role::LogServer, 0);
+    let mut nodes = cluster.processes.describe().nodes.into_iter();
+    let arguments = nodes.find(|node| node.id == log_server.get_id()).unwrap().command;
+    log_server.stop().await.unwrap();
+    log_server.erase_disk().unwrap();
+    let arguments = arguments[1..].join(" ").replace("--id log-server-0", "--id server-0");
+    let _process = create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the log server is listed", async || {
+        let listing = cluster.get("/v1/log-servers").await;
+        listing["log_servers"].as_array()?.iter().any(|it| it["id"] == "server-0").then_some(())
+    })
+    .await;
+    for action in ["activate", "drain", "remove"] {
+        let mut command = cluster.create_command(&format!("node {action} server-0"));
+        expect_failure(&mut command, "both a server and a log server").await;
+    }
 }
