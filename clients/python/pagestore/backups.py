@@ -7,10 +7,11 @@ from contextlib import closing
 from dataclasses import dataclass
 from datetime import datetime
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
+from selectors import EVENT_READ, DefaultSelector
 from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
-from .errors import UnavailableError, create_error
+from .errors import DataCorruptError, UnavailableError, create_error
 
 
 @dataclass(frozen=True, slots=True)
@@ -48,9 +49,11 @@ class BackupProgress:
 
 
 class Backups:
-    """`Client.backups`. A call blocks until its operation ends, however long that takes.
+    """`Client.backups`. A call blocks until its operation ends, or until the controller has not
+    answered a health check for `timeout_s`.
 
-    With `check`, which is the default, a call raises an error if any database has failed.
+    With `check`, which is the default, a call raises an error if any database has failed, or if a
+    deletion has found a remaining backup damaged.
     """
 
     def __init__(
@@ -106,36 +109,56 @@ class Backups:
         body = {"database": database, "new_name": new_name, "keep_history": keep_history}
         return _parse_report(self._send_request("POST", path, body), check)
 
-    def delete_backup(self, backup_id: str) -> None:
+    def delete_backup(self, backup_id: str, *, check: bool = True) -> None:
         """Delete one backup. All others stay whole."""
-        self._send_request("DELETE", _format_path(backup_id))
+        self._delete_backups(_format_path(backup_id), check)
 
-    def delete_old_backups(self, *, keep: int) -> list[str]:
+    def delete_old_backups(self, *, keep: int, check: bool = True) -> list[str]:
         """Delete every backup whose cluster has `keep` newer complete ones. Return their ids."""
-        return list(self._send_request("DELETE", "?" + urlencode({"keep": keep}))["deleted_ids"])
+        return self._delete_backups("?" + urlencode({"keep": keep}), check)
 
-    def _open_connection(self) -> HTTPConnection:
+    def _delete_backups(self, suffix: str, check: bool) -> list[str]:
+        report = self._send_request("DELETE", suffix)
+        if check and report["damaged_ids"]:
+            raise DataCorruptError(
+                f"deleted {report['deleted_ids']}, but the index of {report['damaged_ids']} is "
+                "damaged, so the objects of its cluster stay until it is deleted"
+            )
+        return list(report["deleted_ids"])
+
+    def _open_connection(self, address: str) -> HTTPConnection:
+        """Return a connection that the controller has answered. A paused process accepts too."""
+        connection = HTTPConnection(address, timeout=self._timeout_s)
+        if self._ca_file:
+            context = ssl.create_default_context(cafile=self._ca_file)
+            connection = HTTPSConnection(address, timeout=self._timeout_s, context=context)
+        try:
+            connection.request("GET", "/health")
+            connection.getresponse().read()
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def _select_controller(self) -> tuple[str, HTTPConnection]:
         causes = []
         for address in self._addresses:
-            connection = HTTPConnection(address, timeout=self._timeout_s)
-            if self._ca_file:
-                context = ssl.create_default_context(cafile=self._ca_file)
-                connection = HTTPSConnection(address, timeout=self._timeout_s, context=context)
             try:
-                connection.connect()
-            except OSError as error:
+                return address, self._open_connection(address)
+            except (OSError, HTTPException) as error:
                 causes.append(f"{address}: {error}")
-                continue
-            connection.sock.settimeout(None)
-            return connection
         raise UnavailableError(f"cannot connect to a controller ({'; '.join(causes)})")
 
     def _send_request(self, method: str, suffix: str, body: object = None) -> dict[str, Any]:
         headers = {"Authorization": f"Bearer {self._token}"}
         content = None if body is None else json.dumps(body)
-        with closing(self._open_connection()) as connection:
+        address, connection = self._select_controller()
+        with closing(connection), DefaultSelector() as selector:
             try:
                 connection.request(method, f"/v1/backups{suffix}", content, headers)
+                selector.register(connection.sock, EVENT_READ)
+                while not selector.select(self._timeout_s):
+                    self._open_connection(address).close()
                 reply: dict[str, Any] = json.load(connection.getresponse())
             except (OSError, HTTPException, json.JSONDecodeError) as error:
                 raise UnavailableError(f"the controller has not answered: {error}") from error
