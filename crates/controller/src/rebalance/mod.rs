@@ -5,6 +5,7 @@ mod planner;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
+use pagestore_platform::TimeBounds;
 use pagestore_types::{ApiError, ServerId, Timestamp};
 use planner::{Load, PlannedMove, ServerModel, plan_moves};
 use tokio::time::{sleep, timeout};
@@ -25,6 +26,8 @@ const MAX_MOVES_PER_ROUND: usize = 4;
 const MOVE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A database that was rebalanced stays for at least this long.
 const COOLDOWN: Duration = Duration::from_secs(600);
+/// The object store refuses the requests of a controller whose clock is further from its own.
+const MAX_CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
 
 pub(crate) struct Rebalancer {
     term: Term,
@@ -44,8 +47,8 @@ impl Rebalancer {
             if state.is_rebalance_paused || !self.is_cluster_stable(&state) {
                 continue;
             }
-            let now = self.term.environment.get_cluster_time().earliest;
-            servers.retain(|id, _| state.is_schedulable(id));
+            let now = self.term.environment.get_cluster_time();
+            servers.retain(|id, _| self.is_eligible(&state, id));
             for (server_id, server) in &mut servers {
                 server.databases.retain(|id, _| {
                     let record = state.databases.get(id);
@@ -62,10 +65,17 @@ impl Rebalancer {
         }
     }
 
+    /// A server that is slow or that clients cannot reach has little load for that very reason.
+    fn is_eligible(&self, state: &CatalogState, id: &ServerId) -> bool {
+        let view = self.fleet.get_view();
+        let condition = view.get_condition(id);
+        state.is_schedulable(id) && !condition.is_degraded && !condition.is_unstable
+    }
+
     async fn record_move_times(
         &self,
         moves: &[PlannedMove],
-        now: Timestamp,
+        now: TimeBounds,
     ) -> Result<(), ApiError> {
         let transaction = self.term.catalog.transact(|transaction| {
             for (id, time) in transaction.rebalance_times.clone() {
@@ -74,7 +84,7 @@ impl Rebalancer {
                 }
             }
             for planned in moves {
-                transaction.push(Change::SetRebalanceTime(planned.database_id, Some(now)));
+                transaction.push(Change::SetRebalanceTime(planned.database_id, Some(now.latest)));
             }
             Ok(())
         });
@@ -122,7 +132,7 @@ impl Rebalancer {
         let execution =
             run_move(&self.term.catalog, *database_id, MoveReason::Rebalance, |state, record| {
                 let is_allowed = is_movable(record, source)
-                    && state.is_schedulable(destination)
+                    && self.is_eligible(state, destination)
                     && !state.is_rebalance_paused;
                 Ok(is_allowed.then(|| destination.clone()))
             });
@@ -132,9 +142,10 @@ impl Rebalancer {
     }
 }
 
-/// A time far in the future comes from a wrong clock, and must not keep the database for longer.
-fn has_cooled_down(move_time: Timestamp, now: Timestamp) -> bool {
-    move_time.saturating_add(COOLDOWN) <= now || now.saturating_add(COOLDOWN) < move_time
+/// A time beyond the [`MAX_CLOCK_SKEW`] must not keep the database for longer.
+fn has_cooled_down(move_time: Timestamp, now: TimeBounds) -> bool {
+    move_time.saturating_add(COOLDOWN) <= now.earliest
+        || now.latest.saturating_add(MAX_CLOCK_SKEW) < move_time
 }
 
 fn is_movable(record: &DatabaseRecord, source: &ServerId) -> bool {

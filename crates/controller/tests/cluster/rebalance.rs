@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagestore_protocol::control::{DatabaseUpdate, RebalanceState};
+use pagestore_protocol::control::{
+    ControllerRequest, DatabaseInfo, DatabaseUpdate, RebalanceState,
+};
 use pagestore_types::Lsn;
 use tokio::time::{Instant, sleep};
 
@@ -131,4 +133,50 @@ async fn load_evens_out_although_a_fill_has_selected_a_damaged_database() {
     assert_eq!(cluster.list_database_counts().await, [65, 63]);
     read_for(&counters[124..], Duration::from_secs(60)).await;
     assert_eq!(cluster.list_database_counts().await, [63, 65]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_database_is_rebalanced_to_a_server_that_its_client_cannot_reach() {
+    let mut cluster = Cluster::new();
+    cluster.is_rebalance_enabled = true;
+    let cluster = cluster.start_nodes(2).await;
+    let counters =
+        [cluster.create_counter("reported", 0).await, cluster.create_counter("other", 1).await];
+    let pin = DatabaseUpdate { is_pinned: Some(true), ..DatabaseUpdate::default() };
+    cluster.client.update_database(counters[1].id, pin).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    for _ in 0..12 {
+        let report = ControllerRequest::GetDatabase {
+            database: counters[0].id.into(),
+            unreachable_server: Some(get_server_id(0)),
+            is_catalog_only: false,
+        };
+        cluster.call_controller::<DatabaseInfo>(CONTROLLER, report).await.unwrap();
+        sleep(Duration::from_millis(250)).await;
+    }
+    for _ in 0..15 {
+        assert_eq!(cluster.list_database_counts().await, [0, 2]);
+        join_all([(); 4].map(|()| read_for(&counters, Duration::from_secs(1)))).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rebalanced_database_stays_although_the_clock_of_the_controller_was_wrong() {
+    for error_ms in [-720_000, 720_000] {
+        let mut cluster = Cluster::new();
+        cluster.is_rebalance_enabled = true;
+        let cluster = cluster.start_nodes(2).await;
+        let mut counters = Vec::new();
+        for (index, server_index) in [0, 0, 0, 1, 1, 1].into_iter().enumerate() {
+            counters.push(cluster.create_counter(&format!("database-{index}"), server_index).await);
+            let pin = DatabaseUpdate { is_pinned: Some(index != 2), ..DatabaseUpdate::default() };
+            cluster.client.update_database(counters[index].id, pin).await.unwrap();
+        }
+        cluster.network.shift_wall_clock(CONTROLLER, error_ms);
+        read_for(&counters[..3], Duration::from_secs(20)).await;
+        cluster.assert_served_by(&counters[2], 1).await;
+        cluster.network.shift_wall_clock(CONTROLLER, -error_ms);
+        read_for(&counters[2..], Duration::from_secs(30)).await;
+        cluster.assert_served_by(&counters[2], 1).await;
+    }
 }
