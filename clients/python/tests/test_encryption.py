@@ -1,5 +1,6 @@
 """SQLCipher and SQLite3 Multiple Ciphers, which also encrypt the header of a database."""
 
+import itertools
 import math
 import random
 import socket
@@ -13,6 +14,7 @@ import apsw
 import pytest
 import sqlcipher3
 
+from pagestore import Records
 from pagestore.sqlite import EXTENSION_PATH
 
 # A raw key with a salt needs no key derivation, and no salt in the header.
@@ -31,6 +33,13 @@ def load_extension():
 def open_sqlcipher(name, settings="", key=KEY, parameters="vfs=pagestore"):
     connection = sqlcipher3.connect(f"file:{name}?{parameters}", uri=True, isolation_level=None)
     connection.executescript(f"PRAGMA key = {key}; {settings}")
+    return connection
+
+
+def open_multiple_ciphers(name, settings="", parameters="vfs=multipleciphers-pagestore"):
+    flags = apsw.SQLITE_OPEN_URI | apsw.SQLITE_OPEN_READWRITE | apsw.SQLITE_OPEN_CREATE
+    connection = apsw.Connection(f"file:{name}?{parameters}", flags)
+    fetch_rows(connection, settings)
     return connection
 
 
@@ -167,17 +176,7 @@ def test_a_connection_fails_after_a_rewind_instead_of_using_a_replaced_schema(
     assert fetch_rows(connection) == [(1,), (2,)]
 
 
-@pytest.mark.parametrize(
-    "header_bytes",
-    [
-        0,
-        16,
-        32,
-        pytest.param(
-            96, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-        ),
-    ],
-)
+@pytest.mark.parametrize("header_bytes", [0, 16, 32, 96, 112])
 def test_an_export_has_no_padding_and_can_be_verified_and_imported(
     executable, client, name, tmp_path, header_bytes
 ):
@@ -190,14 +189,14 @@ def test_an_export_has_no_padding_and_can_be_verified_and_imported(
     open_sqlcipher(path, f"{settings}; PRAGMA rekey = {NEW_KEY}", parameters="")
     assert fetch_rows(open_sqlcipher(path, settings, NEW_KEY, parameters="")) == [(1, 2)]
     assert fetch_rows(open_sqlcipher(f"{name}-copy", settings)) == [(1, 2)]
+    open_sqlcipher(name, f"{settings}; PRAGMA rekey = {NEW_KEY}")
+    assert fetch_rows(open_sqlcipher(name, settings, NEW_KEY)) == [(1, 2)]
 
 
 @pytest.mark.parametrize("page_size", [1024, 4096, 65536])
 def test_multiple_ciphers_encrypts_a_database_through_its_vfs_shim(name, page_size):
     def run_script(script):
-        flags = apsw.SQLITE_OPEN_URI | apsw.SQLITE_OPEN_READWRITE | apsw.SQLITE_OPEN_CREATE
-        uri = f"file:{name}?vfs=multipleciphers-pagestore"
-        with closing(apsw.Connection(uri, flags)) as connection:
+        with closing(open_multiple_ciphers(name)) as connection:
             return fetch_rows(connection, script)
 
     run_script(f"PRAGMA page_size = {page_size}; {CREATE_ITEMS}")
@@ -205,6 +204,148 @@ def test_multiple_ciphers_encrypts_a_database_through_its_vfs_shim(name, page_si
     assert run_script("PRAGMA key = 'secret'; SELECT * FROM items") == [("ok",), (1, 2)]
     with pytest.raises(apsw.NotADBError):
         run_script("SELECT * FROM items")
+
+
+@pytest.mark.parametrize("stored_page_size", [1024, 8192])
+def test_multiple_ciphers_opens_any_page_size_immutable_and_attached(
+    client, name, capfd, stored_page_size
+):
+    client.create_database(name, page_size=stored_page_size)
+    key_pragma = "PRAGMA key = 'secret'"
+    open_multiple_ciphers(name, f"{key_pragma}; {CREATE_ITEMS}; INSERT INTO items VALUES (1, 2)")
+    immutable = open_multiple_ciphers(name, key_pragma, "vfs=multipleciphers-pagestore&immutable=1")
+    attaching = open_multiple_ciphers(f"{name}-main", f"ATTACH '{name}' AS other KEY 'secret'")
+    assert fetch_rows(immutable) == fetch_rows(attaching) == [(1, 2)]
+    assert "reentrant" not in capfd.readouterr().err
+
+
+@pytest.mark.parametrize("header_bytes", [32, 96])
+def test_multiple_ciphers_reads_the_commits_of_others_with_a_plaintext_header(name, header_bytes):
+    settings = f"PRAGMA plaintext_header_size = {header_bytes}; PRAGMA key = 'raw:{'5a' * 48}'"
+    writer = open_multiple_ciphers(name, f"{settings}; {CREATE_ITEMS}")
+    reader = open_multiple_ciphers(name, settings)
+    for row_count in range(3):
+        assert len(fetch_rows(reader)) == row_count
+        writer.execute("INSERT INTO items(value) VALUES (1)")
+
+
+@pytest.mark.parametrize("is_main_local", [False, True])
+@pytest.mark.parametrize(
+    ("main_key", "statement"),
+    [
+        ("", "ATTACH '{}' AS other KEY 'secret'; CREATE TABLE other.copy AS SELECT * FROM items"),
+        ("secret", "ATTACH '{}' AS other; CREATE TABLE other.copy AS SELECT * FROM items"),
+        ("secret", "VACUUM INTO '{}'"),
+    ],
+)
+def test_multiple_ciphers_stores_no_plaintext_in_a_database_without_its_vfs_shim(
+    client, name, tmp_path, is_main_local, main_key, statement
+):
+    setup = f"PRAGMA key = '{main_key}'; {CREATE_ITEMS}; INSERT INTO items VALUES (1, 'card')"
+    if is_main_local:
+        connection = open_multiple_ciphers(tmp_path / "local.db", setup, "vfs=multipleciphers-unix")
+    else:
+        connection = open_multiple_ciphers(f"{name}-main", setup)
+    with pytest.raises(apsw.CantOpenError):
+        connection.execute(statement.format(f"file:{name}?vfs=pagestore"))
+    assert "multipleciphers" in fetch_rows(connection, "SELECT pagestore_last_error()")[0][0]
+    connection.execute(statement.format(f"file:{name}?vfs=multipleciphers-pagestore"))
+    assert not client.open_database(name).read_page(0).startswith(b"SQLite")
+
+
+def test_multiple_ciphers_attaches_a_database_without_its_vfs_shim_if_there_is_no_key(name):
+    connection = open_multiple_ciphers(f"{name}-main", f"{CREATE_ITEMS}")
+    connection.execute(f"ATTACH 'file:{name}-key?vfs=pagestore' AS other; CREATE TABLE other.a(b)")
+    connection.execute(f"VACUUM INTO 'file:{name}?vfs=pagestore'")
+
+
+def test_ciphertext_is_not_taken_for_the_wal_flag(client, name):
+    settings = "PRAGMA cipher_plaintext_header_size = 16"
+    writer, database = open_sqlcipher(name, f"{settings}; {CREATE_ITEMS}"), client.open_database(name)
+    # Each commit has a new random IV.
+    while 2 not in database.read_page(0)[18:20]:
+        writer.execute("REPLACE INTO items VALUES (1, random())")
+    assert fetch_rows(open_sqlcipher(name, settings)) == fetch_rows(writer)
+
+
+def test_a_connection_fails_after_a_rewind_to_the_empty_database(client, name):
+    connection = open_sqlcipher(name, "CREATE TABLE drafts(value)")
+    client.open_database(name).rewind_to_version(0)
+    with pytest.raises(sqlcipher3.OperationalError):
+        connection.execute("PRAGMA user_version = 1")
+    assert fetch_rows(open_sqlcipher(name, CREATE_ITEMS)) == []
+
+
+def run_rekey(connection, uses_pragma):
+    if uses_pragma:
+        assert fetch_rows(connection, f"PRAGMA rekey = {NEW_KEY}") == [("ok",)]
+    else:
+        # This calls `sqlite3_rekey`, whose result the VFS cannot change.
+        connection.reset_key(NEW_KEY.strip('"'))
+        connection.execute("PRAGMA pagestore_check_commit")
+
+
+@pytest.mark.parametrize("uses_pragma", [True, False])
+def test_a_failed_rekey_is_reported_and_no_later_write_mixes_the_keys(name, uses_pragma):
+    for count in itertools.count(1):
+        connection = open_sqlcipher(f"{name}-{count}", f"{CREATE_ITEMS}; CREATE TABLE tags(value)")
+        key = KEY
+        connection.execute(f"PRAGMA pagestore_failpoint = {count}")
+        with suppress(sqlcipher3.Error, MemoryError):
+            run_rekey(connection, uses_pragma)
+            key = NEW_KEY
+        has_failed = fetch_rows(connection, "PRAGMA pagestore_failpoint = 0") == [("0",)]
+        with suppress(sqlcipher3.Error, MemoryError):
+            connection.execute("INSERT INTO tags VALUES (1)")
+        reader = open_sqlcipher(f"{name}-{count}", key=key)
+        assert fetch_rows(reader, "PRAGMA integrity_check") == [("ok",)], count
+        if not has_failed:
+            assert (key, fetch_rows(reader, "SELECT * FROM tags")) == (NEW_KEY, [(1,)])
+            break
+
+
+@pytest.mark.parametrize("uses_pragma", [True, False])
+def test_a_rekey_that_does_not_get_the_write_lock_can_be_repeated(name, uses_pragma):
+    connection = open_sqlcipher(name, f"{CREATE_ITEMS}; PRAGMA busy_timeout = 0")
+    with closing(open_sqlcipher(name, "BEGIN IMMEDIATE")), pytest.raises(sqlcipher3.Error):
+        run_rekey(connection, uses_pragma)
+    connection.execute("PRAGMA busy_timeout = 120000")
+    with pytest.raises(sqlcipher3.OperationalError):
+        connection.execute("INSERT INTO items VALUES (1, 2)")
+    run_rekey(connection, uses_pragma)
+    connection.execute("INSERT INTO items VALUES (3, 4)")
+    assert fetch_rows(open_sqlcipher(name, key=NEW_KEY)) == [(3, 4)]
+
+
+def test_the_rekey_of_an_attached_database_changes_only_its_key(name):
+    connection = open_sqlcipher(f"{name}-main", CREATE_ITEMS)
+    connection.executescript(f"""
+        ATTACH 'file:{name}?vfs=pagestore' AS "other one" KEY {KEY};
+        CREATE TABLE "other one".items(value); PRAGMA "other one".rekey = 'it''s new'
+    """)
+    assert fetch_rows(open_sqlcipher(name, key="'it''s new'")) == []
+    assert fetch_rows(open_sqlcipher(f"{name}-main")) == []
+
+
+def test_a_migration_is_refused(name, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    open_sqlcipher(name, f"PRAGMA cipher_compatibility = 3; {CREATE_ITEMS}")
+    with pytest.raises(sqlcipher3.OperationalError, match="sqlcipher_export"):
+        open_sqlcipher(name).execute("PRAGMA cipher_migrate")
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("header_bytes", [0, 96])
+def test_an_integrity_check_reads_the_latest_version_without_its_padding(
+    client, name, header_bytes
+):
+    settings = f"PRAGMA cipher_plaintext_header_size = {header_bytes}"
+    database = client.create_database(name, page_size=16384)
+    open_sqlcipher(name, f"{settings}; {CREATE_ITEMS}")
+    connection = open_sqlcipher(name, settings)
+    assert fetch_rows(connection, "PRAGMA cipher_integrity_check") == []
+    database.open_writer().commit(Records().add_integer(0, 5000, 1), page_count=1)
+    assert len(fetch_rows(connection, "PRAGMA cipher_integrity_check")) == 1
 
 
 @pytest.fixture

@@ -134,3 +134,38 @@ def test_only_an_error_that_a_script_would_ignore_ends_the_shell(
         ["sqlite3", option], input=script, text=True, cwd=tmp_path, env=environment, check=False
     )
     assert (shell.returncode, (tmp_path / "end").exists()) == (1, continues)
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [
+        [".open URI", ".import rows.csv notes"],
+        [".open URI", ".timeout 20", ".import rows.csv notes"],
+        [".open URI", "BEGIN;", "SELECT * FROM notes;", ".import rows.csv notes", "COMMIT;"],
+        ["CREATE TABLE tags AS SELECT 1;", ".clone URI"],
+    ],
+)
+def test_a_row_that_does_not_get_the_write_lock_ends_the_shell(name, tmp_path, commands):
+    create_tables(name)
+    (tmp_path / "rows.csv").write_text("row\n")
+    commands = [command.replace("URI", f"file:{name}?vfs=pagestore") for command in commands]
+    command = ["sqlite3", ":memory:", f".load {pagestore.sqlite.EXTENSION_PATH}", *commands]
+    with closing(pagestore.sqlite.connect(name)) as writer:
+        writer.execute("BEGIN IMMEDIATE")
+        shell = subprocess.run(
+            [*command, ".print end"], capture_output=True, text=True, cwd=tmp_path, check=False
+        )
+    assert (shell.returncode, "end" in shell.stdout) == (1, False)
+    assert "pagestore: " in shell.stderr
+
+
+def test_imports_with_a_busy_timeout_wait_for_each_other(name, tmp_path):
+    create_tables(name)
+    (tmp_path / "rows.csv").write_text("row\n")
+    command = ["sqlite3", "-bail", ":memory:", f".load {pagestore.sqlite.EXTENSION_PATH}"]
+    # With another database, the first request for the lock names a snapshot, which can be stale.
+    command += [f".open file:{name}?vfs=pagestore", "ATTACH ':memory:' AS other;"]
+    command += [".timeout 120000", *[".import rows.csv notes", "BEGIN IMMEDIATE; END;"] * 20]
+    shells = [subprocess.Popen(command, cwd=tmp_path) for _ in range(3)]
+    assert [shell.wait(HANG_TIMEOUT_S) for shell in shells] == [0] * 3
+    assert count_notes(name) == 60

@@ -6,6 +6,7 @@
 //! | One connection | `open_request`, `connection_state` |
 //! | One file | `database_file`, `write_prediction`, `prefetch`, `header`, `schema_hash`, `btree` |
 //! | Local files | `journal`, `vacuum_output` |
+//! | Tests | `failpoint` |
 //!
 //! `pagestore-session` has the page cache, the write lock, commits and all network I/O.
 
@@ -13,6 +14,7 @@ mod btree;
 mod connection_state;
 mod database_file;
 mod error;
+mod failpoint;
 mod header;
 mod interface;
 mod journal;

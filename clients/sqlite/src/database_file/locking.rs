@@ -9,6 +9,7 @@ use super::{Changes, DatabaseFile, WriteState, WriteTransaction, split_at_pages}
 use crate::{
     connection_state::CommitPhase,
     error::{Error, Result, SessionError},
+    failpoint::check_failpoint,
     header::{self, HEADER_BYTES, HashedSchema},
     prefetch::SnapshotReader,
     schema_hash::SchemaHasher,
@@ -108,6 +109,7 @@ impl DatabaseFile {
     }
 
     fn request_snapshot(&mut self) -> Result<Option<Snapshot>> {
+        check_failpoint()?;
         let Some(reader) = &self.reader else { return Ok(None) };
         let database = reader.database.clone();
         if self.options.has_fixed_version() && self.has_confirmed_snapshot {
@@ -194,6 +196,7 @@ impl DatabaseFile {
 
     /// Returns a write lock unless the database does not exist.
     fn acquire_locks(&mut self) -> Result<(Option<NameLock>, Option<WriteLock>)> {
+        check_failpoint()?;
         let result = match std::mem::take(&mut self.write_state) {
             WriteState::Requested(Some(lock)) => return Ok((None, Some(lock))),
             WriteState::Requested(None) => Err(SessionError::Locked.into()),
@@ -292,6 +295,7 @@ impl DatabaseFile {
         let is_opaque = has_first_page && header::is_opaque(&first_page);
         let padding_bytes =
             if is_opaque { self.write_trailer().map_err(Error::require_rollback)? } else { 0 };
+        check_failpoint()?;
         let transaction = self.get_pages()?;
         // After `SQLITE_BUSY`, an application may repeat `COMMIT`, which can never succeed.
         let is_repeated = transaction.is_commit_started();

@@ -31,6 +31,7 @@ use self::creation::NewFile;
 use crate::{
     connection_state::{ConnectionState, ReadRegistration, WriteRegistration},
     error::{Error, Result, SessionError},
+    failpoint::check_failpoint,
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
     interface::{Connection, NewDatabase},
     options::OpenOptions,
@@ -249,6 +250,7 @@ impl VirtualFile for DatabaseFile {
         {
             return Ok(());
         }
+        check_failpoint()?;
         let adjusted_data = self.header.adjust_write(data, offset);
         let data = adjusted_data.as_deref().unwrap_or(data);
         let page_size = self.get_reader()?.database.get_page_size();

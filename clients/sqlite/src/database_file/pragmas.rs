@@ -6,6 +6,7 @@ use pagestore_session::Credentials;
 use super::DatabaseFile;
 use crate::{
     error::{Error, Result},
+    failpoint::arm_failpoint,
     interface::get_last_error,
     options::parse_value,
     virtual_file::PragmaResult,
@@ -57,6 +58,10 @@ impl DatabaseFile {
                 }
                 // SQLite names the column after the value, and drivers refuse a column without a name.
                 return Ok(PragmaResult::Value("ok".to_owned()));
+            }
+            ("pagestore_failpoint", Some(count)) if cfg!(debug_assertions) => {
+                let remaining_count = arm_failpoint(parse_value(name, count)?);
+                return Ok(PragmaResult::Value(remaining_count.to_string()));
             }
             _ if name.starts_with("pagestore_") => {
                 let usage = if argument.is_some() { "with" } else { "without" };

@@ -30,6 +30,7 @@ use self::{
 use crate::{
     btree::{self, TreePage},
     error::{Result, SessionError},
+    failpoint::check_failpoint,
     interface::Connection,
 };
 
@@ -112,6 +113,7 @@ impl SnapshotReader {
 
     #[inline]
     pub fn read_page(&mut self, page: u64) -> Result<Page> {
+        check_failpoint()?;
         let content = match self.unread_pages.remove(&page) {
             Some(position) => self.read_uncached_page(page, Some(position))?,
             None => match self.database.get_store().get_page(self.snapshot, page) {

@@ -249,6 +249,27 @@ fn vacuum_into_fills_an_empty_file_that_the_application_has_open() {
 }
 
 #[test]
+fn vacuum_into_is_refused_beside_the_log_of_an_earlier_file() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("first", "");
+    connection.execute_batch("CREATE TABLE items(value)").unwrap();
+    for (suffix, has_empty_file) in [("-wal", false), ("-journal", false), ("-wal", true)] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup.db");
+        let log_path = directory.path().join(format!("backup.db{suffix}"));
+        std::fs::write(&log_path, "log").unwrap();
+        if has_empty_file {
+            std::fs::write(&path, "").unwrap();
+        }
+        let sql = format!("VACUUM INTO '{}'", path.display());
+        assert_failure(&connection, &sql, SQLITE_CANTOPEN);
+        assert_last_error(&connection, log_path.to_str().unwrap());
+        std::fs::remove_file(log_path).unwrap();
+        connection.execute_batch(&sql).unwrap();
+    }
+}
+
+#[test]
 fn a_second_copy_of_the_extension_leaves_the_first_in_use() {
     if run_in_child_process(&[]) {
         return;

@@ -60,3 +60,16 @@ fn the_commit_lsn_changes_only_with_a_commit_of_the_connection() {
     assert_eq!([get_commit_lsn(&first), get_commit_lsn(&second)], ["1", "2"]);
     assert_eq!(get_lsn(&first), 2);
 }
+
+#[test]
+fn the_commit_lsn_covers_a_write_that_changes_no_page() {
+    let cluster = TestCluster::start(1);
+    let [first, second] = [(); 2].map(|()| cluster.open_connection("items", ""));
+    first.execute_batch("CREATE TABLE items AS SELECT 0 AS value").unwrap();
+    for (expected_lsn, template) in (2..).zip(["SQL", "BEGIN; SQL; COMMIT"]) {
+        let sql = template.replace("SQL", &format!("UPDATE items SET value = {expected_lsn}"));
+        first.execute_batch(&sql).unwrap();
+        second.execute_batch(&sql).unwrap();
+        assert_eq!(query_value::<i64>(&second, "SELECT pagestore_commit_lsn()"), expected_lsn);
+    }
+}

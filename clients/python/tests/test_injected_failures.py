@@ -1,0 +1,243 @@
+"""Fails the n-th read, write, lock or commit of random SQL once, for every n.
+
+A call must raise, or the results and the database must equal those of a local file. After an error,
+the database must have the content that preceded the failed transaction.
+`SEED_COUNT` and `FIRST_SEED` select a longer run.
+"""
+
+import itertools
+import os
+import random
+import shutil
+import sqlite3
+from contextlib import closing, suppress
+
+import apsw
+import pytest
+import sqlcipher3
+
+from pagestore.sqlite import EXTENSION_PATH
+
+FIRST_SEED = int(os.environ.get("FIRST_SEED", "0"))
+SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("SEED_COUNT", "1")))
+ERRORS = (sqlite3.Error, sqlcipher3.Error, apsw.Error, MemoryError)
+NUMBERS = "WITH numbers(id) AS (SELECT {} UNION ALL SELECT id + 1 FROM numbers LIMIT {})"
+WORDS = "printf('w%d w%d w%d', id % 7, id % 31, id)"
+SCHEMA = [
+    "CREATE TABLE items(id INTEGER PRIMARY KEY, rank, body)",
+    "CREATE INDEX by_rank ON items(rank)",
+    "CREATE VIRTUAL TABLE areas USING rtree(id, min_x, max_x, +label)",
+    "CREATE VIRTUAL TABLE texts5 USING fts5(body)",
+    "CREATE VIRTUAL TABLE texts4 USING fts4(body)",
+    f"{NUMBERS.format(1, 60)} INSERT INTO items SELECT id, id % 9, zeroblob(200) FROM numbers",
+    f"{NUMBERS.format(1, 200)} INSERT INTO areas SELECT id, id, id + 1, id FROM numbers",
+    f"{NUMBERS.format(1, 200)} INSERT INTO texts5(rowid, body) SELECT id, {WORDS} FROM numbers",
+    f"{NUMBERS.format(1, 200)} INSERT INTO texts4(rowid, body) SELECT id, {WORDS} FROM numbers",
+    "ANALYZE",
+]
+CONTENT_QUERIES = [
+    "SELECT name, sql FROM sqlite_schema ORDER BY name",
+    "SELECT * FROM items",
+    "SELECT * FROM areas WHERE min_x > -1 ORDER BY id",
+    "SELECT rtreecheck('areas')",
+    "SELECT rowid, body FROM texts5",
+    "SELECT rowid FROM texts5 WHERE texts5 MATCH 'w*'",
+    "SELECT rowid, body FROM texts4",
+    "SELECT rowid FROM texts4 WHERE texts4 MATCH 'w*'",
+    "SELECT tbl, idx FROM sqlite_stat1 ORDER BY 1, 2",
+]
+
+
+def open_plain(uri):
+    return sqlite3.connect(uri, uri=True, isolation_level=None)
+
+
+def open_sqlcipher(uri):
+    connection = sqlcipher3.connect(uri, uri=True, isolation_level=None)
+    connection.execute(f"PRAGMA key = \"x'{'5a' * 48}'\"")
+    return connection
+
+
+def open_apsw(uri):
+    flags = apsw.SQLITE_OPEN_URI | apsw.SQLITE_OPEN_READWRITE | apsw.SQLITE_OPEN_CREATE
+    return apsw.Connection(uri, flags)
+
+
+def open_multiple_ciphers(uri):
+    connection = open_apsw(uri)
+    connection.pragma("key", f"raw:{'5a' * 48}")
+    return connection
+
+
+@pytest.fixture(scope="module", autouse=True)
+def load_extension():
+    for connect in sqlite3.connect, sqlcipher3.connect, apsw.Connection:
+        with closing(connect(":memory:")) as connection:
+            connection.enable_load_extension(True)
+            connection.load_extension(str(EXTENSION_PATH))
+
+
+def generate_statements(generator):
+    """Return one statement of each kind, in a random order."""
+    key, count = generator.randrange(1, 200), generator.choice([1, 2, 30])
+    numbers = NUMBERS.format(key, count)
+    texts = generator.choice(["texts4", "texts5"])
+    statements = [
+        f"UPDATE items SET rank = rank + 1 WHERE id % 20 = {key % 20}",
+        f"{numbers} REPLACE INTO items(id, rank, body) SELECT id, 1, zeroblob(900) FROM numbers",
+        f"DELETE FROM items WHERE rank = {key % 9} RETURNING id",
+        f"SELECT id FROM items WHERE rank = {key % 9} ORDER BY id",
+        f"{numbers} REPLACE INTO areas SELECT id + 190, id * 7 % 200, 201, id FROM numbers",
+        f"UPDATE areas SET min_x = 0 WHERE id = {key}",
+        f"DELETE FROM areas WHERE min_x BETWEEN {key} AND {key + count}",
+        f"SELECT id, label FROM areas WHERE min_x >= {key}",
+        "SELECT rtreecheck('areas')",
+        f"{numbers} REPLACE INTO {texts}(rowid, body) SELECT id + 190, {WORDS} FROM numbers",
+        f"DELETE FROM {texts} WHERE rowid = {key}",
+        f"SELECT rowid, body, bm25(texts5) FROM texts5 WHERE texts5 MATCH 'w{key % 31}'",
+        f"SELECT body, matchinfo(texts4, 'pcxnal') FROM texts4 WHERE texts4 MATCH 'w{key % 31}'",
+        f"INSERT INTO {texts}({texts}) VALUES ('{generator.choice(['optimize', 'rebuild'])}')",
+        "ALTER TABLE items ADD COLUMN author",
+        "ALTER TABLE items RENAME COLUMN body TO body",
+        f"CREATE TABLE copy AS SELECT id FROM areas WHERE max_x < {key}",
+        f"CREATE VIRTUAL TABLE search USING {generator.choice(['fts4', 'fts5'])}(body)",
+        "CREATE TEMP TABLE scratch(value)",
+        "ATTACH 'BASE_URI&mode=ro' AS base",
+        "ANALYZE items",
+        "PRAGMA table_list('areas')",
+        "SELECT name, ncol FROM pragma_table_list WHERE schema = 'main' ORDER BY name",
+        "PRAGMA quick_check(items)",
+    ]
+    generator.shuffle(statements)
+    return statements
+
+
+def generate_transactions(generator):
+    """Yield the statements of each explicit transaction, or one statement for autocommit mode."""
+    statements = generate_statements(generator)
+    while statements:
+        if begin := generator.choice(["BEGIN", "BEGIN IMMEDIATE", None]):
+            yield [begin, *(statements.pop() for _ in statements[: generator.randint(1, 3)])]
+        else:
+            yield [statements.pop()]
+
+
+def fetch_rows(connection, sql):
+    return list(connection.execute(sql))
+
+
+def run_transaction(connection, statements, base_uri=""):
+    results = [fetch_rows(connection, sql.replace("BASE_URI", base_uri)) for sql in statements]
+    # The `commit` method of most drivers has this condition.
+    if connection.in_transaction:
+        connection.execute("COMMIT")
+    return results
+
+
+def read_content(connection):
+    return run_transaction(connection, ["BEGIN", *CONTENT_QUERIES])
+
+
+class Databases:
+    """A pagestore database and a local file with the same content, which no transaction changes."""
+
+    def __init__(self, client, name, directory, open_connection, page_size):
+        self.client, self.name, self.directory = client, name, directory
+        self.open_connection, self.branch_numbers = open_connection, itertools.count()
+        self.vfs_prefix = "multipleciphers-" if open_connection is open_multiple_ciphers else ""
+        self.uri, self.local_uri = self.create_uri(name), self.create_uri(directory / "a", "unix")
+        for uri in self.uri, self.local_uri:
+            with self.connect(uri, [f"PRAGMA page_size = {page_size}"]) as connection:
+                run_transaction(connection, ["BEGIN", *SCHEMA])
+                self.content = read_content(connection)
+
+    def create_uri(self, name, vfs_name="pagestore"):
+        return f"file:{name}?vfs={self.vfs_prefix}{vfs_name}"
+
+    def connect(self, uri, settings=()):
+        connection = self.open_connection(uri)
+        run_transaction(connection, settings)
+        return closing(connection)
+
+    def check_transaction(self, settings, statements):
+        """Repeat `statements` on new connections and branches, each time with a later failure."""
+        path = shutil.copy(self.directory / "a", self.directory / "b")
+        with self.connect(self.create_uri(path, "unix"), settings) as local:
+            expected_results = run_transaction(local, statements, self.local_uri)
+            expected_content = read_content(local)
+        branch, has_failed, count = None, True, 0
+        while has_failed:
+            count += 1
+            context = f"operation {count} of {statements} after {settings}"
+            if branch is None:
+                name = f"{self.name}-{next(self.branch_numbers)}"
+                branch, uri = self.client.create_branch(self.name, name), self.create_uri(name)
+                lsn = branch.get_status().durable_lsn
+            with self.connect(uri, settings) as connection:
+                results = None
+                fetch_rows(connection, f"PRAGMA pagestore_failpoint = {count}")
+                with suppress(*ERRORS):
+                    results = run_transaction(connection, statements, self.uri)
+                has_failed = fetch_rows(connection, "PRAGMA pagestore_failpoint = 0") == [("0",)]
+                if results is None:
+                    assert has_failed, context
+                    self.check_connection_after_error(connection, context)
+            is_changed = branch.get_status().durable_lsn != lsn
+            if results is None:
+                assert not is_changed, context
+                continue
+            assert results == expected_results, context
+            if is_changed or expected_content != self.content:
+                with self.connect(uri) as connection:
+                    assert read_content(connection) == expected_content, context
+                self.client.delete_database(branch, purge=True)
+                branch = None
+
+    def check_connection_after_error(self, connection, context):
+        # SQLCipher takes a page whose read has failed for a damaged one, and refuses all later reads.
+        if self.open_connection is open_sqlcipher:
+            return
+        if connection.in_transaction:
+            connection.execute("ROLLBACK")
+        # One more transaction can fail, to report the same error.
+        with suppress(*ERRORS):
+            connection.execute("PRAGMA main.user_version").fetchall()
+        assert read_content(connection) == self.content, context
+
+
+DRIVERS = [open_plain, open_apsw, open_sqlcipher, open_multiple_ciphers]
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("open_connection", DRIVERS)
+def test_a_failure_in_random_sql_is_raised_or_has_no_effect(
+    client, name, tmp_path, open_connection, seed
+):
+    generator = random.Random(f"{seed} {open_connection.__name__}")
+    page_size = generator.choice([1024, 4096]) if open_connection in DRIVERS[:2] else 4096
+    databases = Databases(client, name, tmp_path, open_connection, page_size)
+    options = ["PRAGMA cache_size = 1", "SELECT 1 FROM items", "SELECT 1 FROM areas WHERE id = 1"]
+    for statements in generate_transactions(generator):
+        databases.check_transaction(generator.sample(options, generator.randrange(3)), statements)
+
+
+@pytest.mark.parametrize("open_connection", [open_plain, open_apsw])
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["ALTER TABLE items ADD COLUMN author"],
+        ["BEGIN", "DELETE FROM items", "ATTACH 'BASE_URI&mode=ro' AS base"],
+        ["BEGIN", "DELETE FROM items", "PRAGMA table_list"],
+        ["BEGIN", "DELETE FROM items", "SELECT id FROM areas WHERE min_x > 0"],
+        ["BEGIN", "DELETE FROM items", "INSERT INTO areas VALUES (0, 99, 99, 0)"],
+        ["BEGIN IMMEDIATE", "CREATE TEMP TABLE scratch(value)", "DELETE FROM items"],
+        ["PRAGMA writable_schema = ON", "BEGIN IMMEDIATE", "DELETE FROM items"],
+        ["PRAGMA integrity_check"],
+        ["VACUUM"],
+    ],
+    ids=" ".join,
+)
+def test_an_error_that_sqlite_discards_is_raised_or_has_no_effect(
+    client, name, tmp_path, open_connection, statements
+):
+    Databases(client, name, tmp_path, open_connection, 4096).check_transaction([], statements)
