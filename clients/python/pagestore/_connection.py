@@ -15,7 +15,11 @@ from typing import Any, Literal
 
 # Every statement that changes rows has one of these reserved words.
 _WRITE_KEYWORD = re.compile(r"\b(?:INTO|UPDATE|DELETE)\b", re.IGNORECASE)
-_FAILED_COMMIT_MESSAGE = "the commit of a statement that was reset, or of a closed blob, has failed"
+# The errors that `pagestore_check_commit` reports.
+_DISCARDED_ERROR = re.compile(
+    "the commit of a statement that was reset, or of a closed blob, has failed"
+    "|because a nested statement has failed"
+)
 _CHECK_PRAGMAS = ("pagestore_check_commit", "pagestore_is_writing")
 _LITERALS_AND_COMMENTS = re.compile(
     r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)""", re.DOTALL
@@ -33,12 +37,12 @@ def _commits_on_reset(cursor: sqlite3.Cursor, sql: str) -> bool:
 
 
 def _check_commit(connection: sqlite3.Connection) -> None:
-    """Raise the error of a commit that has failed in a reset."""
+    """Raise an error that has ended a transaction, and that SQLite or `sqlite3` has discarded."""
     try:
         sqlite3.Cursor(connection).execute("PRAGMA main.pagestore_check_commit").close()
     except sqlite3.DatabaseError as error:
         # The pragma also fails on a closed connection, or by an authorizer or an interrupt.
-        if _FAILED_COMMIT_MESSAGE in str(error):
+        if _DISCARDED_ERROR.search(str(error)):
             raise
 
 
@@ -238,7 +242,7 @@ def _denies_check_pragmas(connection: sqlite3.Connection) -> bool:
             return not (cursor.description or cursor.execute("PRAGMA busy_timeout").description)
     except sqlite3.DatabaseError as error:
         # The pragmas report a failed commit only once.
-        if _FAILED_COMMIT_MESSAGE in str(error):
+        if _DISCARDED_ERROR.search(str(error)):
             raise
         return "not authorized" in str(error)
 

@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use crate::{
     error::{Error, Result},
     interface::{Connection, LocalFileObserver, OtherDatabase, ffi},
+    virtual_file::Operation,
 };
 
 /// By the id of the connection. Only a connection's own callbacks upgrade its entry, so the state ends
@@ -62,7 +63,7 @@ struct Inner {
     is_commit_refused: bool,
     /// Is alive from a durable commit until SQLite unlocks its file.
     stored_commit: Weak<()>,
-    /// The failure of a commit whose result the driver may have ignored.
+    /// A failure that has ended a transaction, and that SQLite or the driver may have ignored.
     unreported_failure: Option<Error>,
 }
 
@@ -197,8 +198,9 @@ impl ConnectionState {
         });
         let Some(connection) = connection else { return Ok(()) };
         connection.use_write_locked_files(|file| {
-            file.commit_at_super_journal_deletion()
-                .inspect_err(|error| file.record_failure(error, ffi::SQLITE_IOERR_WRITE, false))
+            file.commit_at_super_journal_deletion().map_err(|error| {
+                file.handle_failure(error, ffi::SQLITE_IOERR_WRITE, Operation::Commit)
+            })
         })
     }
 

@@ -24,7 +24,12 @@ pub enum Error {
     FailedWriteAfterCommit(c_int),
     #[error("the commit of a statement that was reset, or of a closed blob, has failed: {message}")]
     FailedCommitInReset { result_code: c_int, message: String },
-    /// [`Self::FailedCommitInReset`], for a later transaction, to which its result code does not apply.
+    #[error("the transaction is rolled back, because a nested statement has failed: {message}")]
+    FailedNestedStatement { result_code: c_int, message: String },
+    /// Its result code leaves the transaction intact, and SQLite continues without statistics.
+    #[error("the statistics of ANALYZE are not loaded: {0}")]
+    SkippedStatistics(Box<Error>),
+    /// An error that may have been discarded, for a later transaction, to which its result code does not apply.
     #[error("this statement is refused to report an earlier error: {0}")]
     EarlierFailure(Box<Error>),
     #[error(
@@ -151,7 +156,9 @@ impl Error {
             Self::Session(SessionError::StaleSnapshot) => ffi::SQLITE_BUSY_SNAPSHOT,
             Self::FencedWithRollback(_) => ffi::SQLITE_IOERR_LOCK,
             Self::Session(SessionError::Interrupted) => ffi::SQLITE_INTERRUPT,
-            Self::FailedCommitInReset { result_code, .. } => *result_code,
+            Self::FailedCommitInReset { result_code, .. }
+            | Self::FailedNestedStatement { result_code, .. } => *result_code,
+            Self::SkippedStatistics(_) => ffi::SQLITE_ERROR,
             Self::ConcurrentCreation => ffi::SQLITE_SCHEMA,
             Self::RefusedToken(_) => ffi::SQLITE_PERM,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,

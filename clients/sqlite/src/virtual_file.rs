@@ -12,6 +12,15 @@ pub enum PragmaResult {
     Value(String),
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Operation {
+    Lock,
+    Read,
+    Write,
+    /// A truncation, or a phase of a commit.
+    Commit,
+}
+
 /// A file as SQLite's pager uses it. The defaults suit a file that is private to one connection.
 pub trait VirtualFile {
     fn get_size(&self) -> u64;
@@ -50,8 +59,15 @@ pub trait VirtualFile {
         Ok(())
     }
 
-    /// Follows a failed page access, truncation or commit phase, whose result code has `default_code`.
-    fn record_failure(&mut self, _error: &Error, _default_code: c_int, _is_page_access: bool) {}
+    /// Follows a failed `operation`, whose result code has `default_code`. Returns the error for SQLite.
+    fn handle_failure(
+        &mut self,
+        error: Error,
+        _default_code: c_int,
+        _operation: Operation,
+    ) -> Error {
+        error
+    }
 
     /// Discards any writes that have not been committed.
     fn end_write(&mut self) {}

@@ -45,12 +45,6 @@ impl DatabaseFile {
         Ok(())
     }
 
-    /// Many drivers ignore the result of a reset, so the next transaction fails in its place.
-    pub(super) fn report_earlier_failure(&self) -> Result<()> {
-        let result = self.connection_state.take_unreported_failure();
-        result.map_err(|error| Error::EarlierFailure(Box::new(error)))
-    }
-
     /// Moves to the snapshot of a new transaction.
     pub(super) fn select_snapshot(&mut self) -> Result<()> {
         self.inherit_credentials()?;

@@ -10,6 +10,7 @@
 //! SQLite's page size need not equal that of the stored pages, so `VACUUM` can change it.
 
 mod creation;
+mod failures;
 mod locking;
 mod opaque;
 mod opening;
@@ -36,7 +37,7 @@ use crate::{
     interface::{Connection, NewDatabase},
     options::OpenOptions,
     prefetch::SnapshotReader,
-    virtual_file::{PragmaResult, VirtualFile},
+    virtual_file::{Operation, PragmaResult, VirtualFile},
     write_prediction::WritePredictor,
 };
 
@@ -289,12 +290,7 @@ impl VirtualFile for DatabaseFile {
             return Ok(());
         }
         self.expire_prepared_pragmas();
-        // Outside a step SQLite can discard the error, as in its schema check after a syntax error.
-        if self.connection_state.has_unreported_failure()
-            && (self.connection.is_in_step() != Some(false) || self.connection.is_in_backup_step())
-        {
-            self.report_earlier_failure()?;
-        }
+        self.report_earlier_failure_in_step()?;
         self.check_locking_mode()?;
         if !self.options.is_read_only {
             self.connection_state.inspect_local_files(self.connection);
@@ -368,17 +364,8 @@ impl VirtualFile for DatabaseFile {
         }
     }
 
-    fn record_failure(&mut self, error: &Error, default_code: c_int, is_page_access: bool) {
-        // After a stored commit, only its rollback can fail.
-        if !matches!(self.write_state, WriteState::Writing(_)) {
-            return;
-        }
-        if self.connection.may_be_committing_in_reset(is_page_access) {
-            self.connection_state.record_unreported_failure(Error::FailedCommitInReset {
-                result_code: error.get_result_code(default_code),
-                message: error.to_string(),
-            });
-        }
+    fn handle_failure(&mut self, error: Error, default_code: c_int, operation: Operation) -> Error {
+        self.process_failure(error, default_code, operation)
     }
 
     fn end_write(&mut self) {

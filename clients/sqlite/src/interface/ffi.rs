@@ -159,14 +159,17 @@ macro_rules! declare_routines {
 
 declare_routines! {
     16 => fn close(*mut Sqlite) -> c_int;
+    30 => fn column_name(*mut Statement, c_int) -> *const c_char;
     36 => fn column_text(*mut Statement, c_int) -> *const c_char;
     45 => fn create_function(
         *mut Sqlite, *const c_char, c_int, c_int, *mut c_void, SqlFunction, OpaqueFunction,
         OpaqueFunction
     ) -> c_int;
+    48 => fn data_count(*mut Statement) -> c_int;
     57 => fn finalize(*mut Statement) -> c_int;
     58 => fn free(*mut c_void);
     60 => fn get_autocommit(*mut Sqlite) -> c_int;
+    64 => fn interrupt(*mut Sqlite);
     67 => fn libversion_number() -> c_int;
     69 => fn mprintf(*const c_char, ...) -> *mut c_char;
     70 => fn open(*const c_char, *mut *mut Sqlite) -> c_int;

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     error::{Error, Result},
     open_request::OpenRequest,
-    virtual_file::{PragmaResult, VirtualFile},
+    virtual_file::{Operation, PragmaResult, VirtualFile},
 };
 
 /// A private `xFileControl` operation, which stores the `sqlite3_file *` of this VFS. Shims pass it on.
@@ -144,16 +144,19 @@ fn run_method(
     file.host.run_callback(default_code, || file.use_content(body))
 }
 
-/// Like [`run_method`], for a method whose failure some commands of the `sqlite3` shell ignore.
+/// Like [`run_method`], for a method whose failure SQLite, a driver or the `sqlite3` shell can ignore.
 /// `routine_codes` are no failures.
 #[inline]
 fn run_access_method(
     file: *mut ffi::File,
     default_code: c_int,
+    operation: Operation,
     routine_codes: &[c_int],
     body: impl FnOnce(&mut dyn VirtualFile) -> Result<c_int>,
 ) -> c_int {
-    let result_code = run_method(file, default_code, body);
+    let result_code = run_method(file, default_code, |file| {
+        body(file).map_err(|error| file.handle_failure(error, default_code, operation))
+    });
     // SAFETY: see the module documentation.
     let file = unsafe { &*file.cast::<OpenFile>() };
     if result_code != ffi::SQLITE_OK && file.host.is_shell && !routine_codes.contains(&result_code)
@@ -170,9 +173,8 @@ fn run_write_method(
     default_code: c_int,
     body: impl FnOnce(&mut dyn VirtualFile) -> Result<()>,
 ) -> c_int {
-    run_access_method(file, default_code, &[], |file| {
-        body(file).inspect_err(|error| file.record_failure(error, default_code, false))?;
-        Ok(ffi::SQLITE_OK)
+    run_access_method(file, default_code, Operation::Commit, &[], |file| {
+        body(file).map(|()| ffi::SQLITE_OK)
     })
 }
 
@@ -191,14 +193,14 @@ unsafe extern "C" fn read_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    run_access_method(file, ffi::SQLITE_IOERR_READ, &[ffi::SQLITE_IOERR_SHORT_READ], |file| {
+    let routine_codes = &[ffi::SQLITE_IOERR_SHORT_READ];
+    run_access_method(file, ffi::SQLITE_IOERR_READ, Operation::Read, routine_codes, |file| {
         // SAFETY: `buffer` has `length` writable bytes, which are only written here.
         let buffer = unsafe { slice::from_raw_parts_mut(buffer.cast(), length as usize) };
         let available_length = file.get_size().saturating_sub(offset as u64).min(length as u64);
         let (available, missing) = buffer.split_at_mut(available_length as usize);
         if !available.is_empty() {
-            file.read_at(available, offset as u64)
-                .inspect_err(|error| file.record_failure(error, ffi::SQLITE_IOERR_READ, true))?;
+            file.read_at(available, offset as u64)?;
         }
         missing.fill(0);
         Ok(if missing.is_empty() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
@@ -211,11 +213,10 @@ unsafe extern "C" fn write_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
-    run_access_method(file, ffi::SQLITE_IOERR_WRITE, &[], |file| {
+    run_access_method(file, ffi::SQLITE_IOERR_WRITE, Operation::Write, &[], |file| {
         // SAFETY: `data` has `length` readable bytes.
         let data = unsafe { slice::from_raw_parts(data.cast(), length as usize) };
-        let result = file.write_at(data, offset as u64).map_err(Error::require_rollback);
-        result.inspect_err(|error| file.record_failure(error, ffi::SQLITE_IOERR_WRITE, true))?;
+        file.write_at(data, offset as u64).map_err(Error::require_rollback)?;
         Ok(ffi::SQLITE_OK)
     })
 }
@@ -242,13 +243,14 @@ unsafe extern "C" fn get_file_size(file: *mut ffi::File, size: *mut i64) -> c_in
 
 unsafe extern "C" fn lock_file(file: *mut ffi::File, level: c_int) -> c_int {
     if level == ffi::SQLITE_LOCK_SHARED {
-        run_access_method(file, ffi::SQLITE_IOERR_READ, &[], |file| {
+        run_access_method(file, ffi::SQLITE_IOERR_READ, Operation::Lock, &[], |file| {
             file.begin_read().map(|()| ffi::SQLITE_OK).map_err(Error::wrap_lock)
         })
     } else {
         run_access_method(
             file,
             ffi::SQLITE_IOERR_LOCK,
+            Operation::Lock,
             &[ffi::SQLITE_BUSY, ffi::SQLITE_BUSY_SNAPSHOT],
             |file| file.begin_write().map(|()| ffi::SQLITE_OK).map_err(Error::wrap_lock),
         )

@@ -11,4 +11,4 @@ mod workarounds;
 
 pub use connection::Connection;
 pub use host::get_last_error;
-pub use workarounds::{LocalFileObserver, NewDatabase, OtherDatabase};
+pub use workarounds::{LocalFileObserver, Nesting, NewDatabase, OtherDatabase, can_cause_rollback};

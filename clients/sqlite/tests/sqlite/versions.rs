@@ -163,7 +163,8 @@ fn a_connection_reloads_its_schema_after_a_rewind_to_an_empty_database_is_undone
 #[test]
 fn a_connection_reloads_its_schema_after_it_has_written_to_a_database_that_was_rewound_to_empty() {
     let cluster = TestCluster::start(1);
-    for (name, sql) in [("lock", "BEGIN IMMEDIATE; COMMIT"), ("pragma", "PRAGMA user_version = 1")] {
+    for (name, sql) in [("lock", "BEGIN IMMEDIATE; COMMIT"), ("pragma", "PRAGMA user_version = 1")]
+    {
         let [idle, other] = [(); 2].map(|()| cluster.open_connection(name, ""));
         create_named_tables(&idle, ["orders", "sessions"]);
         rewind_to_lsn(&cluster, name, 0);

@@ -5,10 +5,12 @@ mod call_stack;
 pub mod default_vfs;
 mod journal_handle;
 mod local_files;
+mod nesting;
 mod other_databases;
 pub mod shell;
 mod statements;
 
 pub use journal_handle::JournalHandle;
 pub use local_files::LocalFileObserver;
+pub use nesting::{Nesting, can_cause_rollback};
 pub use other_databases::{NewDatabase, OtherDatabase};

@@ -1,0 +1,80 @@
+//! Makes sure that the application learns of each failure that ends its transaction.
+//!
+//! Invariant: if SQLite or a driver can discard such an error, the connection keeps it, and its next
+//! transaction fails with it.
+
+use std::ffi::c_int;
+
+use super::{DatabaseFile, WriteState};
+use crate::{
+    error::{Error, Result},
+    interface::{Nesting, can_cause_rollback},
+    virtual_file::Operation,
+    write_prediction::starts_with_keyword,
+};
+
+impl DatabaseFile {
+    /// Returns the error for SQLite.
+    pub(super) fn process_failure(
+        &mut self,
+        error: Error,
+        default_code: c_int,
+        operation: Operation,
+    ) -> Error {
+        let (connection, result_code) = (self.connection, error.get_result_code(default_code));
+        // After a stored commit, only its rollback can fail.
+        if matches!(self.write_state, WriteState::Committed { .. }) {
+            return error;
+        }
+        if can_cause_rollback(result_code)
+            && operation != Operation::Write
+            && connection.is_loading_statistics()
+        {
+            return Error::SkippedStatistics(Box::new(error));
+        }
+        let message = error.to_string();
+        if operation != Operation::Lock
+            && matches!(self.write_state, WriteState::Writing(_))
+            && connection.may_be_committing_in_reset(operation != Operation::Commit)
+        {
+            let failure = Error::FailedCommitInReset { result_code, message: message.clone() };
+            self.connection_state.record_unreported_failure(failure);
+        }
+        if !can_cause_rollback(result_code) {
+            return error;
+        }
+        let nesting = connection.detect_nesting();
+        if nesting != Nesting::None && connection.has_transaction_to_lose() {
+            let failure = Error::FailedNestedStatement { result_code, message };
+            self.connection_state.record_unreported_failure(failure);
+            if nesting == Nesting::Certain {
+                connection.interrupt_statements();
+            }
+        } else if operation == Operation::Read
+            && connection
+                .list_running_statements()
+                .any(|(sql, _)| starts_with_keyword(sql, "pragma"))
+        {
+            // `integrity_check` would report the page as damaged.
+            connection.interrupt_statements();
+        }
+        error
+    }
+
+    /// Is called for a `SHARED` lock.
+    pub(super) fn report_earlier_failure_in_step(&self) -> Result<()> {
+        // Otherwise SQLite can discard the error, as in its schema check after a syntax error.
+        if self.connection_state.has_unreported_failure()
+            && !self.connection.is_preparing_statement()
+            && (self.connection.is_in_step() != Some(false) || self.connection.is_in_backup_step())
+        {
+            self.report_earlier_failure()?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn report_earlier_failure(&self) -> Result<()> {
+        let result = self.connection_state.take_unreported_failure();
+        result.map_err(|error| Error::EarlierFailure(Box::new(error)))
+    }
+}

@@ -1,0 +1,87 @@
+//! Recognizes the statements that SQLite runs on behalf of another.
+//!
+//! An I/O error of any statement rolls the whole transaction back. The caller of a nested statement can
+//! discard that error, as the R-tree module and the loading of a schema do, and continue without a transaction.
+
+use std::ffi::CStr;
+
+use crate::interface::{Connection, ffi};
+
+/// Whether the statement that has led to the current callback runs on behalf of another.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Nesting {
+    /// The application gets its error.
+    None,
+    /// Another statement has returned a row. It may be running, or wait for the application's next step.
+    Possible,
+    Certain,
+}
+
+impl Connection {
+    pub fn detect_nesting(self) -> Nesting {
+        let api = self.host.api;
+        // A statement has no text while it is being prepared. Nor have blob handles and schema queries.
+        let (mut running_count, mut rowless_count, mut textless_count, mut total_count) =
+            (0, 0, 0, 0);
+        for statement in self.list_statements() {
+            // SAFETY: the statement belongs to this connection.
+            let (is_running, has_row) =
+                unsafe { (api.stmt_busy()(statement) != 0, api.data_count()(statement) != 0) };
+            let is_textless = self.get_sql(statement).is_empty();
+            running_count += usize::from(is_running);
+            rowless_count += usize::from(is_running && !has_row);
+            textless_count += usize::from(is_textless);
+            total_count += usize::from(is_running || is_textless);
+        }
+        match total_count {
+            _ if running_count == 0 => Nesting::None,
+            1 if self.list_schema_query_columns().next().is_none() => Nesting::None,
+            _ if textless_count > 0 || rowless_count > 1 => Nesting::Certain,
+            _ => Nesting::Possible,
+        }
+    }
+
+    /// Returns the name of the first column of each running query that loads a schema or its statistics.
+    fn list_schema_query_columns(&self) -> impl Iterator<Item = &[u8]> {
+        let api = self.host.api;
+        let statements = self.list_statements().filter(|it| self.get_sql(*it).is_empty());
+        // SAFETY: each statement belongs to this connection. A name lasts as long, and a blob has none.
+        statements.filter_map(move |statement| unsafe {
+            let name =
+                (api.stmt_busy()(statement) != 0).then(|| api.column_name()(statement, 0))?;
+            (!name.is_null()).then(|| CStr::from_ptr(name).to_bytes())
+        })
+    }
+
+    /// Returns whether SQLite is reading `sqlite_stat1` or `sqlite_stat4` for a schema. It discards any error.
+    pub fn is_loading_statistics(self) -> bool {
+        self.list_schema_query_columns()
+            .any(|name| name.ends_with(b"tbl") || name.ends_with(b"idx"))
+    }
+
+    /// Returns whether SQLite is loading a schema or connecting a virtual table for a statement that has not started.
+    pub fn is_preparing_statement(self) -> bool {
+        // SAFETY: the statement belongs to this connection.
+        let is_running = |statement| unsafe { self.host.api.stmt_busy()(statement) } != 0;
+        self.list_statements().any(|it| self.get_sql(it).is_empty() && !is_running(it))
+            || self.list_schema_query_columns().next().is_some()
+    }
+
+    /// Returns whether a rollback would end an explicit transaction, or undo a running statement.
+    pub fn has_transaction_to_lose(self) -> bool {
+        // SAFETY: the connection is open.
+        let is_autocommit = unsafe { self.host.api.get_autocommit()(self.pointer) } != 0;
+        !is_autocommit || self.list_running_statements().any(|(_, is_read_only)| !is_read_only)
+    }
+
+    /// Fails each running statement at its next loop or nested statement, unless it fails earlier.
+    pub fn interrupt_statements(self) {
+        // SAFETY: the connection is open.
+        unsafe { self.host.api.interrupt()(self.pointer) };
+    }
+}
+
+/// Returns whether SQLite can roll the transaction back after a statement has got `result_code`.
+pub fn can_cause_rollback(result_code: std::ffi::c_int) -> bool {
+    matches!(result_code & 0xff, ffi::SQLITE_IOERR | ffi::SQLITE_FULL)
+}
