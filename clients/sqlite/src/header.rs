@@ -11,6 +11,7 @@ use std::{
     ops::Range,
 };
 
+use pagestore_client::PageSize;
 use pagestore_session::{Page, Snapshot};
 use pagestore_transfer::opaque_file::RESERVED_RANGE;
 pub use pagestore_transfer::opaque_file::is_opaque;
@@ -22,6 +23,7 @@ const MAGIC: &[u8] = b"SQLite format 3\0";
 pub const DEFAULT_PAGE_SIZE: u64 = 4096;
 /// The write version, which the read version follows: 1 for a rollback journal, 2 for WAL.
 const WAL_VERSION_OFFSET: usize = 18;
+const PAYLOAD_FRACTIONS: [u8; 3] = [64, 32, 32];
 const CHANGE_COUNTER_OFFSET: usize = 24;
 const PAGE_COUNT_OFFSET: usize = 28;
 const SCHEMA_COOKIE_OFFSET: usize = 40;
@@ -42,12 +44,18 @@ fn add_to_schema_cookie(header: &mut [u8], difference: u32) {
 
 /// Returns the page size that SQLite3 Multiple Ciphers leaves readable, before the constant payload fractions.
 pub fn find_plaintext_page_size(header: &[u8]) -> Option<u64> {
-    (!header.starts_with(MAGIC) && header[21..24] == [64, 32, 32]).then(|| get_page_size(header))
+    (!header.starts_with(MAGIC) && has_format_fields(header)).then(|| get_page_size(header))
+}
+
+/// Returns whether bytes 16 to 23 are readable. A plaintext header can end after the magic string.
+fn has_format_fields(header: &[u8]) -> bool {
+    header[21..24] == PAYLOAD_FRACTIONS && PageSize::try_from(get_page_size(header)).is_ok()
 }
 
 /// Returns whether the database is in WAL mode, or `None` if that is encrypted.
 pub fn read_wal_flag(header: &[u8]) -> Option<bool> {
-    header.starts_with(MAGIC).then(|| header[WAL_VERSION_OFFSET] == 2)
+    (header.starts_with(MAGIC) && has_format_fields(header))
+        .then(|| header[WAL_VERSION_OFFSET] == 2)
 }
 
 /// Returns whether the database has only the page that SQLite writes whenever it locks an empty file.
@@ -173,7 +181,7 @@ impl HeaderAdapter {
     pub fn adjust_read(&mut self, buffer: &mut [u8], offset: u64) {
         if offset == 0 && buffer.len() >= HEADER_BYTES {
             // A file that was imported or restored from a WAL database opens without a WAL.
-            if buffer.starts_with(MAGIC) {
+            if read_wal_flag(buffer).is_some() {
                 for version in &mut buffer[WAL_VERSION_OFFSET..][..2] {
                     *version = if *version == 2 { 1 } else { *version };
                 }
