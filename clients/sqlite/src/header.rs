@@ -105,6 +105,11 @@ pub struct HeaderAdapter {
     schema_version: Option<SchemaVersion>,
     /// Whether the last version had no page, for which SQLite assumes the schema cookie 0.
     was_empty: bool,
+    /// Whether SQLite may have the schema of a version before an empty one. Its own commits since then
+    /// have restarted the cookie without loading a schema.
+    may_have_dropped_schema: bool,
+    /// Whether the last version with pages was opaque.
+    pub was_opaque: bool,
     /// SQLite sees the stored schema cookie plus this.
     cookie_offset: u32,
 }
@@ -129,7 +134,11 @@ impl HeaderAdapter {
                 || previous.cookie > cookie
                 || (previous.cookie == cookie && previous.schema.is_none_or(|it| it.hash != hash))
         });
-        if repeats_empty_cookie || may_repeat_cookie {
+        self.was_opaque = false;
+        if std::mem::take(&mut self.may_have_dropped_schema)
+            || repeats_empty_cookie
+            || may_repeat_cookie
+        {
             // Stored cookies are arbitrary, so the step applies to the visible cookie. It is random
             // because SQLite may have parsed an earlier one, to which a fixed step could return.
             let step = 1 + RandomState::new().hash_one(()) % MAX_SCHEMA_COOKIE_STEP;
@@ -139,7 +148,7 @@ impl HeaderAdapter {
     }
 
     pub fn record_opaque_version(&mut self, snapshot: Snapshot) {
-        self.was_empty = false;
+        (self.was_empty, self.was_opaque) = (false, true);
         self.schema_version = Some(SchemaVersion { snapshot, cookie: 0, schema: None });
     }
 
@@ -148,6 +157,7 @@ impl HeaderAdapter {
         self.was_empty = true;
         if let Some(version) = &mut self.schema_version {
             version.schema = None;
+            self.may_have_dropped_schema = true;
         }
     }
 
@@ -167,7 +177,7 @@ impl HeaderAdapter {
         hash_schema: impl FnOnce() -> Option<HashedSchema>,
     ) {
         let cookie = read_field(first_page, SCHEMA_COOKIE_OFFSET);
-        self.was_empty = false;
+        (self.was_empty, self.was_opaque) = (false, false);
         // `PRAGMA writable_schema` and FTS5 change hashed pages without changing the cookie.
         let schema = (self.schema_version.take())
             .filter(|previous| previous.cookie == cookie && !has_written_schema_page)

@@ -83,21 +83,24 @@ impl DatabaseFile {
         if !self.options.has_fixed_version() {
             self.get_reader()?.refetch_changed_pages()?;
         }
-        if snapshot.page_count == 0 {
-            self.header.record_empty_version();
-            return Ok(());
+        let reader = self.get_reader()?;
+        let first_page = (snapshot.page_count > 0).then(|| reader.read_page(0)).transpose()?;
+        let is_opaque = first_page.as_deref().is_some_and(header::is_opaque);
+        let may_have_rewound =
+            seen_version.is_some_and(|seen| reader.database.may_have_rewound(seen, snapshot));
+        if may_have_rewound && (is_opaque || self.header.was_opaque) {
+            return Err(Error::OpaqueRewind);
         }
-        let first_page = self.get_reader()?.read_page(0)?;
-        if header::is_opaque(&first_page) {
-            let database = &self.get_reader()?.database;
-            if seen_version.is_some_and(|seen| database.may_have_rewound(seen, snapshot)) {
-                return Err(Error::OpaqueRewind);
+        match first_page {
+            None => self.header.record_empty_version(),
+            Some(_) if is_opaque => {
+                self.padding_bytes = self.read_padding_bytes(snapshot.page_count)?;
+                self.header.record_opaque_version(snapshot);
             }
-            self.padding_bytes = self.read_padding_bytes(snapshot.page_count)?;
-            self.header.record_opaque_version(snapshot);
-        } else {
-            let schema = hash_schema(self.get_reader()?, first_page)?;
-            self.header.record_version(snapshot, schema);
+            Some(first_page) => {
+                let schema = hash_schema(self.get_reader()?, first_page)?;
+                self.header.record_version(snapshot, schema);
+            }
         }
         Ok(())
     }
