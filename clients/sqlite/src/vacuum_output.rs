@@ -2,10 +2,12 @@
 
 use std::{
     fs::{self, File, Permissions},
+    io,
     os::unix::fs::{FileExt, PermissionsExt},
     path::{self, Path, PathBuf},
 };
 
+use pagestore_transfer::find_pending_log;
 use tempfile::NamedTempFile;
 
 use crate::{
@@ -39,6 +41,14 @@ pub struct VacuumOutput {
 impl VacuumOutput {
     pub fn create(path: &str) -> Result<Self> {
         let path = path::absolute(path)?;
+        // SQLite names the logs after the target of a symbolic link.
+        let resolved_path = fs::canonicalize(&path).unwrap_or_else(|_| path.clone());
+        if let Some(log_path) = find_pending_log(&resolved_path).map_err(io::Error::other)? {
+            return Err(Error::InvalidOption(format!(
+                "SQLite would apply {} to the output file; remove it or choose another path",
+                log_path.display()
+            )));
+        }
         let file = match fs::metadata(&path) {
             Ok(entry) if entry.is_file() && entry.len() == 0 => {
                 OutputFile::Existing(File::options().read(true).write(true).open(&path)?)

@@ -30,4 +30,5 @@ pub use held_version::HeldVersion;
 pub use load::{LoadOutcome, LoadReport, load_database};
 pub use page_file::{PageFile, list_page_files};
 pub use source::{PageSource, Progress};
+pub use sqlite_file::find_pending_log;
 pub use verify::verify_pages;

@@ -119,7 +119,7 @@ fn describe_lock(lock_type: libc::c_int, bytes: Range<libc::off_t>) -> libc::flo
 /// Returns the WAL or rollback journal that SQLite would apply when it opens `database_path`.
 ///
 /// The journal modes TRUNCATE and PERSIST leave a journal that is empty or starts with zeros.
-pub(crate) fn find_pending_log(database_path: &Path) -> Result<Option<PathBuf>> {
+pub fn find_pending_log(database_path: &Path) -> Result<Option<PathBuf>> {
     for suffix in ["-wal", "-journal"] {
         let mut path = database_path.to_owned();
         path.as_mut_os_string().push(suffix);
