@@ -70,7 +70,15 @@ impl DatabaseFile {
             Some(snapshot) => self.enter_snapshot(snapshot)?,
             None => self.header.record_empty_version(),
         }
+        if self.has_unknown_commit {
+            self.raise_commit_lsn();
+        }
         Ok(())
+    }
+
+    pub(super) fn raise_commit_lsn(&mut self) {
+        let lsn = self.reader.as_ref().map_or(Lsn::ZERO, |reader| reader.snapshot.lsn);
+        self.last_commit_lsn = self.last_commit_lsn.max(lsn);
     }
 
     fn enter_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
@@ -170,6 +178,7 @@ impl DatabaseFile {
     pub(super) fn start_transaction(&mut self) -> Result<()> {
         self.report_earlier_failure()?;
         let (_name_lock, write_lock) = self.acquire_locks()?;
+        self.has_unknown_commit = false;
         let changes = match write_lock {
             Some(lock) => {
                 let mut pages = Transaction::begin(lock, self.get_reader()?.snapshot);
@@ -296,7 +305,9 @@ impl DatabaseFile {
         let transaction = self.get_pages()?;
         // After `SQLITE_BUSY`, an application may repeat `COMMIT`, which can never succeed.
         let is_repeated = transaction.is_commit_started();
-        let snapshot = match transaction.commit() {
+        let result = transaction.commit();
+        self.has_unknown_commit |= matches!(result, Err(SessionError::UnknownCommitOutcome { .. }));
+        let snapshot = match result {
             Err(error) if is_repeated => return Err(Error::from(error).require_rollback()),
             result => result?,
         };

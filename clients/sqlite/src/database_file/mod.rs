@@ -107,8 +107,10 @@ pub struct DatabaseFile {
     has_prepared_pragma: bool,
     /// The last commit, until the application starts a transaction on another version.
     commit_lsn: Option<Lsn>,
-    /// The LSN of the connection's last commit, or zero.
+    /// An LSN that has the result of each write transaction that has succeeded, or may have. It starts at zero.
     last_commit_lsn: Lsn,
+    /// Whether any later snapshot may be the first with a commit of this connection. A write lock settles that.
+    has_unknown_commit: bool,
     /// The bytes after the end of an opaque file in the last page of the snapshot.
     padding_bytes: u64,
     header: HeaderAdapter,
@@ -360,7 +362,11 @@ impl VirtualFile for DatabaseFile {
                 self.send_commit().inspect_err(|_| self.databases_to_clear = databases)
             }
             // Nothing may fail here, since another database may have stored the transaction.
-            _ => Ok(()),
+            _ => {
+                // The rows that it has written may have had their values already.
+                self.raise_commit_lsn();
+                Ok(())
+            }
         }
     }
 

@@ -59,6 +59,7 @@ impl DatabaseFile {
             has_prepared_pragma: false,
             commit_lsn: None,
             last_commit_lsn: Default::default(),
+            has_unknown_commit: false,
             padding_bytes: 0,
             header: Default::default(),
             write_predictor: Default::default(),
