@@ -26,6 +26,11 @@ pub enum Error {
     FailedCommitInReset { result_code: c_int, message: String },
     #[error("the transaction is rolled back, because a nested statement has failed: {message}")]
     FailedNestedStatement { result_code: c_int, message: String },
+    #[error(
+        "the rekey has failed, so this connection can write again only after another rekey; a new \
+         connection needs the old key, or after SQLITE_IOERR_FSYNC either key: {message}"
+    )]
+    FailedRekey { result_code: c_int, message: String },
     /// Its result code leaves the transaction intact, and SQLite continues without statistics.
     #[error("the statistics of ANALYZE are not loaded: {0}")]
     SkippedStatistics(Box<Error>),
@@ -157,6 +162,7 @@ impl Error {
             Self::FencedWithRollback(_) => ffi::SQLITE_IOERR_LOCK,
             Self::Session(SessionError::Interrupted) => ffi::SQLITE_INTERRUPT,
             Self::FailedCommitInReset { result_code, .. }
+            | Self::FailedRekey { result_code, .. }
             | Self::FailedNestedStatement { result_code, .. } => *result_code,
             Self::SkippedStatistics(_) => ffi::SQLITE_ERROR,
             Self::ConcurrentCreation => ffi::SQLITE_SCHEMA,

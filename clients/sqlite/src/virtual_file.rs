@@ -10,6 +10,8 @@ pub enum PragmaResult {
     /// SQLite must execute the pragma.
     NotHandled,
     Value(String),
+    /// Computes the result once the file is no longer borrowed, so that SQLite can access it.
+    Deferred(Box<dyn FnOnce() -> Result<Self>>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -33,6 +33,7 @@ impl DatabaseFile {
             return Error::SkippedStatistics(Box::new(error));
         }
         let message = error.to_string();
+        self.record_rekey_failure(result_code, &message, operation == Operation::Lock);
         if operation != Operation::Lock
             && matches!(self.write_state, WriteState::Writing(_))
             && connection.may_be_committing_in_reset(operation != Operation::Commit)

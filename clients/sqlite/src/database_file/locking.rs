@@ -177,6 +177,7 @@ impl DatabaseFile {
 
     pub(super) fn start_transaction(&mut self) -> Result<()> {
         self.report_earlier_failure()?;
+        self.check_write_key()?;
         let (_name_lock, write_lock) = self.acquire_locks()?;
         self.has_unknown_commit = false;
         let changes = match write_lock {
@@ -292,6 +293,7 @@ impl DatabaseFile {
     }
 
     pub(super) fn send_commit(&mut self) -> Result<()> {
+        self.check_write_key()?;
         self.inherit_credentials()?;
         let mut first_page = vec![0; self.get_reader()?.database.get_page_size()];
         let has_written_schema_page = matches!(&self.write_state, WriteState::Writing(it)
@@ -311,6 +313,7 @@ impl DatabaseFile {
             Err(error) if is_repeated => return Err(Error::from(error).require_rollback()),
             result => result?,
         };
+        self.record_rekey_commit();
         self.commit_lsn = Some(snapshot.lsn);
         self.last_commit_lsn = snapshot.lsn;
         self.snapshot_copy = None;

@@ -15,10 +15,12 @@ mod locking;
 mod opaque;
 mod opening;
 mod pragmas;
+mod rekey;
 
 use std::{
     ffi::c_int,
     ops::Range,
+    rc::Rc,
     sync::{Arc, atomic::AtomicBool},
 };
 
@@ -28,7 +30,7 @@ use pagestore_session::{
     WaitPolicy, WriteLock,
 };
 
-use self::creation::NewFile;
+use self::{creation::NewFile, rekey::RekeyState};
 use crate::{
     connection_state::{ConnectionState, ReadRegistration, WriteRegistration},
     error::{Error, Result, SessionError},
@@ -114,6 +116,7 @@ pub struct DatabaseFile {
     /// The bytes after the end of an opaque file in the last page of the snapshot.
     padding_bytes: u64,
     header: HeaderAdapter,
+    rekey: Rc<RekeyState>,
     write_predictor: WritePredictor,
     read_transaction: Option<(ReadRegistration, Option<SnapshotHold>)>,
     /// Each keeps the hold of a replaced token for a while.

@@ -62,6 +62,7 @@ impl DatabaseFile {
             has_unknown_commit: false,
             padding_bytes: 0,
             header: Default::default(),
+            rekey: Default::default(),
             write_predictor: Default::default(),
             read_transaction: None,
             replaced_holds: Vec::new(),

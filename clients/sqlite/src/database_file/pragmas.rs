@@ -42,6 +42,7 @@ impl DatabaseFile {
             }
             ("pagestore_check_commit", None) => {
                 self.connection_state.take_unreported_failure()?;
+                self.rekey.check_failure()?;
                 return Ok(PragmaResult::Value("ok".to_owned()));
             }
             ("pagestore_is_writing", None) => {
@@ -78,6 +79,9 @@ impl DatabaseFile {
             {
                 self.inherit_credentials()?;
                 self.copy_snapshot_for_serialize()?;
+            }
+            ("rekey" | "hexrekey" | "textrekey", Some(key)) => {
+                return Ok(self.wrap_rekey_pragma(name, key));
             }
             ("journal_mode", Some(mode)) => self.connection_state.record_journal_mode(mode),
             _ => {}

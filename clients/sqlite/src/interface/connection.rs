@@ -138,6 +138,13 @@ impl Connection {
         self.list_databases().find(|&(_, file)| ptr::eq(file, self.file)).map(|(schema, _)| schema)
     }
 
+    /// Returns whether another VFS wraps this file.
+    pub fn has_vfs_shim(self) -> bool {
+        self.find_own_schema().is_some_and(|schema| {
+            !ptr::eq(self.get_pointer(schema, ffi::SQLITE_FCNTL_FILE_POINTER), self.file)
+        })
+    }
+
     /// Also detects the vacuum that SQLite3 Multiple Ciphers runs for a `rekey`, without a statement.
     pub fn has_vacuum_database(self) -> bool {
         (self.list_databases()).any(|(schema, _)| {
@@ -198,8 +205,17 @@ impl Connection {
     }
 
     pub(super) fn query_pragma(self, schema: &CStr, pragma: &str) -> Option<String> {
-        let schema = schema.to_string_lossy().replace('"', "\"\"");
-        self.query_text(&format!("PRAGMA \"{schema}\".{pragma}"))
+        self.query_text(&format_pragma(schema, pragma))
+    }
+
+    /// Executes a pragma of this file that acts when it is prepared. Returns whether it has a result.
+    pub fn prepare_own_pragma(self, pragma: &str) -> bool {
+        self.find_own_schema().is_some_and(|schema| {
+            let statement =
+                self.prepare_statement(&create_c_string(&format_pragma(schema, pragma)));
+            // SAFETY: the routine accepts a null statement.
+            !unsafe { statement.api.column_name()(statement.pointer, 0) }.is_null()
+        })
     }
 
     pub fn query_text(self, sql: &str) -> Option<String> {
@@ -216,6 +232,10 @@ impl Connection {
             // SAFETY: this version has the routine.
             .then(|| unsafe { self.host.api.is_interrupted()(self.pointer) } != 0)
     }
+}
+
+fn format_pragma(schema: &CStr, pragma: &str) -> String {
+    format!("PRAGMA \"{}\".{pragma}", schema.to_string_lossy().replace('"', "\"\""))
 }
 
 impl WaitPolicy for Connection {

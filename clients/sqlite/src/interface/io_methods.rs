@@ -332,12 +332,15 @@ fn execute_pragma(
     output: &mut *mut c_char,
 ) -> c_int {
     file.host.run_callback(ffi::SQLITE_ERROR, || {
-        let (result_code, text) =
-            match file.use_content(|content| content.execute_pragma(name, argument)) {
+        let mut result = file.use_content(|content| content.execute_pragma(name, argument));
+        let (result_code, text) = loop {
+            match result {
                 Ok(PragmaResult::NotHandled) => return Ok(ffi::SQLITE_NOTFOUND),
-                Ok(PragmaResult::Value(value)) => (ffi::SQLITE_OK, value),
-                Err(error) => (error.get_result_code(ffi::SQLITE_ERROR), error.to_string()),
-            };
+                Ok(PragmaResult::Deferred(compute_result)) => result = compute_result(),
+                Ok(PragmaResult::Value(value)) => break (ffi::SQLITE_OK, value),
+                Err(error) => break (error.get_result_code(ffi::SQLITE_ERROR), error.to_string()),
+            }
+        };
         *output = file.host.allocate_string(&text);
         Ok(result_code)
     })

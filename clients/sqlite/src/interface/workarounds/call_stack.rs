@@ -1,8 +1,8 @@
 //! Finds out which function of SQLite has led to the current callback.
 
 use std::{
-    ffi::{c_int, c_void},
-    ptr,
+    ffi::{CStr, c_int, c_void},
+    mem, ptr,
 };
 
 /// Covers the frames of this library and of SQLite's parser, in a debug build too.
@@ -18,9 +18,24 @@ unsafe extern "C" {
     fn _Unwind_GetRegionStart(context: *mut c_void) -> usize;
 }
 
-/// Returns whether the function at `function_address` is running on this thread. The search ends at
-/// the first frame without unwind information.
+/// Returns whether the function at `function_address` is running on this thread.
 pub fn has_caller(function_address: usize) -> bool {
+    list_callers().contains(&function_address)
+}
+
+/// Like [`has_caller`], for a function that its library or executable exports as `name`.
+pub fn has_exported_caller(name: &CStr) -> bool {
+    // SAFETY: `dladdr` accepts any address, and stores null or a NUL-terminated name.
+    list_callers().into_iter().any(|address| unsafe {
+        let mut symbol: libc::Dl_info = mem::zeroed();
+        libc::dladdr(ptr::without_provenance(address), &mut symbol) != 0
+            && !symbol.dli_sname.is_null()
+            && CStr::from_ptr(symbol.dli_sname) == name
+    })
+}
+
+/// The list ends at the first frame without unwind information.
+fn list_callers() -> Vec<usize> {
     unsafe extern "C" fn record_frame(context: *mut c_void, argument: *mut c_void) -> c_int {
         // SAFETY: the unwinder passes a valid context, and `argument` is the vector below.
         let (addresses, address) =
@@ -31,5 +46,5 @@ pub fn has_caller(function_address: usize) -> bool {
     let mut addresses = Vec::<usize>::with_capacity(MAX_FRAME_COUNT);
     // SAFETY: the vector outlives the call.
     unsafe { _Unwind_Backtrace(record_frame, ptr::from_mut(&mut addresses).cast()) };
-    addresses.contains(&function_address)
+    addresses
 }

@@ -1,6 +1,6 @@
 //! Infers from the statements of a connection what the application is doing.
 
-use super::call_stack::has_caller;
+use super::call_stack::{has_caller, has_exported_caller};
 use crate::interface::{
     Connection,
     extension::is_shell_connection,
@@ -119,6 +119,10 @@ impl Connection {
     pub fn is_in_backup_step(self) -> bool {
         // SAFETY: every supported version has the routine.
         has_caller(unsafe { self.host.api.backup_step() } as usize)
+    }
+
+    pub fn is_in_rekey_function(self) -> bool {
+        has_exported_caller(c"sqlite3_rekey_v2")
     }
 
     /// Computes the result of [`NESTING_QUERY`]. SQLite expands a nested statement as a comment.
