@@ -42,6 +42,7 @@ async fn write_pages<Output: Write + Send + 'static>(
 ) -> Result<Output> {
     let mut chunks = stream_extents(source);
     let (mut byte_count, mut file_size, mut is_opaque) = (0, source.get_byte_count(), false);
+    let mut derived_padding_bytes = None;
     while let Some(mut extents) = chunks.try_next().await? {
         for (offset, content) in &mut extents {
             if content.is_empty() {
@@ -49,8 +50,17 @@ async fn write_pages<Output: Write + Send + 'static>(
                 continue;
             }
             is_opaque |= *offset == 0 && opaque_file::is_opaque(content);
-            if is_opaque && *offset + content.len() as u64 == file_size {
-                content.truncate(find_padding(source, content).unwrap_or(content.len()));
+            if *offset == 0 {
+                let page_size = source.get_page_size().into();
+                derived_padding_bytes =
+                    opaque_file::derive_padding_bytes(content, file_size, page_size);
+            }
+            if *offset + content.len() as u64 == file_size {
+                let end = match is_opaque {
+                    true => find_padding(source, content),
+                    false => derived_padding_bytes.map(|it| content.len() - it as usize),
+                };
+                content.truncate(end.unwrap_or(content.len()));
                 file_size = *offset + content.len() as u64;
             }
         }

@@ -40,11 +40,7 @@ pub(crate) fn read_header(file: &File, path: &Path) -> Result<Option<SqliteHeade
     if !header.starts_with(MAGIC) {
         return Ok(None);
     }
-    let read_integer = |offset: usize, length: usize| {
-        header[offset..][..length].iter().fold(0, |value, &byte| value << 8 | u64::from(byte))
-    };
-    let page_size = match read_integer(16, 2) {
-        1 => PageSize::MAX,
+    let page_size = match decode_page_size(&header) {
         // The plaintext header of an encrypted file can end after the magic string.
         byte_count if is_opaque(&header) && PageSize::try_from(byte_count).is_err() => {
             return Ok(None);
@@ -54,9 +50,27 @@ pub(crate) fn read_header(file: &File, path: &Path) -> Result<Option<SqliteHeade
             TransferError::refuse_file(path, reason)
         })?,
     };
-    // The page count is valid while the change counter equals the version-valid-for number.
-    let page_count = (read_integer(24, 4) == read_integer(92, 4)).then(|| read_integer(28, 4));
-    Ok(Some(SqliteHeader { page_size, page_count }))
+    Ok(Some(SqliteHeader { page_size, page_count: decode_page_count(&header) }))
+}
+
+fn decode_integer(bytes: &[u8]) -> u64 {
+    bytes.iter().fold(0, |value, &byte| value << 8 | u64::from(byte))
+}
+
+fn decode_page_size(header: &[u8; HEADER_BYTES]) -> u64 {
+    match decode_integer(&header[16..18]) {
+        1 => PageSize::MAX.into(),
+        byte_count => byte_count,
+    }
+}
+
+/// The page count is valid while the change counter equals the version-valid-for number.
+fn decode_page_count(header: &[u8; HEADER_BYTES]) -> Option<u64> {
+    (header[24..28] == header[92..96]).then(|| decode_integer(&header[28..32]))
+}
+
+pub(crate) fn decode_file_size(header: &[u8; HEADER_BYTES]) -> Option<u64> {
+    Some(decode_page_count(header)? * decode_page_size(header))
 }
 
 /// Takes SQLite's SHARED lock until `file` is closed. With a rollback journal, no process can then

@@ -106,6 +106,7 @@ impl DatabaseFile {
                 self.header.record_opaque_version(snapshot);
             }
             Some(first_page) => {
+                self.padding_bytes = Self::derive_padding_bytes(&first_page, snapshot);
                 let schema = hash_schema(self.get_reader()?, first_page)?;
                 self.header.record_version(snapshot, schema);
             }
@@ -320,7 +321,10 @@ impl DatabaseFile {
         let _registration = self.connection_state.register_stored_commit(self.connection);
         self.write_state = WriteState::Committed { _registration };
         self.get_reader()?.reset(snapshot);
-        self.padding_bytes = padding_bytes;
+        self.padding_bytes = match is_opaque || !has_first_page {
+            true => padding_bytes,
+            false => Self::derive_padding_bytes(&first_page, snapshot),
+        };
         if is_opaque {
             self.header.record_opaque_version(snapshot);
         } else if has_first_page && let Some(reader) = &mut self.reader {

@@ -113,7 +113,7 @@ pub struct DatabaseFile {
     last_commit_lsn: Lsn,
     /// Whether any later snapshot may be the first with a commit of this connection. A write lock settles that.
     has_unknown_commit: bool,
-    /// The bytes after the end of an opaque file in the last page of the snapshot.
+    /// The bytes after the end of an encrypted file in the last page of the snapshot.
     padding_bytes: u64,
     header: HeaderAdapter,
     rekey: Rc<RekeyState>,

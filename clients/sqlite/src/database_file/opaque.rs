@@ -1,6 +1,7 @@
 //! Files without a readable header, such as those of SQLCipher. See `journal/sqlite-encrypted-files.md`.
 
-use pagestore_transfer::opaque_file::{TRAILER_BYTES, decode_padding_bytes, encode_trailer};
+use pagestore_session::Snapshot;
+use pagestore_transfer::opaque_file::{self, TRAILER_BYTES, decode_padding_bytes, encode_trailer};
 
 use super::DatabaseFile;
 use crate::{
@@ -16,6 +17,13 @@ impl DatabaseFile {
         self.read_page(page_count - 1, page_size - TRAILER_BYTES, &mut trailer)?;
         let stored_size = page_count.saturating_mul(page_size as u64);
         Ok(decode_padding_bytes(&trailer, stored_size, page_size as u64).unwrap_or(0))
+    }
+
+    /// Like [`Self::read_padding_bytes`], for a file whose `first_page` has a readable header.
+    pub(super) fn derive_padding_bytes(first_page: &[u8], snapshot: Snapshot) -> u64 {
+        let page_size = first_page.len() as u64;
+        let stored_size = snapshot.page_count.saturating_mul(page_size);
+        opaque_file::derive_padding_bytes(first_page, stored_size, page_size).unwrap_or(0)
     }
 
     /// Makes the last page of the transaction state the size of the file. Returns the size of the padding.

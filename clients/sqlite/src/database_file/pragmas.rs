@@ -83,6 +83,17 @@ impl DatabaseFile {
             ("rekey" | "hexrekey" | "textrekey", Some(key)) => {
                 return Ok(self.wrap_rekey_pragma(name, key));
             }
+            // SQLCipher would open the path with the default VFS, and find an empty local file.
+            ("cipher_migrate", None) => {
+                return Err(Error::Unsupported(
+                    "PRAGMA cipher_migrate is not supported; open the database with PRAGMA \
+                     cipher_compatibility, and copy it with sqlcipher_export()",
+                ));
+            }
+            // SQLCipher reads the whole file without a lock.
+            ("cipher_integrity_check", None) if self.read_transaction.is_none() => {
+                self.select_snapshot()?;
+            }
             ("journal_mode", Some(mode)) => self.connection_state.record_journal_mode(mode),
             _ => {}
         }
