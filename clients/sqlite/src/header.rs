@@ -19,7 +19,7 @@ pub use pagestore_transfer::opaque_file::is_opaque;
 use crate::schema_hash::SchemaHash;
 pub use crate::{btree::HEADER_BYTES, schema_hash::get_page_size};
 
-const MAGIC: &[u8] = b"SQLite format 3\0";
+pub const MAGIC: &[u8] = b"SQLite format 3\0";
 pub const DEFAULT_PAGE_SIZE: u64 = 4096;
 /// The write version, which the read version follows: 1 for a rollback journal, 2 for WAL.
 const WAL_VERSION_OFFSET: usize = 18;

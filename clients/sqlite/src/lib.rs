@@ -3,7 +3,7 @@
 //! | Layer | Modules |
 //! |---|---|
 //! | C interface, with all `unsafe` calls into SQLite | `interface`, `virtual_file` |
-//! | One connection | `open_request`, `connection_state` |
+//! | One connection | `open_request`, `connection_state`, `sql_text` |
 //! | One file | `database_file`, `write_prediction`, `prefetch`, `header`, `schema_hash`, `btree` |
 //! | Local files | `journal`, `vacuum_output` |
 //! | Tests | `failpoint` |
@@ -22,6 +22,7 @@ mod open_request;
 mod options;
 mod prefetch;
 mod schema_hash;
+mod sql_text;
 mod vacuum_output;
 mod virtual_file;
 mod write_prediction;

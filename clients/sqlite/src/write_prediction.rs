@@ -8,26 +8,10 @@ use std::hash::BuildHasher;
 
 use rustc_hash::FxBuildHasher;
 
-use crate::interface::Connection;
+use crate::{interface::Connection, sql_text::starts_with_keyword};
 
 /// Unless they are read-only, these statements always write. `CREATE ... IF NOT EXISTS` does not.
 const WRITE_KEYWORDS: [&str; 5] = ["insert", "update", "delete", "replace", "with"];
-
-/// Returns whether the first token of `sql` is `keyword`.
-pub fn starts_with_keyword(mut sql: &[u8], keyword: &str) -> bool {
-    loop {
-        sql = sql.trim_ascii_start();
-        let terminator: &[u8] = match sql {
-            [b'-', b'-', ..] => b"\n",
-            [b'/', b'*', ..] => b"*/",
-            _ => break,
-        };
-        let position = sql[2..].windows(terminator.len()).position(|bytes| bytes == terminator);
-        sql = position.map_or(&[], |position| &sql[2 + position + terminator.len()..]);
-    }
-    let token = sql.split(|byte| !byte.is_ascii_alphabetic()).next();
-    token.is_some_and(|token| token.eq_ignore_ascii_case(keyword.as_bytes()))
-}
 
 #[derive(Default)]
 pub struct WritePredictor {
@@ -60,20 +44,5 @@ impl WritePredictor {
         let statement = statements.find(|(_, is_read_only)| !is_read_only);
         self.statement_hash = statement.map(|(sql, _)| FxBuildHasher.hash_one(sql));
         self.was_refused = is_refused;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_keyword_follows_spaces_and_comments() {
-        for sql in ["UPDATE t", " update\"t\"", "/* a */ -- b\n/**/Update t"] {
-            assert!(starts_with_keyword(sql.as_bytes(), "update"), "{sql}");
-        }
-        for sql in ["", "updated", "-- update", "/*/ update", "/* update */ SELECT 1"] {
-            assert!(!starts_with_keyword(sql.as_bytes(), "update"), "{sql}");
-        }
     }
 }

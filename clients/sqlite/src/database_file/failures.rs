@@ -9,8 +9,8 @@ use super::{DatabaseFile, WriteState};
 use crate::{
     error::{Error, Result},
     interface::{Nesting, can_cause_rollback},
+    sql_text::starts_with_keyword,
     virtual_file::Operation,
-    write_prediction::starts_with_keyword,
 };
 
 impl DatabaseFile {

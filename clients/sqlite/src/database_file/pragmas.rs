@@ -9,8 +9,8 @@ use crate::{
     failpoint::arm_failpoint,
     interface::get_last_error,
     options::parse_value,
+    sql_text::starts_with_keyword,
     virtual_file::PragmaResult,
-    write_prediction::starts_with_keyword,
 };
 
 impl DatabaseFile {

@@ -5,6 +5,7 @@ mod call_stack;
 pub mod default_vfs;
 mod journal_handle;
 mod local_files;
+mod multiple_ciphers;
 mod nesting;
 mod other_databases;
 pub mod shell;

@@ -10,7 +10,7 @@ use std::{
 
 use crate::{
     interface::{Connection, ffi},
-    write_prediction::starts_with_keyword,
+    sql_text::starts_with_keyword,
 };
 
 type ExitCallback = extern "C" fn(c_int, *mut c_void);
