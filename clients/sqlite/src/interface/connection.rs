@@ -138,6 +138,14 @@ impl Connection {
         self.list_databases().find(|&(_, file)| ptr::eq(file, self.file)).map(|(schema, _)| schema)
     }
 
+    /// Returns whether SQLite has begun a transaction on this file, which follows its locks.
+    pub(super) fn has_own_transaction(self) -> bool {
+        // SAFETY: the schema name is NUL-terminated.
+        let get_state =
+            |schema: &CStr| unsafe { self.host.api.txn_state()(self.pointer, schema.as_ptr()) };
+        self.find_own_schema().is_some_and(|schema| get_state(schema) != ffi::SQLITE_TXN_NONE)
+    }
+
     /// Returns whether another VFS wraps this file.
     pub fn has_vfs_shim(self) -> bool {
         self.find_own_schema().is_some_and(|schema| {

@@ -59,6 +59,7 @@ pub const SQLITE_FCNTL_DATA_VERSION: c_int = 35;
 pub const SQLITE_DENY: c_int = 1;
 pub const SQLITE_STMTSTATUS_RUN: c_int = 6;
 pub const SQLITE_TRANSIENT: isize = -1;
+pub const SQLITE_TXN_NONE: c_int = 0;
 pub const SQLITE_TXN_WRITE: c_int = 2;
 pub const SQLITE_UTF8: c_int = 1;
 

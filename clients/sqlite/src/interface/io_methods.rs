@@ -36,6 +36,8 @@ pub struct OpenFile {
     /// Null until SQLite has finished opening the file.
     connection: Cell<*mut ffi::Sqlite>,
     busy_handler: Cell<Option<ffi::BusyHandler>>,
+    /// Whether the connection is known to be the one on which the `sqlite3` shell runs SQL.
+    has_shell_functions: Cell<bool>,
     content: RefCell<Content>,
 }
 
@@ -126,6 +128,7 @@ pub unsafe fn initialize_file(file: *mut ffi::File, host: &'static Host, content
         host,
         connection: Cell::new(ptr::null_mut()),
         busy_handler: Cell::new(None),
+        has_shell_functions: Cell::new(false),
         content: RefCell::new(content),
     };
     // SAFETY: guaranteed by the caller.
@@ -242,19 +245,32 @@ unsafe extern "C" fn get_file_size(file: *mut ffi::File, size: *mut i64) -> c_in
 }
 
 unsafe extern "C" fn lock_file(file: *mut ffi::File, level: c_int) -> c_int {
+    // SAFETY: see the module documentation.
+    let open_file = unsafe { &*file.cast::<OpenFile>() };
+    let shell_connection = open_file.find_connection().filter(|_| open_file.host.is_shell);
     if level == ffi::SQLITE_LOCK_SHARED {
-        run_access_method(file, ffi::SQLITE_IOERR_READ, Operation::Lock, &[], |file| {
+        // After a refusal, this check would restart the busy timeout.
+        if let Some(connection) = shell_connection
+            && !open_file.has_shell_functions.get()
+            && connection.list_running_statements().next().is_some()
+        {
+            open_file.has_shell_functions.set(connection.has_shell_functions());
+        }
+        return run_access_method(file, ffi::SQLITE_IOERR_READ, Operation::Lock, &[], |file| {
             file.begin_read().map(|()| ffi::SQLITE_OK).map_err(Error::wrap_lock)
-        })
-    } else {
-        run_access_method(
-            file,
-            ffi::SQLITE_IOERR_LOCK,
-            Operation::Lock,
-            &[ffi::SQLITE_BUSY, ffi::SQLITE_BUSY_SNAPSHOT],
-            |file| file.begin_write().map(|()| ffi::SQLITE_OK).map_err(Error::wrap_lock),
-        )
+        });
     }
+    let busy_codes = &[ffi::SQLITE_BUSY, ffi::SQLITE_BUSY_SNAPSHOT];
+    let result_code =
+        run_access_method(file, ffi::SQLITE_IOERR_LOCK, Operation::Lock, busy_codes, |file| {
+            file.begin_write().map(|()| ffi::SQLITE_OK).map_err(Error::wrap_lock)
+        });
+    if let Some(connection) = shell_connection
+        && busy_codes.contains(&result_code)
+    {
+        shell::handle_refused_lock(connection, open_file.has_shell_functions.get(), result_code);
+    }
+    result_code
 }
 
 unsafe extern "C" fn unlock_file(file: *mut ffi::File, level: c_int) -> c_int {

@@ -8,8 +8,10 @@ use std::{
     sync::Once,
 };
 
+use pagestore_session::WaitPolicy;
+
 use crate::{
-    interface::{Connection, ffi},
+    interface::{Connection, ffi, host::record_error_message},
     sql_text::starts_with_keyword,
 };
 
@@ -91,6 +93,25 @@ pub fn handle_failure(connection: Option<Connection>, result_code: c_int) {
     if !is_interactive && !is_reported() {
         exit_with_failure();
     }
+}
+
+/// Follows a refused write lock. `.import` and `.clone` skip a row after that, and continue.
+/// `has_shell_functions` is false for the second connection of `.clone`.
+pub fn handle_refused_lock(connection: Connection, has_shell_functions: bool, result_code: c_int) {
+    let is_ignored = |sql: &[u8]| {
+        !has_shell_functions || (sql.starts_with(b"INSERT INTO ") && sql.ends_with(b"?)"))
+    };
+    if !connection.list_running_statements().any(|(sql, _)| is_ignored(sql)) {
+        return;
+    }
+    // SQLite asks the busy handler next, unless the transaction has read.
+    if !connection.has_own_transaction() && connection.invoke_busy_handler(None) {
+        // A statement restarts the handler's count, so that SQLite gets the same answer.
+        connection.query_text("PRAGMA busy_timeout");
+        return;
+    }
+    record_error_message("a row is not stored, because the database is locked".to_owned());
+    handle_failure(None, result_code);
 }
 
 #[cfg(test)]
