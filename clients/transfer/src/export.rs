@@ -58,7 +58,8 @@ async fn write_pages<Output: Write + Send + 'static>(
             if *offset + content.len() as u64 == file_size {
                 let end = match is_opaque {
                     true => find_padding(source, content),
-                    false => derived_padding_bytes.map(|it| content.len() - it as usize),
+                    false => (derived_padding_bytes.map(|it| content.len() - it as usize))
+                        .filter(|&start| content[start..].iter().all(|&byte| byte == 0)),
                 };
                 content.truncate(end.unwrap_or(content.len()));
                 file_size = *offset + content.len() as u64;
