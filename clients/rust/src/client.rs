@@ -14,6 +14,7 @@ use pagestore_protocol::{
         DatabaseSelector, DatabaseState, DatabaseUpdate, FinalizationResult, LogServerInfo,
         LogServerRequest, NameLockOutcome, ServerInfo, UpdatedDatabase,
     },
+    is_prefix_token,
 };
 use pagestore_types::{
     ApiError, DatabaseId, DatabaseName, ErrorCode, PageSize, Secret, ServerAddress, ServerId,
@@ -23,8 +24,12 @@ use serde::de::DeserializeOwned;
 use tokio::time::timeout_at;
 
 use crate::{
-    ClientConfig, Database, SavedRoute, endpoint_pool::EndpointPool,
-    known_databases::KnownDatabases, retry::Retry, route::Route, tokens::ExchangedTokens,
+    ClientConfig, Database, SavedRoute,
+    endpoint_pool::EndpointPool,
+    known_databases::KnownDatabases,
+    retry::Retry,
+    route::Route,
+    tokens::{DatabaseLink, ExchangedTokens},
 };
 
 /// A lookup costs less than the owner's confirmation, so it has this long to answer alone.
@@ -116,11 +121,10 @@ impl Client {
         Err(error)
     }
 
-    /// Replaces the token, before or after it expires. Open databases and writers reconnect
-    /// with it when a server refuses the old one.
+    /// Replaces the token by one of any kind, before or after it expires. Open databases and writers
+    /// reconnect with it when a server refuses the old one, and for their next hold.
     pub fn set_token(&self, token: Secret) {
         self.0.controller.connector.set_token(token);
-        self.0.exchanged_tokens.clear();
     }
 
     /// Looks a database up and opens it.
@@ -203,17 +207,20 @@ impl Client {
     }
 
     fn create_route(&self, id: DatabaseId, server: ServerAddress) -> Route {
-        if let Some(link) = self.0.exchanged_tokens.derive_link(&self.0.controller, id) {
+        let Shared { controller, exchanged_tokens, known_databases, .. } = &*self.0;
+        let pool = if is_prefix_token(controller.connector.get_token().expose()) {
             // A connection has one token, so this database shares none.
-            return Route::new(id, server, link, Arc::default(), self.0.known_databases.clone());
-        }
-        let mut pool = self.0.open_pool.lock();
-        let database_count = Arc::strong_count(&pool) - 1;
-        if database_count >= self.0.config.databases_per_connection {
-            *pool = Arc::default();
-        }
-        let Shared { controller, known_databases, .. } = &*self.0;
-        Route::new(id, server, controller.clone(), pool.clone(), known_databases.clone())
+            Arc::default()
+        } else {
+            let mut pool = self.0.open_pool.lock();
+            let database_count = Arc::strong_count(&pool) - 1;
+            if database_count >= self.0.config.databases_per_connection {
+                *pool = Arc::default();
+            }
+            pool.clone()
+        };
+        let link = DatabaseLink::new(id, controller.clone(), exchanged_tokens.clone());
+        Route::new(id, server, Arc::new(link), pool, known_databases.clone())
     }
 
     /// Creates a database, or returns the existing one if it has the same settings.

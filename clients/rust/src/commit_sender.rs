@@ -123,7 +123,7 @@ impl CommitSender {
                 is_bulk,
             };
             loop {
-                let token = route.controller.connector.get_token();
+                let token = route.get_controller().connector.get_application_token();
                 let (round, connection) = route.get_connection(&retry).await;
                 let result = match connection {
                     Ok(connection) => {
@@ -165,10 +165,12 @@ impl CommitSender {
 
     /// Fails if the writer has ended, or if its token has been refused and not replaced.
     pub fn check_usable(&self, queue: &CommitQueue) -> Result<(), ApiError> {
-        let connector = &self.database.get_route().controller.connector;
+        let connector = &self.database.get_route().get_controller().connector;
         match (&queue.failure, &queue.token_refusal) {
             (Some(error), _) => Err(error.clone()),
-            (_, Some((token, error))) if *token == connector.get_token() => Err(error.clone()),
+            (_, Some((token, error))) if *token == connector.get_application_token() => {
+                Err(error.clone())
+            }
             _ => Ok(()),
         }
     }
@@ -181,7 +183,7 @@ impl CommitSender {
         error: ApiError,
     ) -> Result<(), ApiError> {
         self.update_queue(|queue| queue.record_token_refusal(refused_token.clone(), error.clone()));
-        let connector = &self.database.get_route().controller.connector;
+        let connector = &self.database.get_route().get_controller().connector;
         while !self.queue.lock().is_closed {
             tokio::select! {
                 biased;

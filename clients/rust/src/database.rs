@@ -180,7 +180,7 @@ impl Database {
             server: route.get_server(),
             latest_server: route.latest_server.clone(),
             followers: route.followers.clone(),
-            cluster_identity: route.controller.get_cluster_identity(),
+            cluster_identity: route.get_controller().get_cluster_identity(),
         }
     }
 
@@ -344,19 +344,6 @@ impl Database {
             }
             retry.record_recovery();
         }
-    }
-
-    /// Keeps `lsn` readable for `duration`, whatever the retention. A later call with the same
-    /// `hold_id` replaces the hold, so a zero `duration` ends it.
-    pub async fn hold_version(
-        &self,
-        hold_id: u64,
-        lsn: Lsn,
-        duration: Duration,
-    ) -> Result<(), ApiError> {
-        let duration_s = duration.as_secs().saturating_add((duration.subsec_nanos() > 0).into());
-        let request = ServerRequest::HoldVersion { hold_id, lsn, duration_s };
-        self.call_server(request, self.shared.config.request_timeout).await
     }
 
     /// Makes every version before the last commit at or before `lsn` unreadable, whatever the

@@ -140,7 +140,7 @@ impl Route {
         deadline: Instant,
     ) -> Option<Response> {
         let _counted_read = peer.reads.count_read();
-        let Ok(connection) = peer.connect(&self.controller).await else {
+        let Ok(connection) = peer.connect(self.get_controller()).await else {
             peer.record_failure(FAILURE_RETRY_DELAY);
             return None;
         };
@@ -173,7 +173,7 @@ impl Route {
         let (owner_id, round_trip) = (connection.get_peer_id(), start_time.elapsed());
         let listing = self.followers.set_listing(Listing { list, owner_id, round_trip });
         for peer in self.replicas.list_peers(&listing, &self.pool) {
-            if peer.connect(&self.controller).await.is_err() {
+            if peer.connect(self.get_controller()).await.is_err() {
                 peer.record_failure(FAILURE_RETRY_DELAY);
             }
         }

@@ -19,6 +19,7 @@ mod database;
 mod endpoint_pool;
 mod followers;
 mod hedging;
+mod holds;
 mod known_databases;
 mod limits;
 mod overflow;
@@ -35,6 +36,7 @@ pub use client::Client;
 pub use commit_queue::CommitAcknowledgement;
 pub use config::ClientConfig;
 pub use database::{ChangeQuery, Database, SavedRoute, WriterCondition};
+pub use holds::select_renewal_delay;
 pub use pagestore_protocol::{
     Access, DatabaseGrant, MAX_PAGES_PER_READ, Pages, WriterState,
     control::{

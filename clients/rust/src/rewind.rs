@@ -77,7 +77,7 @@ impl Database {
         let outcome = tokio::select! {
             biased;
             outcome = rewind.run_attempts() => outcome,
-            never = rewind.renew_hold() => match never {},
+            never = self.renew_hold(holder_id, target.lsn, HOLD_DURATION, HOLD_DURATION / 4) => match never {},
             never = rewind.renew_reservation() => match never {},
         };
         let release = futures::future::join(
@@ -97,14 +97,6 @@ impl Rewind {
             // The commits of a database token are not audited.
             Err(error) if error.code == ErrorCode::PermissionDenied => Ok(()),
             outcome => outcome,
-        }
-    }
-
-    async fn renew_hold(&self) -> Infallible {
-        loop {
-            sleep(HOLD_DURATION / 4).await;
-            // If the hold ends, the reads fail with `lsn_expired`.
-            _ = self.database.hold_version(self.holder_id, self.target.lsn, HOLD_DURATION).await;
         }
     }
 

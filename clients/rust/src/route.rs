@@ -36,6 +36,7 @@ use crate::{
     known_databases::KnownDatabases,
     overflow::{OverflowLink, ReadBacklog},
     retry::{Retry, RetryBudget, RetryPacer, generate_retry_delay, measure_outage},
+    tokens::DatabaseLink,
 };
 
 /// Later hints are followed after a delay, because two servers name each other during a move.
@@ -91,7 +92,7 @@ struct State {
 
 pub(crate) struct Route {
     pub database_id: DatabaseId,
-    pub controller: Arc<ControllerLink>,
+    link: Arc<DatabaseLink>,
     pub followers: Arc<FollowerDirectory>,
     pub replicas: Replicas,
     pub pool: Arc<EndpointPool>,
@@ -114,7 +115,7 @@ impl Route {
     pub fn new(
         database_id: DatabaseId,
         server: ServerAddress,
-        controller: Arc<ControllerLink>,
+        link: Arc<DatabaseLink>,
         pool: Arc<EndpointPool>,
         known_databases: Arc<Mutex<KnownDatabases>>,
     ) -> Self {
@@ -142,7 +143,7 @@ impl Route {
             database_id,
             followers,
             replicas: Replicas::new(owner_activity),
-            controller,
+            link,
             _pool_membership: pool.membership.clone(),
             pool,
             read_backlog: ReadBacklog::default(),
@@ -159,15 +160,18 @@ impl Route {
 
     /// Returns a route to the same database whose requests have other connections.
     pub fn create_bulk_route(&self) -> Self {
-        let (controller, pool) = (self.controller.clone(), self.pool.get_bulk_pool());
+        let (link, pool) = (self.link.clone(), self.pool.get_bulk_pool());
         let known_databases = self.known_databases.clone();
-        let route =
-            Self::new(self.database_id, self.get_server(), controller, pool, known_databases);
+        let route = Self::new(self.database_id, self.get_server(), link, pool, known_databases);
         Self {
             latest_server: self.latest_server.clone(),
             followers: self.followers.clone(),
             ..route
         }
+    }
+
+    pub fn get_controller(&self) -> &ControllerLink {
+        self.link.get_current()
     }
 
     pub fn get_connection_count(&self) -> u64 {
@@ -272,7 +276,7 @@ impl Route {
             let start_time = Instant::now();
             let result = tokio::select! {
                 biased;
-                result = self.controller.connect_to_server(&endpoint) => result,
+                result = self.get_controller().connect_to_server(&endpoint) => result,
                 error = check_periodically => Err(error),
                 () = change => match self.state.lock().lookup_refusal.clone() {
                     Some(refusal) => Err(refusal),
@@ -316,7 +320,7 @@ impl Route {
         };
         let connection = tokio::select! {
             biased;
-            result = self.controller.connect_to_server(&endpoint) => result.ok(),
+            result = self.get_controller().connect_to_server(&endpoint) => result.ok(),
             () = sleep_until(deadline) => return None,
             () = change => return None,
         };
@@ -353,12 +357,19 @@ impl Route {
     pub async fn prepare_retry(
         self: &Arc<Self>,
         round: Round,
-        error: ApiError,
+        mut error: ApiError,
         retry: &mut Retry,
     ) -> Result<(), ApiError> {
+        // That is final only if the application's own token is refused.
         if error.code == ErrorCode::Unauthenticated {
-            // After a failure, the token is unchanged, so `error` is returned below.
-            _ = self.controller.renew_token().await;
+            match self.get_controller().renew_token().await {
+                Ok(true) if !self.discard_stale_connection(round) => {
+                    let message = format!("an exchanged token is refused: {}", error.message);
+                    error = ApiError::unavailable(message);
+                }
+                Err(cause) if cause.is_retryable() => error = cause,
+                _ => {}
+            }
         }
         if error.code == ErrorCode::Throttled {
             self.replicas.record_throttling();
@@ -420,9 +431,28 @@ impl Route {
         self.state.lock().last_failure_time.is_some_and(|time| time.elapsed() < CATCH_UP_PERIOD)
     }
 
+    /// Returns whether the connection to the owner has a token that has been replaced.
+    pub fn has_stale_connection(&self) -> bool {
+        let token = self.get_controller().connector.get_token();
+        self.state.lock().connection.as_ref().is_some_and(|it| !it.has_token(&token))
+    }
+
+    /// Moves later requests to a connection with the current token. After a failure, they keep the former.
+    pub async fn replace_stale_connection(&self) -> Result<(), ApiError> {
+        if self.has_stale_connection() {
+            let (round, endpoint) = {
+                let state = self.state.lock();
+                (state.round, state.endpoint.clone())
+            };
+            self.get_controller().connect_to_server(&endpoint).await?;
+            self.discard_stale_connection(round);
+        }
+        Ok(())
+    }
+
     /// Returns whether a new attempt would use another connection, with a newer token.
     fn discard_stale_connection(&self, round: Round) -> bool {
-        let token = self.controller.connector.get_token();
+        let token = self.get_controller().connector.get_token();
         let mut state = self.state.lock();
         let discard = |slot: &mut Option<Connection>| slot.take_if(|it| !it.has_token(&token));
         let overflow = state.overflow.as_mut().and_then(|link| discard(&mut link.connection));
@@ -464,7 +494,7 @@ impl Route {
         if error.owner.is_none() || !are_hints_trusted {
             self.start_lookup(failure_start);
             if let Some((token, refusal)) = self.state.lock().token_refusal.as_deref()
-                && *token == self.controller.connector.get_token()
+                && *token == self.get_controller().connector.get_token()
             {
                 return Err(refusal.clone());
             }
@@ -485,7 +515,7 @@ impl Route {
     }
 
     fn generate_delay(&self, failure_start: Instant, error: &ApiError) -> Duration {
-        generate_retry_delay(&self.controller.connector.environment, failure_start, error)
+        generate_retry_delay(&self.get_controller().connector.environment, failure_start, error)
     }
 
     fn set_server(&self, state: &mut State, server: ServerAddress) {
@@ -541,16 +571,18 @@ impl Route {
         };
         let request = Request::Controller(Box::new(request));
         let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
-        let token = self.controller.connector.get_token();
-        let response = retry.try_each_controller(&self.controller, &request).await;
-        if response.as_ref().is_err_and(|error| error.code == ErrorCode::Unauthenticated) {
-            _ = self.controller.renew_token().await;
+        let token = self.get_controller().connector.get_token();
+        let response = retry.try_each_controller(self.get_controller(), &request).await;
+        let mut refusal =
+            response.as_ref().err().filter(|error| error.code == ErrorCode::Unauthenticated);
+        if refusal.is_some()
+            && self.get_controller().renew_token().await.unwrap_or_else(|it| it.is_retryable())
+        {
+            refusal = None;
         }
 
         let mut state = self.state.lock();
         state.is_lookup_running = false;
-        let refusal =
-            response.as_ref().err().filter(|error| error.code == ErrorCode::Unauthenticated);
         state.token_refusal = refusal.map(|error| Box::new((token, error.clone())));
         let retry_after_ms = response.as_ref().err().and_then(|error| error.retry_after_ms);
         state.max_lookup_interval = retry_after_ms.map_or(MAX_LOOKUP_INTERVAL, |delay_ms| {

@@ -1,10 +1,14 @@
 //! Issues and revokes database tokens and prefix tokens.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use pagestore_protocol::{
-    Access, ControllerLink, SharedSecret, compute_call_digest,
+    Access, ControllerLink, ExchangedToken, compute_call_digest,
     control::{
         ControllerRequest, DatabaseInfo, DatabaseSelector, IssuedPrefixToken, IssuedToken,
         PrefixRights, PrefixTokenInfo, PrefixTokenRequest, ServerRequest,
@@ -20,26 +24,45 @@ const MAX_EXCHANGED_TOKEN_COUNT: usize = 1 << 17;
 const MAX_CONCURRENT_REVOCATIONS: usize = 64;
 
 /// The database tokens that a client has obtained with its prefix token.
-#[derive(Default)]
-pub(crate) struct ExchangedTokens(Mutex<BTreeMap<DatabaseId, SharedSecret>>);
+#[derive(Clone, Default)]
+pub(crate) struct ExchangedTokens(Arc<Mutex<BTreeMap<DatabaseId, ExchangedToken>>>);
 
 impl ExchangedTokens {
-    /// Returns `None` unless `link` has a prefix token.
-    pub fn derive_link(
-        &self,
-        link: &Arc<ControllerLink>,
-        id: DatabaseId,
-    ) -> Option<Arc<ControllerLink>> {
-        let token = Some(link.connector.get_token()).filter(|it| is_prefix_token(it.expose()))?;
+    fn get_entry(&self, id: DatabaseId) -> ExchangedToken {
         let mut tokens = self.0.lock();
         if tokens.len() > MAX_EXCHANGED_TOKEN_COUNT {
             tokens.pop_first();
         }
-        Some(Arc::new(link.derive_link(id, tokens.entry(id).or_insert(token.into()).clone())))
+        tokens.entry(id).or_default().clone()
+    }
+}
+
+/// The link of an open database: that of the client, until the client has a prefix token.
+pub(crate) struct DatabaseLink {
+    database_id: DatabaseId,
+    client_link: Arc<ControllerLink>,
+    exchanged_tokens: ExchangedTokens,
+    derived_link: OnceLock<Box<ControllerLink>>,
+}
+
+impl DatabaseLink {
+    pub fn new(
+        database_id: DatabaseId,
+        client_link: Arc<ControllerLink>,
+        exchanged_tokens: ExchangedTokens,
+    ) -> Self {
+        Self { database_id, client_link, exchanged_tokens, derived_link: OnceLock::new() }
     }
 
-    pub fn clear(&self) {
-        self.0.lock().clear();
+    pub fn get_current(&self) -> &ControllerLink {
+        let (link, id) = (&self.client_link, self.database_id);
+        if self.derived_link.get().is_none()
+            && !is_prefix_token(link.connector.get_token().expose())
+        {
+            return link;
+        }
+        let derive_link = || Box::new(link.derive_link(id, self.exchanged_tokens.get_entry(id)));
+        self.derived_link.get_or_init(derive_link)
     }
 }
 

@@ -9,7 +9,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use pagestore_client::{ApiError, Database, ErrorCode, Lsn};
+use pagestore_client::{ApiError, Database, ErrorCode, Lsn, select_renewal_delay};
 use pagestore_platform::Environment;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -124,10 +124,11 @@ impl SnapshotHolds {
                     if result.as_ref().is_err_and(|error| error.code == ErrorCode::LsnExpired) {
                         self.state.lock().readers.retain(|_, other| other.lsn > reader.lsn);
                     }
-                    let is_renewed = result.unwrap_or(false);
+                    let is_renewed = result == Ok(true);
                     let age = reader.start_time.elapsed();
-                    let delay =
+                    let interval =
                         if is_renewed { RENEWAL_INTERVAL } else { RENEWAL_INTERVAL.min(age / 4) };
+                    let delay = select_renewal_delay(&result, interval);
                     is_held |= is_renewed;
                     last_check = Some((reader.lsn, Instant::now() + delay));
                 }
@@ -186,16 +187,13 @@ mod tests {
     use std::net::TcpListener;
 
     use pagestore_client::{Client, ClientConfig, DatabaseInfo, DatabaseState};
+    use pagestore_platform::SimulatedNetwork;
     use pagestore_types::{DatabaseId, PageSize, ServerAddress};
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn a_first_hold_is_due_within_half_of_a_short_retention_although_no_status_arrives() {
-        let silent_server = TcpListener::bind("127.0.0.1:0").unwrap();
-        let address = silent_server.local_addr().unwrap().to_string();
-        let client = Client::new(ClientConfig::new(&address, "token".to_owned())).unwrap();
-        let remote = client.open_database_from_info(DatabaseInfo {
+    fn open_database(config: ClientConfig, address: String) -> Database {
+        Client::new(config).unwrap().open_database_from_info(DatabaseInfo {
             id: DatabaseId(1),
             name: "items".parse().unwrap(),
             state: DatabaseState::Active,
@@ -205,7 +203,31 @@ mod tests {
             is_pinned: false,
             name_version: 0,
             token_generation: 0,
-        });
+        })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_hold_is_repeated_within_the_time_for_which_a_server_suspends_expiry() {
+        let network = SimulatedNetwork::new(1);
+        let server = Environment::simulated(&network, "server");
+        let mut listener = server.network.listen("server:1").await.unwrap();
+        let environment = Environment::simulated(&network, "client");
+        let config = ClientConfig { environment, ..ClientConfig::new("controller:1", "token") };
+        let holds = SnapshotHolds::new(open_database(config, "server:1".to_owned()), Some(1));
+        let reader = Reader { lsn: Lsn(1), start_time: Instant::now(), is_past_version: true };
+        holds.state.lock().readers.insert(0, reader);
+        tokio::spawn(holds.maintain_hold());
+        while reader.start_time.elapsed() < Duration::from_secs(300) {
+            // The server closes each connection.
+            timeout(Duration::from_secs(5), listener.accept()).await.unwrap().unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_first_hold_is_due_within_half_of_a_short_retention_although_no_status_arrives() {
+        let silent_server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = silent_server.local_addr().unwrap().to_string();
+        let remote = open_database(ClientConfig::new(&address, "token".to_owned()), address);
         for retention_s in 1..=4 {
             let holds = SnapshotHolds::new(remote.clone(), Some(retention_s));
             let reader = Reader { lsn: Lsn(1), start_time: Instant::now(), is_past_version: false };

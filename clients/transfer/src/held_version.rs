@@ -4,6 +4,7 @@
 //! anyway, reads may fail with `lsn_expired`, but they never return another version.
 
 use std::{
+    convert::Infallible,
     sync::{Arc, atomic::AtomicU64},
     time::Duration,
 };
@@ -29,7 +30,7 @@ pub struct HeldVersion {
     commit: CommitInfo,
     hold_id: u64,
     read_count: Arc<AtomicU64>,
-    renewal_task: Arc<AbortOnDropHandle<()>>,
+    renewal_task: Arc<AbortOnDropHandle<Infallible>>,
 }
 
 impl HeldVersion {
@@ -48,7 +49,10 @@ impl HeldVersion {
                 result => break result?,
             }
         };
-        let renewal = tokio::spawn(renew_hold(database.clone(), hold_id, commit.lsn));
+        let holder = database.clone();
+        let renewal = tokio::spawn(async move {
+            holder.renew_hold(hold_id, commit.lsn, HOLD_DURATION, RENEWAL_INTERVAL).await
+        });
         let renewal_task = Arc::new(AbortOnDropHandle::new(renewal));
         Ok(Self {
             database: database.with_retry_budget(false),
@@ -88,14 +92,6 @@ async fn hold_commit(
     let commit = database.select_version(query).await?;
     database.hold_version(hold_id, commit.lsn, HOLD_DURATION).await?;
     Ok(commit)
-}
-
-async fn renew_hold(database: Database, hold_id: u64, lsn: Lsn) {
-    loop {
-        tokio::time::sleep(RENEWAL_INTERVAL).await;
-        // The lease outlasts several failures, and the reads report a lasting one.
-        let _ = database.hold_version(hold_id, lsn, HOLD_DURATION).await;
-    }
 }
 
 impl PageSource for HeldVersion {

@@ -20,7 +20,8 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{
-    Authenticator, Connection, Connector, Endpoint, Request, Response, control::ControllerRequest,
+    Authenticator, Connection, Connector, Endpoint, Request, Response,
+    control::{ControllerRequest, IssuedToken},
     store_locations::StoreLocations,
 };
 
@@ -159,25 +160,42 @@ impl ControllerLink {
     pub fn derive_link(
         self: &Arc<Self>,
         id: pagestore_types::DatabaseId,
-        token: crate::SharedSecret,
+        token: crate::ExchangedToken,
     ) -> Self {
-        let connector = Connector::new(self.connector.environment.clone(), token, None);
+        let connector = self.connector.derive_connector(token);
         let addresses = self.controllers.iter().map(|it| it.address.clone()).collect();
         let link = Self::with_connector(connector, addresses);
         link.inherit_cluster_identity(&self.get_cluster_identity());
         Self { idle_timeout: self.idle_timeout, token_source: Some((self.clone(), id)), ..link }
     }
 
-    /// Obtains a current token for a derived link, and does nothing for any other.
-    pub async fn renew_token(&self) -> Result<(), ApiError> {
-        let Some((source, database_id)) = self.token_source.clone() else { return Ok(()) };
+    /// Exchanges the application's token if that is a prefix token and this link is derived. Returns whether it
+    /// has done so. An error is `unavailable` unless a controller has refused that token.
+    pub async fn renew_token(&self) -> Result<bool, ApiError> {
+        let Some((source, database_id)) = self.token_source.clone() else { return Ok(false) };
         let request = crate::control::ControllerRequest::ExchangeToken { database_id };
         let (request, deadline) =
             (Request::Controller(Box::new(request)), Instant::now() + crate::HANDSHAKE_TIMEOUT);
-        let call = source.try_each_controller(&request, || deadline, ApiError::is_retryable);
-        let issued: crate::control::IssuedToken = Box::pin(call).await?.decode_json()?;
-        self.connector.set_token(issued.token);
-        Ok(())
+        loop {
+            let token = self.connector.get_application_token();
+            if !crate::is_prefix_token(token.expose()) {
+                return Ok(false);
+            }
+            let call = source.try_each_controller(&request, || deadline, ApiError::is_retryable);
+            match Box::pin(call).await.and_then(Response::decode_json::<IssuedToken>) {
+                Ok(issued)
+                    if self.connector.set_exchanged_token(token.clone(), issued.token.clone()) =>
+                {
+                    return Ok(true);
+                }
+                Err(error) if error.is_retryable() => {
+                    let message = format!("the prefix token was not exchanged: {}", error.message);
+                    return Err(ApiError::unavailable(message));
+                }
+                Err(error) if token == self.connector.get_application_token() => return Err(error),
+                _ => {}
+            }
+        }
     }
 
     pub fn get_cluster_identity(&self) -> ClusterIdentity {

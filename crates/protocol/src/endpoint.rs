@@ -2,6 +2,8 @@
 //!
 //! Invariant: an endpoint makes one connection attempt at a time, under the lock of `last_attempt`.
 
+use std::sync::Arc;
+
 use pagestore_platform::Environment;
 use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
 use parking_lot::Mutex;
@@ -9,11 +11,18 @@ use tokio::{sync::Notify, time::Instant};
 
 use crate::{Authenticator, Connection, SharedSecret};
 
+/// A prefix token, and the token for one database that it has been exchanged for. Clones share them.
+#[derive(Clone, Default)]
+pub struct ExchangedToken(Arc<Mutex<Option<(Secret, Secret)>>>);
+
 /// What a client or a node needs to open a connection.
 pub struct Connector {
     pub environment: Environment,
+    /// The application's or the node's token, which derived connectors share.
     token: SharedSecret,
-    token_change: Notify,
+    token_change: Arc<Notify>,
+    /// It replaces `token` for as long as that is its prefix token.
+    exchanged_token: ExchangedToken,
     /// A node presents its own process id, and verifies that of its peer.
     node_authenticator: Option<Authenticator>,
     /// The controller that answered last. A server of another store refuses its id.
@@ -26,12 +35,45 @@ impl Connector {
         token: SharedSecret,
         node_authenticator: Option<Authenticator>,
     ) -> Self {
-        let (token_change, controller_id) = Default::default();
-        Self { environment, token, token_change, node_authenticator, controller_id }
+        let (token_change, exchanged_token, controller_id) = Default::default();
+        Self {
+            environment,
+            token,
+            token_change,
+            exchanged_token,
+            node_authenticator,
+            controller_id,
+        }
     }
 
+    pub(crate) fn derive_connector(&self, exchanged_token: ExchangedToken) -> Self {
+        let connector = Self::new(self.environment.clone(), self.token.clone(), None);
+        Self { token_change: self.token_change.clone(), exchanged_token, ..connector }
+    }
+
+    /// Returns the token that a new connection presents.
     pub fn get_token(&self) -> Secret {
+        let token = self.get_application_token();
+        match &*self.exchanged_token.0.lock() {
+            Some((prefix_token, database_token)) if *prefix_token == token => {
+                database_token.clone()
+            }
+            _ => token,
+        }
+    }
+
+    pub fn get_application_token(&self) -> Secret {
         self.token.get_secret()
+    }
+
+    /// Returns false, and changes nothing, if `prefix_token` has been replaced.
+    pub(crate) fn set_exchanged_token(&self, prefix_token: Secret, database_token: Secret) -> bool {
+        let mut exchanged_token = self.exchanged_token.0.lock();
+        let is_current = prefix_token == self.get_application_token();
+        if is_current {
+            *exchanged_token = Some((prefix_token, database_token));
+        }
+        is_current
     }
 
     pub fn set_token(&self, token: Secret) {
@@ -39,11 +81,11 @@ impl Connector {
         self.token_change.notify_waiters();
     }
 
-    /// Returns once the token differs from `token`.
+    /// Returns once the application's token differs from `token`.
     pub async fn wait_for_other_token(&self, token: &Secret) {
         loop {
             let change = self.token_change.notified();
-            if self.get_token() != *token {
+            if self.get_application_token() != *token {
                 return;
             }
             change.await;

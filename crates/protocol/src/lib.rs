@@ -29,7 +29,7 @@ pub use calls::{CallHeader, CallKey, CompletedCalls, compute_call_digest};
 pub use connection::{Connection, PendingResponse, is_silence_error};
 pub use controller_link::{CallFailure, ClusterIdentity, ControllerLink};
 pub use detection::{DetectedProtocol, detect_protocol};
-pub use endpoint::{Connector, Endpoint};
+pub use endpoint::{Connector, Endpoint, ExchangedToken};
 pub use fencing::{ChangeSequencer, Fence, FencingNumber};
 pub use frame::{Frame, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, RequestId};
 pub use frame_reader::FrameReader;

@@ -6,4 +6,5 @@ mod name_resolution;
 mod overload;
 mod routing;
 mod streaming;
+mod tokens;
 mod writing;

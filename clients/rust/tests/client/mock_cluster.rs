@@ -11,8 +11,8 @@ use futures::FutureExt;
 use pagestore_client::*;
 use pagestore_platform::{AcceptedConnection, Environment, SimulatedNetwork};
 use pagestore_protocol::{
-    Authenticator, CommitRequest, ConnectionLimits, DetectedProtocol, ReadRequest, Request,
-    Response, accept_handshake,
+    Authenticator, CommitRequest, ConnectionLimits, DetectedProtocol, Principal, ReadRequest,
+    Request, Response, accept_handshake,
     control::{ControllerRequest, ServerRequest},
     detect_protocol, serve_requests,
 };
@@ -22,6 +22,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 pub const ADMIN_TOKEN: &str = "admin-token-for-tests";
 pub const DATABASE_ID: DatabaseId = DatabaseId(7);
+/// Every other prefix token can write.
+pub const READ_PREFIX_TOKEN_ID: u64 = 0;
 
 /// What happens to the next commit or deletion instead of the normal handling.
 pub enum Fault {
@@ -66,6 +68,8 @@ pub struct Model {
     pub stream_answers: VecDeque<Result<StreamState, ApiError>>,
     /// While it is set, those answers are `Open` instead, and have this `merge_queue_progress`.
     pub merge_queue_progress: Option<u64>,
+    /// When each hold was stored, and when its token expires.
+    pub holds: Vec<(Instant, Option<Timestamp>)>,
 }
 
 impl Model {
@@ -94,12 +98,9 @@ impl Model {
     fn handle_request(
         &mut self,
         host: &'static str,
+        call_id: Option<u64>,
         request: Request,
     ) -> Result<Response, ApiError> {
-        let (call_id, request) = match request {
-            Request::Call { header, request } => (Some(header.call_id), *request),
-            request => (None, request),
-        };
         if let Request::Controller(request) = request {
             return self.handle_controller_request(host, call_id, *request);
         }
@@ -149,7 +150,9 @@ impl Model {
                 limits: Default::default(),
                 writer_epoch: self.get_epoch(),
             })),
-            Request::Server { request, .. } if request.get_name() == "list_followers" => {
+            Request::Server { request, .. }
+                if matches!(request.get_name(), "list_followers" | "hold_version") =>
+            {
                 Ok(Response::encode_json(&()))
             }
             request => panic!("unexpected request {request:?}"),
@@ -333,13 +336,20 @@ impl MockCluster {
         };
         let limits =
             ConnectionLimits { max_requests_in_flight: 256, ..ConnectionLimits::default() };
-        let principal = accept_handshake(&mut *stream, &self.authenticator, &environment, limits)
-            .await?
-            .principal;
+        let authenticator = match host.starts_with("controller") {
+            true => self.authenticator.clone().with_prefix_tokens(),
+            false => self.authenticator.clone(),
+        };
+        let principal =
+            accept_handshake(&mut *stream, &authenticator, &environment, limits).await?.principal;
         let mut parts = Vec::new();
-        serve_requests(stream, principal, &environment, limits, |mut request| {
+        serve_requests(stream, principal, &environment, limits, |request| {
             let mut model = self.lock_model();
             *model.request_counts.entry(host).or_default() += 1;
+            let (call_id, mut request) = match request {
+                Request::Call { header, request } => (Some(header.call_id), *request),
+                request => (None, request),
+            };
             if let Request::Commit(request) = &mut request {
                 request.commit.batches.splice(..0, parts.drain(..));
             }
@@ -355,10 +365,32 @@ impl MockCluster {
                     sleep(Duration::from_secs(60)).map(answer).boxed()
                 }
                 Request::ReadPages(read) => self.serve_read(host, read).boxed(),
-                request => ready(model.handle_request(host, request)).boxed(),
+                Request::Controller(request)
+                    if matches!(*request, ControllerRequest::ExchangeToken { .. })
+                        && host == model.active_controller =>
+                {
+                    ready(Ok(self.exchange_token(principal))).boxed()
+                }
+                request => {
+                    let is_hold = matches!(&request, Request::Server { request, .. }
+                        if request.get_name() == "hold_version");
+                    let result = model.handle_request(host, call_id, request);
+                    if is_hold && result.is_ok() {
+                        let expiration_time = principal.get_grant().map(|it| it.expires_at);
+                        model.holds.push((Instant::now(), expiration_time));
+                    }
+                    ready(result).boxed()
+                }
             }
         })
         .await
+    }
+
+    fn exchange_token(&self, principal: Principal) -> Response {
+        let Principal::Prefix { id, expires_at } = principal else { panic!("{principal:?}") };
+        let access = if id == READ_PREFIX_TOKEN_ID { Access::Read } else { Access::Write };
+        let grant = DatabaseGrant::new(DATABASE_ID, access, expires_at);
+        Response::encode_json(&IssuedToken { token: self.authenticator.issue_token(grant), grant })
     }
 
     async fn serve_read(
@@ -379,6 +411,6 @@ impl MockCluster {
         if service_end > Instant::now() {
             sleep_until(service_end).await;
         }
-        self.lock_model().handle_request(host, Request::ReadPages(read))
+        self.lock_model().handle_request(host, None, Request::ReadPages(read))
     }
 }

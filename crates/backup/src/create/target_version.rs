@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_client::Database;
+use pagestore_client::{Database, select_renewal_delay};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::Manifest;
 use pagestore_types::{ApiError, ErrorCode, Lsn, VersionQuery};
@@ -71,10 +71,11 @@ impl TargetVersion {
 
     /// A failure at worst lets the target expire, which selects a new one.
     async fn send_hold(&mut self, duration: Duration) {
-        self.renewal_time = Instant::now() + RENEWAL_INTERVAL;
-        if let Some(lsn) = self.lsn {
-            let _ = self.database.hold_version(self.hold_id, lsn, duration).await;
-        }
+        let result = match self.lsn {
+            Some(lsn) => self.database.hold_version(self.hold_id, lsn, duration).await,
+            None => Ok(()),
+        };
+        self.renewal_time = Instant::now() + select_renewal_delay(&result, RENEWAL_INTERVAL);
     }
 }
 
