@@ -150,6 +150,11 @@ class Databases:
             with self.connect(uri, [f"PRAGMA page_size = {page_size}"]) as connection:
                 run_transaction(connection, ["BEGIN", *SCHEMA])
                 self.content = read_content(connection)
+        self.control_connection = open_plain(f"file:{name}-control?vfs=pagestore")
+
+    def arm_failpoint(self, count):
+        """Return what remains of the previous `count`. It applies to all connections of the thread."""
+        return int(fetch_rows(self.control_connection, f"PRAGMA pagestore_failpoint = {count}")[0][0])
 
     def create_uri(self, name, vfs_name="pagestore"):
         return f"file:{name}?vfs={self.vfs_prefix}{vfs_name}"
@@ -175,10 +180,10 @@ class Databases:
                 lsn = branch.get_status().durable_lsn
             with self.connect(uri, settings) as connection:
                 results = None
-                fetch_rows(connection, f"PRAGMA pagestore_failpoint = {count}")
+                self.arm_failpoint(count)
                 with suppress(*ERRORS):
                     results = run_transaction(connection, statements, self.uri)
-                has_failed = fetch_rows(connection, "PRAGMA pagestore_failpoint = 0") == [("0",)]
+                has_failed = self.arm_failpoint(0) == 0
                 if results is None:
                     assert has_failed, context
                     self.check_connection_after_error(connection, context)
@@ -202,7 +207,10 @@ class Databases:
         # One more transaction can fail, to report the same error.
         with suppress(*ERRORS):
             connection.execute("PRAGMA main.user_version").fetchall()
-        assert read_content(connection) == self.content, context
+        content = None
+        with suppress(*ERRORS):
+            content = read_content(connection)
+        assert content == self.content, context
 
 
 DRIVERS = [open_plain, open_apsw, open_sqlcipher, open_multiple_ciphers]

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_client::{
-    ApiError, CommitInfo, Database, ErrorCode, Lsn, PageSize, VersionQuery, WrittenPages,
+    ApiError, CommitInfo, Database, ErrorCode, PageSize, VersionQuery, WrittenPages,
 };
 use tokio_util::task::AbortOnDropHandle;
 
