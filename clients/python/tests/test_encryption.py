@@ -261,7 +261,10 @@ def test_multiple_ciphers_attaches_a_database_without_its_vfs_shim_if_there_is_n
 
 def test_ciphertext_is_not_taken_for_the_wal_flag(client, name):
     settings = "PRAGMA cipher_plaintext_header_size = 16"
-    writer, database = open_sqlcipher(name, f"{settings}; {CREATE_ITEMS}"), client.open_database(name)
+    writer, database = (
+        open_sqlcipher(name, f"{settings}; {CREATE_ITEMS}"),
+        client.open_database(name),
+    )
     # Each commit has a new random IV.
     while 2 not in database.read_page(0)[18:20]:
         writer.execute("REPLACE INTO items VALUES (1, random())")

@@ -34,6 +34,9 @@ pub enum Error {
     /// Its result code leaves the transaction intact, and SQLite continues without statistics.
     #[error("the statistics of ANALYZE are not loaded: {0}")]
     SkippedStatistics(Box<Error>),
+    /// Its result code makes the statement fail with `SQLITE_NOMEM`, which no caller can discard.
+    #[error(transparent)]
+    FailedRtreeConnection(Box<Error>),
     /// An error that may have been discarded, for a later transaction, to which its result code does not apply.
     #[error("this statement is refused to report an earlier error: {0}")]
     EarlierFailure(Box<Error>),
@@ -164,6 +167,7 @@ impl Error {
             Self::FailedCommitInReset { result_code, .. }
             | Self::FailedRekey { result_code, .. }
             | Self::FailedNestedStatement { result_code, .. } => *result_code,
+            Self::FailedRtreeConnection(_) => ffi::SQLITE_IOERR_NOMEM,
             Self::SkippedStatistics(_) => ffi::SQLITE_ERROR,
             Self::ConcurrentCreation => ffi::SQLITE_SCHEMA,
             Self::RefusedToken(_) => ffi::SQLITE_PERM,

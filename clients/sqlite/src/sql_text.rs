@@ -34,6 +34,11 @@ pub fn contains_keyword(sql: &[u8], keyword: &str) -> bool {
     iter_words(sql).any(|word| word.eq_ignore_ascii_case(keyword.as_bytes()))
 }
 
+/// Ignores the case, like SQLite.
+pub fn contains_text(sql: &[u8], text: &str) -> bool {
+    sql.windows(text.len()).any(|bytes| bytes.eq_ignore_ascii_case(text.as_bytes()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

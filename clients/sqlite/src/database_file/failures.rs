@@ -9,7 +9,6 @@ use super::{DatabaseFile, WriteState};
 use crate::{
     error::{Error, Result},
     interface::{Nesting, can_cause_rollback},
-    sql_text::starts_with_keyword,
     virtual_file::Operation,
 };
 
@@ -32,6 +31,10 @@ impl DatabaseFile {
         {
             return Error::SkippedStatistics(Box::new(error));
         }
+        if connection.is_connecting_rtree() {
+            return Error::FailedRtreeConnection(Box::new(error));
+        }
+        self.expire_prepared_pragmas();
         let message = error.to_string();
         self.record_rekey_failure(result_code, &message, operation == Operation::Lock);
         if operation != Operation::Lock
@@ -45,18 +48,22 @@ impl DatabaseFile {
             return error;
         }
         let nesting = connection.detect_nesting();
-        if nesting != Nesting::None && connection.has_transaction_to_lose() {
+        let is_transaction_lost = nesting != Nesting::None && connection.has_transaction_to_lose();
+        if is_transaction_lost {
             let failure = Error::FailedNestedStatement { result_code, message };
             self.connection_state.record_unreported_failure(failure);
-            if nesting == Nesting::Certain {
-                connection.interrupt_statements();
+        }
+        // An interrupt lasts until no statement is running. Only a rollback closes the blob handle of an R-tree.
+        let needs_interrupt = match connection.is_checking_integrity() {
+            // The check would report the page as damaged, and causes no rollback.
+            true => !connection.has_unfinished_query(),
+            false => {
+                is_transaction_lost
+                    && nesting == Nesting::Certain
+                    && connection.is_in_step() != Some(false)
             }
-        } else if operation == Operation::Read
-            && connection
-                .list_running_statements()
-                .any(|(sql, _)| starts_with_keyword(sql, "pragma"))
-        {
-            // `integrity_check` would report the page as damaged.
+        };
+        if needs_interrupt {
             connection.interrupt_statements();
         }
         error

@@ -5,7 +5,10 @@
 
 use std::ffi::CStr;
 
-use crate::interface::{Connection, ffi};
+use crate::{
+    interface::{Connection, ffi},
+    sql_text::{contains_text, starts_with_keyword},
+};
 
 /// Whether the statement that has led to the current callback runs on behalf of another.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -20,25 +23,36 @@ pub enum Nesting {
 impl Connection {
     pub fn detect_nesting(self) -> Nesting {
         let api = self.host.api;
-        // A statement has no text while it is being prepared. Nor have blob handles and schema queries.
-        let (mut running_count, mut rowless_count, mut textless_count, mut total_count) =
-            (0, 0, 0, 0);
+        let (mut running_count, mut rowless_count, mut textless_count) = (0, 0, 0);
+        let mut prepared_count = 0;
         for statement in self.list_statements() {
             // SAFETY: the statement belongs to this connection.
             let (is_running, has_row) =
                 unsafe { (api.stmt_busy()(statement) != 0, api.data_count()(statement) != 0) };
+            // A statement has no text while it is being prepared. Nor have blob handles and schema queries.
             let is_textless = self.get_sql(statement).is_empty();
             running_count += usize::from(is_running);
             rowless_count += usize::from(is_running && !has_row);
             textless_count += usize::from(is_textless);
-            total_count += usize::from(is_running || is_textless);
+            prepared_count += usize::from(is_textless && !is_running);
         }
-        match total_count {
+        match running_count + prepared_count {
             _ if running_count == 0 => Nesting::None,
-            1 if self.list_schema_query_columns().next().is_none() => Nesting::None,
+            _ if self.has_internal_query() => Nesting::Certain,
+            1 => Nesting::None,
             _ if textless_count > 0 || rowless_count > 1 => Nesting::Certain,
             _ => Nesting::Possible,
         }
+    }
+
+    /// SQLite's modules name their tables with a schema in single quotes.
+    fn has_internal_query(self) -> bool {
+        self.list_schema_query_columns().next().is_some()
+            || self.list_running_statements().any(|(sql, _)| {
+                sql.starts_with(b"SELECT ")
+                    && contains_text(sql, " FROM '")
+                    && contains_text(sql, "'.")
+            })
     }
 
     /// Returns the name of the first column of each running query that loads a schema or its statistics.
@@ -59,12 +73,26 @@ impl Connection {
             .any(|name| name.ends_with(b"tbl") || name.ends_with(b"idx"))
     }
 
+    /// Returns whether an R-tree is reading its statistics. If it has auxiliary columns, it discards any error
+    /// but `SQLITE_NOMEM`, and then stays connected without the statements that read and write its rows.
+    pub fn is_connecting_rtree(self) -> bool {
+        self.list_running_statements()
+            .any(|(sql, _)| sql.starts_with(b"SELECT stat FROM '") && sql.ends_with(b"_rowid'"))
+    }
+
     /// Returns whether SQLite is loading a schema or connecting a virtual table for a statement that has not started.
     pub fn is_preparing_statement(self) -> bool {
         // SAFETY: the statement belongs to this connection.
         let is_running = |statement| unsafe { self.host.api.stmt_busy()(statement) } != 0;
         self.list_statements().any(|it| self.get_sql(it).is_empty() && !is_running(it))
-            || self.list_schema_query_columns().next().is_some()
+            || (self.has_internal_query() && self.list_running_statements().count() == 1)
+    }
+
+    pub fn is_checking_integrity(self) -> bool {
+        self.list_running_statements().any(|(sql, _)| {
+            starts_with_keyword(sql, "pragma")
+                && (contains_text(sql, "integrity_check") || contains_text(sql, "quick_check"))
+        })
     }
 
     /// Returns whether a rollback would end an explicit transaction, or undo a running statement.

@@ -1,11 +1,14 @@
 //! Infers from the statements of a connection what the application is doing.
 
 use super::call_stack::{has_caller, has_exported_caller};
-use crate::interface::{
-    Connection,
-    extension::is_shell_connection,
-    ffi,
-    host::{copy_string, create_c_string},
+use crate::{
+    interface::{
+        Connection,
+        extension::is_shell_connection,
+        ffi,
+        host::{copy_string, create_c_string},
+    },
+    sql_text::contains_text,
 };
 
 /// Returns 1 if it runs inside the `sqlite3_step` of another statement, and otherwise 0.
@@ -82,8 +85,7 @@ impl Connection {
         {
             return false;
         }
-        let has_returning =
-            |sql: &[u8]| sql.windows(9).any(|word| word.eq_ignore_ascii_case(b"returning"));
+        let has_returning = |sql| contains_text(sql, "returning");
         match self.is_in_step() {
             Some(false) => true,
             // A virtual table, such as FTS5, steps its own statements during a commit.
