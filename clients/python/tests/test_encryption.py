@@ -246,11 +246,13 @@ def test_multiple_ciphers_stores_no_plaintext_in_a_database_without_its_vfs_shim
         connection = open_multiple_ciphers(tmp_path / "local.db", setup, "vfs=multipleciphers-unix")
     else:
         connection = open_multiple_ciphers(f"{name}-main", setup)
-    with pytest.raises(apsw.CantOpenError):
-        connection.execute(statement.format(f"file:{name}?vfs=pagestore"))
-    assert "multipleciphers" in fetch_rows(connection, "SELECT pagestore_last_error()")[0][0]
-    connection.execute(statement.format(f"file:{name}?vfs=multipleciphers-pagestore"))
-    assert not client.open_database(name).read_page(0).startswith(b"SQLite")
+    for vfs_name in ["pagestore", "multipleciphers-pagestore"][: 1 + is_main_local]:
+        with pytest.raises(apsw.CantOpenError):
+            connection.execute(statement.format(f"file:{name}?vfs={vfs_name}"))
+        assert "ignore the key" in fetch_rows(connection, "SELECT pagestore_last_error()")[0][0]
+    if not is_main_local:
+        connection.execute(statement.format(f"file:{name}?vfs=multipleciphers-pagestore"))
+        assert not client.open_database(name).read_page(0).startswith(b"SQLite")
 
 
 def test_multiple_ciphers_attaches_a_database_without_its_vfs_shim_if_there_is_no_key(name):

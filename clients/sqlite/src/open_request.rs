@@ -75,7 +75,7 @@ impl OpenRequest {
             if !self.is_read_only && connection.may_ignore_key() {
                 return Err(Error::Unsupported(
                     "SQLite3 Multiple Ciphers would ignore the key of this database, and store \
-                     plaintext; use vfs=multipleciphers-pagestore",
+                     plaintext; open both it and the main database with vfs=multipleciphers-pagestore",
                 ));
             }
         }

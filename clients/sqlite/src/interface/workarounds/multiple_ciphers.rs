@@ -1,7 +1,7 @@
 //! SQLite3 Multiple Ciphers encrypts in a VFS shim. Up to version 2.6, it ignores the key of an attached file
-//! whose URI names another VFS.
+//! that has no shim, or another than the main database.
 
-use std::ffi::c_int;
+use std::ffi::{CStr, c_int};
 
 use pagestore_transfer::opaque_file::{has_cipher_space, is_opaque};
 
@@ -20,21 +20,34 @@ impl Connection {
         let has_key_clause =
             |sql| starts_with_keyword(sql, "attach") && contains_keyword(sql, "key");
         is_multiple_ciphers
-            && !self.has_vfs_shim()
+            && (!self.has_vfs_shim() || self.has_other_main_shim())
             && (self.list_running_statements().any(|(sql, _)| has_key_clause(sql))
                 || self.may_have_main_key())
     }
 
+    fn get_vfs_name(&self, schema: &CStr) -> &CStr {
+        let vfs: *mut ffi::Vfs = self.get_pointer(schema, ffi::SQLITE_FCNTL_VFS_POINTER);
+        // SAFETY: an open database has a VFS, which outlives it and has a NUL-terminated name.
+        unsafe { CStr::from_ptr((*vfs).name) }
+    }
+
+    fn has_main_shim(self) -> bool {
+        self.get_vfs_name(c"main").to_bytes().starts_with(b"multipleciphers-")
+    }
+
+    fn has_other_main_shim(self) -> bool {
+        let is_other = |schema| self.get_vfs_name(schema) != self.get_vfs_name(c"main");
+        self.has_main_shim() && self.find_own_schema().is_some_and(is_other)
+    }
+
     /// Without a `KEY` clause, an attached database gets the key of the main one. An empty one may have a key.
     fn may_have_main_key(self) -> bool {
-        let vfs: *mut ffi::Vfs = self.get_pointer(c"main", ffi::SQLITE_FCNTL_VFS_POINTER);
+        if !self.has_main_shim() || self.is_temporary(c"main") {
+            return false;
+        }
         let file: *mut ffi::File = self.get_pointer(c"main", ffi::SQLITE_FCNTL_FILE_POINTER);
-        // SAFETY: the main database has a VFS with a NUL-terminated name, and a durable one has an open file.
+        // SAFETY: a durable database has an open file, and each buffer has the bytes that are read.
         unsafe {
-            let vfs_name = std::ffi::CStr::from_ptr((*vfs).name).to_bytes();
-            if !vfs_name.starts_with(b"multipleciphers-") || self.is_temporary(c"main") {
-                return false;
-            }
             let read_start = |buffer: &mut [u8]| {
                 let read = (*(*file).methods).read;
                 read(file, buffer.as_mut_ptr().cast(), buffer.len() as c_int, 0) == ffi::SQLITE_OK
