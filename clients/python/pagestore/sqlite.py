@@ -86,8 +86,10 @@ def set_token(connection: sqlite3.Connection, token: str) -> None:
 
 
 def get_commit_lsn(connection: sqlite3.Connection) -> int:
-    """Return the LSN of the connection's last commit, or 0."""
-    return int(connection.execute("SELECT pagestore_commit_lsn()").fetchall()[0][0])
+    """Return an LSN that has all of the connection's writes, or 0 before the first."""
+    # Unlike the cursors of `connection`, this one has no `row_factory`.
+    with closing(sqlite3.Cursor(connection)) as cursor:
+        return int(cursor.execute("SELECT pagestore_commit_lsn()").fetchall()[0][0])
 
 
 def set_min_lsn(connection: sqlite3.Connection, lsn: int) -> None:

@@ -90,3 +90,11 @@ def test_commit_log_and_relative_times(executable, cluster, client, name):
     assert len(run_command(executable, "db", "log", name, "--time", "1h ago").splitlines()) == 1
     diagnostics = json.loads(run_command(executable, "db", "show", name, "--json"))["diagnostics"]
     assert diagnostics["commit_latency"]["p99_us"] > 0
+
+
+def test_the_commit_lsn_does_not_depend_on_the_row_factory(name):
+    connection = pagestore.sqlite.connect(name)
+    connection.row_factory = lambda _, row: {"value": row[0]}
+    connection.execute("CREATE TABLE notes(text)")
+    assert pagestore.sqlite.get_commit_lsn(connection) == 1
+    connection.close()

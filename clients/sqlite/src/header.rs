@@ -42,9 +42,9 @@ fn add_to_schema_cookie(header: &mut [u8], difference: u32) {
     header[SCHEMA_COOKIE_OFFSET..][..4].copy_from_slice(&cookie.to_be_bytes());
 }
 
-/// Returns the page size that SQLite3 Multiple Ciphers leaves readable, before the constant payload fractions.
+/// Returns the page size if it is readable, as SQLite3 Multiple Ciphers leaves it.
 pub fn find_plaintext_page_size(header: &[u8]) -> Option<u64> {
-    (!header.starts_with(MAGIC) && has_format_fields(header)).then(|| get_page_size(header))
+    has_format_fields(header).then(|| get_page_size(header))
 }
 
 /// Returns whether bytes 16 to 23 are readable. A plaintext header can end after the magic string.

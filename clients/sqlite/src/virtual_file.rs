@@ -14,6 +14,16 @@ pub enum PragmaResult {
     Deferred(Box<dyn FnOnce() -> Result<Self>>),
 }
 
+/// How SQLite learns the page size. It has read the header before the file was opened, and has assumed its default.
+#[derive(PartialEq, Eq)]
+pub enum PageSizeStep {
+    None,
+    /// The next read transaction must read nothing else.
+    ReadHeader,
+    /// A read would precede `PRAGMA key`, or find no header.
+    RunPragma(u64),
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Operation {
     Lock,
@@ -80,10 +90,9 @@ pub trait VirtualFile {
         Ok(PragmaResult::NotHandled)
     }
 
-    /// Returns whether SQLite must read the header to learn the page size. The next read
-    /// transaction must then read nothing else.
-    fn prepare_header_read(&mut self) -> Result<bool> {
-        Ok(false)
+    /// Follows the open of a main database, or of an attached one with a VFS shim.
+    fn prepare_page_size(&mut self) -> Result<PageSizeStep> {
+        Ok(PageSizeStep::None)
     }
 }
 

@@ -5,7 +5,9 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use pagestore_client::{ErrorCode, Lsn};
 use pagestore_session::{NameLock, Page, Snapshot, TemporaryFile, Transaction, WriteLock};
 
-use super::{Changes, DatabaseFile, WriteState, WriteTransaction, split_at_pages};
+use super::{
+    Changes, DatabaseFile, WriteState, WriteTransaction, opaque::has_opaque_schema, split_at_pages,
+};
 use crate::{
     connection_state::CommitPhase,
     error::{Error, Result, SessionError},
@@ -91,9 +93,10 @@ impl DatabaseFile {
         if !self.options.has_fixed_version() {
             self.get_reader()?.refetch_changed_pages()?;
         }
+        let connection = self.connection;
         let reader = self.get_reader()?;
         let first_page = (snapshot.page_count > 0).then(|| reader.read_page(0)).transpose()?;
-        let is_opaque = first_page.as_deref().is_some_and(header::is_opaque);
+        let is_opaque = first_page.as_deref().is_some_and(|it| has_opaque_schema(connection, it));
         let may_have_rewound =
             seen_version.is_some_and(|seen| reader.database.may_have_rewound(seen, snapshot));
         if may_have_rewound && (is_opaque || self.header.was_opaque) {
@@ -101,8 +104,11 @@ impl DatabaseFile {
         }
         match first_page {
             None => self.header.record_empty_version(),
-            Some(_) if is_opaque => {
-                self.padding_bytes = self.read_padding_bytes(snapshot.page_count)?;
+            Some(first_page) if is_opaque => {
+                self.padding_bytes = match header::is_opaque(&first_page) {
+                    true => self.read_padding_bytes(snapshot.page_count)?,
+                    false => Self::derive_padding_bytes(&first_page, snapshot),
+                };
                 self.header.record_opaque_version(snapshot);
             }
             Some(first_page) => {
@@ -325,7 +331,7 @@ impl DatabaseFile {
             true => padding_bytes,
             false => Self::derive_padding_bytes(&first_page, snapshot),
         };
-        if is_opaque {
+        if has_first_page && has_opaque_schema(self.connection, &first_page) {
             self.header.record_opaque_version(snapshot);
         } else if has_first_page && let Some(reader) = &mut self.reader {
             // The commit is durable, so a failed read must not be reported.

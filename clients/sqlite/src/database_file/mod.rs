@@ -39,7 +39,7 @@ use crate::{
     interface::{Connection, NewDatabase},
     options::OpenOptions,
     prefetch::SnapshotReader,
-    virtual_file::{Operation, PragmaResult, VirtualFile},
+    virtual_file::{Operation, PageSizeStep, PragmaResult, VirtualFile},
     write_prediction::WritePredictor,
 };
 
@@ -403,10 +403,14 @@ impl VirtualFile for DatabaseFile {
         self.answer_pragma(name, argument)
     }
 
-    fn prepare_header_read(&mut self) -> Result<bool> {
+    fn prepare_page_size(&mut self) -> Result<PageSizeStep> {
+        if !self.is_main {
+            return self.select_page_size_step();
+        }
         // The application has no trace callback or authorizer yet, which would see this check.
         self.check_locking_mode()?;
-        self.is_header_read = self.has_other_page_size()?;
-        Ok(self.is_header_read)
+        let step = self.select_page_size_step()?;
+        self.is_header_read = step == PageSizeStep::ReadHeader;
+        Ok(step)
     }
 }

@@ -6,8 +6,15 @@ use pagestore_transfer::opaque_file::{self, TRAILER_BYTES, decode_padding_bytes,
 use super::DatabaseFile;
 use crate::{
     error::{Error, Result},
+    interface::Connection,
     virtual_file::VirtualFile,
 };
+
+/// Returns whether the schema cookie must stay as it is. SQLite3 Multiple Ciphers authenticates a readable header.
+pub(super) fn has_opaque_schema(connection: Connection, header: &[u8]) -> bool {
+    opaque_file::is_opaque(header)
+        || (opaque_file::has_cipher_space(header) && connection.has_vfs_shim())
+}
 
 impl DatabaseFile {
     /// Returns the size of the padding in the last of `page_count` pages, which is 0 without a trailer.

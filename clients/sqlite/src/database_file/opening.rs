@@ -8,7 +8,7 @@ use std::{
 use pagestore_client::ErrorCode;
 use pagestore_session::{Credentials, DatabaseHandle, DatabaseLocator, Process};
 
-use super::DatabaseFile;
+use super::{DatabaseFile, opaque::has_opaque_schema};
 use crate::{
     connection_state::ConnectionState,
     error::{Error, Result},
@@ -17,6 +17,7 @@ use crate::{
     options::{OpenOptions, get_cache_bytes},
     prefetch::SnapshotReader,
     vacuum_output::is_vacuum_attachment,
+    virtual_file::PageSizeStep,
 };
 
 /// How long an open waits for the server of a known database, which can be unavailable.
@@ -186,32 +187,38 @@ impl DatabaseFile {
         Ok(())
     }
 
-    /// SQLite has read the header before the file was opened, and has assumed its default.
-    pub(super) fn has_other_page_size(&mut self) -> Result<bool> {
-        let Some(reader) = &self.reader else { return Ok(false) };
+    pub(super) fn select_page_size_step(&mut self) -> Result<PageSizeStep> {
+        let Some(reader) = &self.reader else { return Ok(PageSizeStep::None) };
         // The known version may have expired.
         if !reader.database.get_store().contains_page(reader.snapshot, 0) {
             self.select_snapshot()?;
             self.has_confirmed_snapshot = self.options.has_fixed_version();
         }
-        match &mut self.reader {
-            // An empty database adopts the stored size, because the predictors decode whole pages.
-            Some(reader) if reader.snapshot.page_count == 0 => {
-                let page_size = reader.database.get_page_size();
-                if page_size as u64 != DEFAULT_PAGE_SIZE && !self.options.is_read_only {
-                    self.connection.query_text(&format!("PRAGMA page_size = {page_size}"));
-                }
-                Ok(false)
-            }
-            Some(reader) => {
-                let page = reader.read_page(0)?;
-                // A read would precede `PRAGMA key`.
-                if let Some(page_size) = header::find_plaintext_page_size(&page) {
-                    self.connection.query_text(&format!("PRAGMA page_size = {page_size}"));
-                }
-                Ok(!header::is_opaque(&page) && header::get_page_size(&page) != DEFAULT_PAGE_SIZE)
-            }
-            None => Ok(false),
+        let Some(reader) = &mut self.reader else { return Ok(PageSizeStep::None) };
+        // An empty database adopts the stored size, because the predictors decode whole pages.
+        if reader.snapshot.page_count == 0 {
+            let page_size = reader.database.get_page_size() as u64;
+            let is_adopted =
+                page_size != DEFAULT_PAGE_SIZE && self.is_main && !self.options.is_read_only;
+            return Ok(if is_adopted {
+                PageSizeStep::RunPragma(page_size)
+            } else {
+                PageSizeStep::None
+            });
         }
+        let page = reader.read_page(0)?;
+        let page_size = header::find_plaintext_page_size(&page);
+        Ok(match page_size.filter(|_| has_opaque_schema(self.connection, &page)) {
+            // SQLCipher has its own setting for the page size.
+            Some(page_size)
+                if !page.starts_with(header::MAGIC) || self.connection.has_vfs_shim() =>
+            {
+                PageSizeStep::RunPragma(page_size)
+            }
+            _ if !header::is_opaque(&page) && header::get_page_size(&page) != DEFAULT_PAGE_SIZE => {
+                PageSizeStep::ReadHeader
+            }
+            _ => PageSizeStep::None,
+        })
     }
 }

@@ -14,7 +14,10 @@ use super::{
     vfs::{create_vfs, find_host},
     workarounds::default_vfs::guard_default_vfs,
 };
-use crate::error::{Error, Result};
+use crate::{
+    error::{Error, Result},
+    virtual_file::PageSizeStep,
+};
 
 /// Registers the VFS. It does not become the default.
 ///
@@ -114,8 +117,11 @@ unsafe extern "C" fn initialize_connection(
 }
 
 fn open_main_database(connection: Connection) -> Result<()> {
-    match connection.use_file(c"main", |file| file.prepare_header_read()).transpose()? {
-        Some(true) => {
+    match connection.use_file(c"main", |file| file.prepare_page_size()).transpose()? {
+        Some(PageSizeStep::RunPragma(page_size)) => {
+            connection.query_text(&format!("PRAGMA page_size = {page_size}"));
+        }
+        Some(PageSizeStep::ReadHeader) => {
             connection.query_text("PRAGMA schema_version");
             // The pragma may have failed before it started that transaction.
             connection.use_file(c"main", |file| {

@@ -4,7 +4,7 @@
 //! with buffers of the stated length. Every `unsafe` block here relies on that.
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, RefCell, RefMut},
     ffi::{c_char, c_int, c_void},
     ptr, slice,
 };
@@ -17,7 +17,7 @@ use super::{
 use crate::{
     error::{Error, Result},
     open_request::OpenRequest,
-    virtual_file::{Operation, PragmaResult, VirtualFile},
+    virtual_file::{Operation, PageSizeStep, PragmaResult, VirtualFile},
 };
 
 /// A private `xFileControl` operation, which stores the `sqlite3_file *` of this VFS. Shims pass it on.
@@ -80,18 +80,33 @@ impl OpenFile {
     }
 
     #[inline]
+    fn borrow_content(&self) -> Result<RefMut<'_, Content>> {
+        self.content.try_borrow_mut().map_err(|_| Error::create_internal("a reentrant call"))
+    }
+
+    #[inline]
     pub fn use_content<T>(
         &self,
         body: impl FnOnce(&mut dyn VirtualFile) -> Result<T>,
     ) -> Result<T> {
-        let mut content = self
-            .content
-            .try_borrow_mut()
-            .map_err(|_| Error::create_internal("a reentrant call"))?;
+        let mut content = self.borrow_content()?;
         if let Content::Requested(request) = &*content
             && let Some(connection) = self.find_connection()
         {
-            *content = Content::Open(request.open_file(connection).map_err(Error::wrap_open)?);
+            let mut file = request.open_file(connection).map_err(Error::wrap_open)?;
+            // A cipher needs the page size before its first read. The main database gets it in its open.
+            let step = match !connection.is_main_database() && connection.has_vfs_shim() {
+                true => file.prepare_page_size().map_err(Error::wrap_open)?,
+                false => PageSizeStep::None,
+            };
+            *content = Content::Open(file);
+            if let PageSizeStep::RunPragma(page_size) = step {
+                drop(content);
+                connection.prepare_own_pragma(&format!("page_size = {page_size}"));
+                // The next `VACUUM` of any database would adopt that size too.
+                connection.prepare_own_pragma("page_size = 0");
+                content = self.borrow_content()?;
+            }
         }
         match &mut *content {
             Content::Requested(request) => body(request),
