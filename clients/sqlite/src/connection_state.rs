@@ -10,7 +10,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
@@ -70,6 +70,8 @@ struct Inner {
 pub struct ConnectionState {
     connection_id: usize,
     credential_version: AtomicU64,
+    /// Whether a prepared statement may have the result of a pragma.
+    pub has_prepared_pragma: AtomicBool,
     inner: Mutex<Inner>,
 }
 
@@ -93,8 +95,9 @@ impl ConnectionState {
         let entry = states.entry(connection_id).or_default();
         entry.main_file = main_file.or(entry.main_file.take());
         entry.state.upgrade().unwrap_or_else(|| {
-            let (credential_version, inner) = Default::default();
-            let state = Arc::new(Self { connection_id, credential_version, inner });
+            let (credential_version, has_prepared_pragma, inner) = Default::default();
+            let state =
+                Arc::new(Self { connection_id, credential_version, has_prepared_pragma, inner });
             entry.state = Arc::downgrade(&state);
             state
         })

@@ -183,6 +183,7 @@ impl DatabaseFile {
     }
 
     pub(super) fn start_transaction(&mut self) -> Result<()> {
+        self.expire_prepared_pragmas();
         self.report_earlier_failure()?;
         self.check_write_key()?;
         let (_name_lock, write_lock) = self.acquire_locks()?;
@@ -233,6 +234,13 @@ impl DatabaseFile {
         let lock = WriteLock::lock_snapshot(&reader.database, reader.snapshot, connection)?;
         self.check_name_binding()?;
         Ok(lock)
+    }
+
+    /// Excludes the backup that `VACUUM` runs.
+    pub(super) fn is_backup_destination(&self) -> bool {
+        self.connection.list_running_statements().all(|(_, is_read_only)| is_read_only)
+            && !self.connection.has_vacuum_database()
+            && self.connection.is_in_backup_step()
     }
 
     pub(super) fn run_first_commit_phase(

@@ -105,8 +105,6 @@ pub struct DatabaseFile {
     requires_main_file: bool,
     /// Whether the next read transaction only shows SQLite the page size.
     is_header_read: bool,
-    /// Whether a prepared statement may have the result of a pragma.
-    has_prepared_pragma: bool,
     /// The last commit, until the application starts a transaction on another version.
     commit_lsn: Option<Lsn>,
     /// An LSN that has the result of each write transaction that has succeeded, or may have. It starts at zero.
@@ -334,8 +332,9 @@ impl VirtualFile for DatabaseFile {
         self.expire_prepared_pragmas();
         self.run_first_commit_phase(super_journal_path).map_err(|error| {
             self.connection.erase_super_journal_records();
-            // After `SQLITE_BUSY`, the shell would continue in a transaction that it has not noticed.
-            match self.connection.may_be_committing_shell_import() {
+            // After `SQLITE_BUSY`, the shell would continue in a transaction that it has not noticed, and a
+            // backup would repeat its step, or count it as progress.
+            match self.connection.may_be_committing_shell_import() || self.is_backup_destination() {
                 true => error.require_rollback(),
                 false => error,
             }
@@ -378,6 +377,9 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn end_write(&mut self) {
+        if matches!(self.write_state, WriteState::Writing(_)) {
+            self.expire_prepared_pragmas();
+        }
         // SQLite's cache still has the discarded pages if its rollback has failed.
         self.header.is_page_cache_stale |=
             matches!(&self.write_state, WriteState::Writing(it) if it.changes.has_changed_pages());

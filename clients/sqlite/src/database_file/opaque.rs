@@ -48,11 +48,6 @@ impl DatabaseFile {
 
     /// A backup copies the WAL flag of its source, with which SQLite would not open the file again.
     pub(super) fn refuse_opaque_backup(&self) -> Result<()> {
-        // `VACUUM` also runs a backup, whose source is never in WAL mode.
-        let is_backup =
-            self.connection.list_running_statements().all(|(_, is_read_only)| is_read_only)
-                && !self.connection.has_vacuum_database()
-                && self.connection.is_in_backup_step();
-        if is_backup { Err(Error::OpaqueBackup) } else { Ok(()) }
+        if self.is_backup_destination() { Err(Error::OpaqueBackup) } else { Ok(()) }
     }
 }

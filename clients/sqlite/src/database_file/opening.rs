@@ -57,7 +57,6 @@ impl DatabaseFile {
             has_checked_locking_mode: false,
             requires_main_file,
             is_header_read: false,
-            has_prepared_pragma: false,
             commit_lsn: None,
             last_commit_lsn: Default::default(),
             has_unknown_commit: false,

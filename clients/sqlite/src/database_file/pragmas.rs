@@ -1,5 +1,7 @@
 //! The pragmas that the VFS answers, refuses or takes note of.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use pagestore_client::Lsn;
 use pagestore_session::Credentials;
 
@@ -9,9 +11,18 @@ use crate::{
     failpoint::arm_failpoint,
     interface::get_last_error,
     options::parse_value,
-    sql_text::starts_with_keyword,
+    sql_text::{contains_text, starts_with_keyword},
     virtual_file::PragmaResult,
 };
+
+/// The pragmas whose results change.
+const STATE_PRAGMAS: [&str; 5] = [
+    "pagestore_check_commit",
+    "pagestore_commit_lsn",
+    "pagestore_is_writing",
+    "pagestore_last_error",
+    "pagestore_lsn",
+];
 
 impl DatabaseFile {
     pub(super) fn answer_pragma(
@@ -24,12 +35,12 @@ impl DatabaseFile {
                 if !self.has_confirmed_snapshot {
                     self.select_snapshot()?;
                 }
-                self.has_prepared_pragma = true;
+                self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 let lsn = self.reader.as_ref().map_or(Lsn::ZERO, |reader| reader.snapshot.lsn);
                 return Ok(PragmaResult::Value(self.commit_lsn.unwrap_or(lsn).to_string()));
             }
             ("pagestore_commit_lsn", None) => {
-                self.has_prepared_pragma = true;
+                self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 return Ok(PragmaResult::Value(self.last_commit_lsn.to_string()));
             }
             ("min_lsn" | "pagestore_min_lsn", Some(lsn)) => {
@@ -37,15 +48,17 @@ impl DatabaseFile {
                 return Ok(PragmaResult::Value("ok".to_owned()));
             }
             ("pagestore_last_error", None) => {
-                self.has_prepared_pragma = true;
+                self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 return Ok(PragmaResult::Value(get_last_error()));
             }
             ("pagestore_check_commit", None) => {
+                self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 self.connection_state.take_unreported_failure()?;
                 self.rekey.check_failure()?;
                 return Ok(PragmaResult::Value("ok".to_owned()));
             }
             ("pagestore_is_writing", None) => {
+                self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 let is_writing = self.connection_state.has_write_transaction();
                 return Ok(PragmaResult::Value(u8::from(is_writing).to_string()));
             }
@@ -125,16 +138,11 @@ impl DatabaseFile {
 
     /// SQLite evaluates a pragma when it is prepared, so this follows each change of the results.
     pub(super) fn expire_prepared_pragmas(&mut self) {
-        if std::mem::take(&mut self.has_prepared_pragma) {
+        if self.connection_state.has_prepared_pragma.swap(false, Relaxed) {
             self.connection.expire_unused_pragmas(|sql| {
                 starts_with_keyword(sql, "pragma")
                     && !sql.contains(&b'(')
-                    && ["pagestore_lsn", "pagestore_commit_lsn", "pagestore_last_error"].iter().any(
-                        |name| {
-                            sql.windows(name.len())
-                                .any(|text| text.eq_ignore_ascii_case(name.as_bytes()))
-                        },
-                    )
+                    && STATE_PRAGMAS.iter().any(|name| contains_text(sql, name))
             });
         }
     }

@@ -434,3 +434,40 @@ fn a_writer_that_was_waiting_settles_a_commit_with_an_unknown_outcome() {
     let _second = waiter.join().unwrap().unwrap();
     assert!(get_epoch() > commit_epoch, "the commit could still be stored");
 }
+
+#[test]
+fn a_backup_that_has_lost_the_write_lock_fails_instead_of_asking_for_another_step() {
+    let cluster = TestCluster::start(1);
+    let mut destination = cluster.open_connection("items", "");
+    destination.execute_batch("CREATE TABLE items(value)").unwrap();
+    let source = Connection::open_in_memory().unwrap();
+    source.execute_batch("CREATE TABLE copied(value)").unwrap();
+    let backup = Backup::new(&source, &mut destination).unwrap();
+    backup.step(1).unwrap();
+    cluster.runtime.block_on(cluster.open_database("items").open_writer()).unwrap();
+    let error = backup.step(-1).unwrap_err();
+    assert_eq!(error.sqlite_error().unwrap().extended_code.get(), SQLITE_IOERR_LOCK);
+}
+
+#[test]
+fn the_commit_lsn_covers_a_commit_with_an_unknown_outcome_once_that_is_stored() {
+    let cluster = TestCluster::start(1);
+    let connection = cluster.open_connection("items", "&timeout_ms=5000");
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    let insert = "INSERT INTO items VALUES (1)";
+    connection
+        .execute_batch(&format!("CREATE TABLE items(value UNIQUE); BEGIN; {insert}"))
+        .unwrap();
+    let server = cluster.processes.get_server(0);
+    server.send_signal(Signal::STOP).unwrap();
+    let result = connection.execute_batch("COMMIT");
+    server.send_signal(Signal::CONT).unwrap();
+    // The retry fails by the unique key if the first attempt is stored.
+    if result.is_err() {
+        let is_stored = |error: rusqlite::Error| error.to_string().contains("UNIQUE");
+        wait_until("the row is stored", || {
+            connection.execute_batch(insert).map_or_else(is_stored, |()| true)
+        });
+    }
+    assert_eq!(query_value::<i64>(&connection, "SELECT pagestore_commit_lsn()"), 2);
+}

@@ -50,6 +50,20 @@ fn a_pragma_reports_a_commit_that_has_failed_in_a_reset_once() {
 }
 
 #[test]
+fn a_pragma_that_was_prepared_earlier_has_the_current_result() {
+    let cluster = TestCluster::start(1);
+    let connection = open_items(&cluster);
+    let mut check = connection.prepare("PRAGMA pagestore_check_commit").unwrap();
+    run_update(&cluster, &connection, true, true);
+    check.query_row([], |_| Ok(())).unwrap_err();
+    for (sql, expected) in [("BEGIN IMMEDIATE", "1"), ("ROLLBACK", "0")] {
+        let mut is_writing = connection.prepare("PRAGMA pagestore_is_writing").unwrap();
+        connection.execute_batch(sql).unwrap();
+        assert_eq!(is_writing.query_row([], |row| row.get::<_, String>(0)).unwrap(), expected);
+    }
+}
+
+#[test]
 fn a_stored_commit_and_a_failure_in_a_step_do_not_fail_the_next_transaction() {
     let cluster = TestCluster::start(1);
     let connection = open_items(&cluster);
