@@ -2,6 +2,9 @@
 
 Outside a transaction, a blob commits when it is closed, and a statement with `RETURNING` when it is
 reset. The `sqlite3` module ignores both results.
+
+An I/O error rolls the whole transaction back. The module, Django and SQLAlchemy do not notice that, so
+they would store the statements that follow a caught error, and `commit` would succeed.
 """
 
 import functools
@@ -9,9 +12,11 @@ import gc
 import itertools
 import re
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
+
+_Result = TypeVar("_Result")
 
 # Every statement that changes rows has one of these reserved words.
 _WRITE_KEYWORD = re.compile(r"\b(?:INTO|UPDATE|DELETE)\b", re.IGNORECASE)
@@ -24,6 +29,28 @@ _CHECK_PRAGMAS = ("pagestore_check_commit", "pagestore_is_writing")
 _LITERALS_AND_COMMENTS = re.compile(
     r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)""", re.DOTALL
 )
+_TRANSACTION_KEYWORD = re.compile(
+    r"\s*(?:(?P<begin>BEGIN)|(?P<commit>COMMIT|END)|(?P<rollback>ROLLBACK)(?!.*\bTO\b))\b",
+    re.IGNORECASE | re.DOTALL,
+)
+
+
+def _find_transaction_keyword(sql: str) -> str | None:
+    """Return `begin`, `commit` or `rollback` if the first statement of `sql` is one of those."""
+    match = _TRANSACTION_KEYWORD.match(_LITERALS_AND_COMMENTS.sub(" ", sql).partition(";")[0])
+    return match.lastgroup if match else None
+
+
+def _call_checked(connection: Any, method: Callable[..., _Result], *arguments: Any) -> _Result:
+    """Call `method`, and remember if its error has rolled the transaction back."""
+    was_in_transaction = connection.in_transaction
+    try:
+        return method(*arguments)
+    except (sqlite3.OperationalError, MemoryError) as error:
+        if was_in_transaction and not connection.in_transaction:
+            connection._rollback_cause = str(error) or type(error).__name__
+            connection._has_failed_commit = False
+        raise
 
 
 def _commits_on_reset(cursor: sqlite3.Cursor, sql: str) -> bool:
@@ -46,17 +73,20 @@ def _check_commit(connection: sqlite3.Connection) -> None:
             raise
 
 
-def _finish_autocommit_writes(connection: sqlite3.Connection) -> None:
-    """Close the cursors and blobs of `connection` if one of them has yet to commit."""
+def _is_writing(connection: sqlite3.Connection) -> bool:
+    """Return whether `connection` has the write lock of a pagestore database."""
     try:
-        if connection.in_transaction:
-            return
         with closing(sqlite3.Cursor(connection)) as cursor:
             # The column is named after the value, and no `text_factory` converts that name.
             description = cursor.execute("PRAGMA main.pagestore_is_writing").description
     except sqlite3.DatabaseError:
-        return
-    if not description or description[0][0] != "1":
+        return False
+    return bool(description) and description[0][0] == "1"
+
+
+def _finish_autocommit_writes(connection: sqlite3.Connection) -> None:
+    """Close the cursors and blobs of `connection` if one of them has yet to commit."""
+    if not _is_writing(connection) or connection.in_transaction:
         return
     # `sqlite3.Cursor(connection)` calls no method of the connection that could register it.
     for referrer in gc.get_referrers(connection):
@@ -95,8 +125,7 @@ class Cursor(sqlite3.Cursor):
     __rows: Iterator[Any] | None = None
 
     def execute(self, sql: str, parameters: Any = (), /) -> "Cursor":
-        self.__rows = None
-        super().execute(sql, parameters)
+        self.__run_sql(super().execute, sql, parameters)
         if _commits_on_reset(self, sql):
             row_factory, self.row_factory = self.row_factory, None
             try:
@@ -106,11 +135,25 @@ class Cursor(sqlite3.Cursor):
         return self
 
     def executemany(self, sql: str, parameters: Any, /) -> "Cursor":
-        self.__rows = None
-        super().executemany(sql, parameters)
+        self.__run_sql(super().executemany, sql, parameters)
         if not self.connection.in_transaction:
             _check_commit(self.connection)
         return self
+
+    def executescript(self, script: str, /) -> "Cursor":
+        self.__run_sql(super().executescript, script)
+        return self
+
+    def __run_sql(self, method: Callable[..., object], sql: str, *arguments: Any) -> None:
+        self.__rows = None
+        connection: Any = self.connection
+        if connection._rollback_cause is not None:
+            connection._admit_statement(_find_transaction_keyword(sql))
+        try:
+            _call_checked(connection, method, sql, *arguments)
+        except sqlite3.OperationalError:
+            connection._has_failed_commit = _find_transaction_keyword(sql) == "commit"
+            raise
 
     def __take_rows(self, max_count: int | None) -> list[Any]:
         assert self.__rows is not None
@@ -121,21 +164,27 @@ class Cursor(sqlite3.Cursor):
         return [row if row_factory is None else row_factory(self, row) for row in rows]
 
     def __next__(self) -> Any:
-        return super().__next__() if self.__rows is None else next(iter(self.__take_rows(1)))
+        if self.__rows is None:
+            return _call_checked(self.connection, super().__next__)
+        return next(iter(self.__take_rows(1)))
 
     def fetchone(self) -> Any:
-        return super().fetchone() if self.__rows is None else next(iter(self.__take_rows(1)), None)
+        if self.__rows is None:
+            return _call_checked(self.connection, super().fetchone)
+        return next(iter(self.__take_rows(1)), None)
 
     def fetchmany(self, size: int | None = None) -> list[Any]:
         size = self.arraysize if size is None else size
-        rows = super().fetchmany(size)
+        rows = _call_checked(self.connection, super().fetchmany, size)
         if self.__rows is None:
             return rows
         is_unlimited = size < 0 or (size == 0 and _is_size_zero_unlimited())
         return self.__take_rows(None if is_unlimited else size)
 
     def fetchall(self) -> list[Any]:
-        return super().fetchall() if self.__rows is None else self.__take_rows(None)
+        if self.__rows is None:
+            return _call_checked(self.connection, super().fetchall)
+        return self.__take_rows(None)
 
     def close(self) -> None:
         self.__rows = None
@@ -154,16 +203,24 @@ class Blob:
         return type(self._blob)
 
     def close(self) -> None:
-        self._blob.close()
-        _check_commit(self._connection)
+        self.__close(self._blob.close)
+
+    def __close(self, method: Callable[..., object], *arguments: object) -> None:
+        connection: Any = self._connection
+        was_in_transaction = connection.in_transaction
+        method(*arguments)
+        if not was_in_transaction:
+            _check_commit(connection)
+        elif not connection.in_transaction:
+            connection._rollback_cause = "a blob could not be read or written"
+            connection._has_failed_commit = False
 
     def __enter__(self) -> "Blob":
         self._blob.__enter__()
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self._blob.__exit__(*exception)
-        _check_commit(self._connection)
+        self.__close(self._blob.__exit__, *exception)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._blob, name)
@@ -182,18 +239,58 @@ class Connection(sqlite3.Connection):
     """Raises the error of a failed commit from `execute`, `executemany` and `Blob.close`.
 
     For a cursor that bypasses `Cursor.execute`, `commit`, `close` and the end of `with` raise it.
+    After an error has rolled a transaction back, its remaining statements and its commit raise too.
     """
 
-    def commit(self) -> None:
+    _rollback_cause: str | None = None
+    """The error that has rolled the transaction back, until the application ends that transaction."""
+    _has_failed_commit = False
+    """Whether that error was raised by a commit, so that any other statement starts anew."""
+
+    def _admit_statement(self, keyword: str | None) -> None:
+        """Raise unless a statement with `keyword` ends the transaction that was rolled back."""
+        if keyword == "commit" or not (keyword or self._has_failed_commit):
+            raise sqlite3.OperationalError(
+                "an earlier error has rolled the transaction back; call rollback(), and run all of "
+                "it again"
+            ) from sqlite3.OperationalError(self._rollback_cause)
+        self._rollback_cause, self._has_failed_commit = None, False
+        if keyword == "rollback" and not self.in_transaction:
+            sqlite3.Cursor(self).execute("BEGIN").close()
+
+    def __commit(self, method: Callable[..., object], *arguments: object) -> None:
+        if self._rollback_cause is not None:
+            self._has_failed_commit = True
+            self._admit_statement("commit")
         # A transaction has reported an earlier failure at its start.
         if not self.in_transaction:
             _check_commit(self)
-        super().commit()
+        try:
+            _call_checked(self, method, *arguments)
+        except sqlite3.OperationalError as error:
+            # SQLite keeps a transaction open that has lost the write lock, although it cannot commit.
+            if self.in_transaction and "database is locked" in str(error) and _is_writing(self):
+                super().rollback()
+                self._rollback_cause = str(error)
+            self._has_failed_commit = True
+            raise
+
+    def commit(self) -> None:
+        self.__commit(super().commit)
+
+    def rollback(self) -> None:
+        self._rollback_cause, self._has_failed_commit = None, False
+        super().rollback()
 
     def __exit__(self, exception_type: Any, exception: Any, traceback: Any, /) -> Literal[False]:
-        if exception_type is None and not self.in_transaction:
-            _check_commit(self)
-        return super().__exit__(exception_type, exception, traceback)
+        try:
+            if exception_type is None:
+                self.__commit(super().__exit__, None, None, None)
+            else:
+                super().__exit__(exception_type, exception, traceback)
+        finally:
+            self._rollback_cause, self._has_failed_commit = None, False
+        return False
 
     def close(self) -> None:
         try:
@@ -227,9 +324,10 @@ class Connection(sqlite3.Connection):
     if hasattr(sqlite3.Connection, "blobopen"):
 
         def blobopen(self, *arguments: Any, **options: Any) -> Any:
-            blob = getattr(super(), "blobopen")(*arguments, **options)  # noqa: B009
-            # A blob that is opened in a transaction is closed before that can commit.
-            return blob if self.in_transaction or options.get("readonly") else Blob(blob, self)
+            if self._rollback_cause is not None:
+                self._admit_statement(None)
+            open_blob = functools.partial(getattr(super(), "blobopen"), **options)  # noqa: B009
+            return Blob(_call_checked(self, open_blob, *arguments), self)
 
 
 def _denies_check_pragmas(connection: sqlite3.Connection) -> bool:

@@ -1,0 +1,98 @@
+"""Transactions that an error has rolled back, which the `sqlite3` module does not notice."""
+
+import sqlite3
+from contextlib import closing, suppress
+
+import pytest
+
+import pagestore.sqlite
+
+
+@pytest.fixture(params=["", None])
+def connection(request, name):
+    """Yield a connection with one row in an open transaction, with or without implicit ones."""
+    with closing(pagestore.sqlite.connect(name)) as connection:
+        connection.executescript("""
+            CREATE TABLE items(value UNIQUE ON CONFLICT ROLLBACK);
+            CREATE TABLE blobs AS SELECT 1 AS value UNION ALL SELECT 2 UNION ALL SELECT zeroblob(1e5)
+        """)
+    with closing(pagestore.sqlite.connect(name, isolation_level=request.param)) as connection:
+        connection.execute("BEGIN")
+        connection.execute("INSERT INTO items VALUES ('first')")
+        yield connection
+
+
+def list_items(connection):
+    return [value for (value,) in connection.execute("SELECT value FROM items")]
+
+
+def fail_next_read(connection):
+    connection.execute("PRAGMA pagestore_failpoint = 1")
+
+
+def fail_execute(connection):
+    fail_next_read(connection)
+    connection.execute("SELECT * FROM blobs")
+
+
+def fail_fetch(connection):
+    cursor = connection.execute("SELECT * FROM blobs")
+    fail_next_read(connection)
+    list(cursor)
+
+
+def fail_blob(connection):
+    if not hasattr(connection, "blobopen"):
+        pytest.skip("it needs Python 3.11")
+    with connection.blobopen("blobs", "value", 3, readonly=True) as blob:
+        fail_next_read(connection)
+        blob.read()
+
+
+@pytest.mark.parametrize("fail_statement", [fail_execute, fail_fetch, fail_blob])
+def test_the_rest_of_a_transaction_is_refused_after_a_read_error(connection, fail_statement):
+    with pytest.raises(sqlite3.OperationalError):
+        fail_statement(connection)
+    for sql in "ROLLBACK TO nested", "INSERT INTO items VALUES ('second')", "COMMIT":
+        with pytest.raises(sqlite3.OperationalError, match="rolled the transaction back"):
+            connection.execute(sql)
+    with pytest.raises(sqlite3.OperationalError, match="rolled the transaction back"):
+        connection.commit()
+    connection.rollback()
+    assert list_items(connection) == []
+
+
+@pytest.mark.parametrize("sql", ["ROLLBACK", "/* again */ BEGIN IMMEDIATE"])
+def test_a_statement_can_end_a_transaction_that_was_rolled_back(connection, sql):
+    with pytest.raises(sqlite3.OperationalError):
+        fail_execute(connection)
+    connection.execute(sql)
+    connection.execute("INSERT INTO items VALUES ('again')")
+    connection.commit()
+    assert list_items(connection) == ["again"]
+
+
+def test_the_end_of_a_with_block_raises_after_a_caught_read_error(connection):
+    with pytest.raises(sqlite3.OperationalError), connection, suppress(sqlite3.OperationalError):
+        fail_execute(connection)
+    assert list_items(connection) == []
+
+
+def test_a_rollback_by_a_conflict_clause_refuses_no_statement(connection):
+    with pytest.raises(sqlite3.IntegrityError):
+        connection.execute("INSERT INTO items VALUES ('first')")
+    assert list_items(connection) == []
+
+
+def test_a_commit_that_has_lost_the_write_lock_rolls_back_and_cannot_be_repeated(
+    client, name, connection
+):
+    client.open_database(name).open_writer()
+    with pytest.raises(sqlite3.OperationalError, match="database is locked"):
+        connection.commit()
+    for _ in range(3):
+        with pytest.raises(sqlite3.OperationalError, match="rolled the transaction back"):
+            connection.commit()
+    # A pool can reuse the connection without a rollback.
+    assert list_items(connection) == []
+    connection.commit()
