@@ -16,6 +16,15 @@ statementPrototype.iterate = function (...values) {
   return this.readonly ? iterateRows.apply(this, values) : this.all(...values).values();
 };
 
+// Its backup() resolves without a copy if the destination is locked.
+const { backup: runBackup } = Database.prototype;
+Database.prototype.backup = async function (...values) {
+  const hasPages = this.pragma(`"${values[1]?.attached ?? "main"}".page_count`, { simple: true }) > 0;
+  const result = await runBackup.apply(this, values);
+  if (hasPages && result.totalPages === 0) throw new Database.SqliteError("database is locked", "SQLITE_BUSY");
+  return result;
+};
+
 database.exec("CREATE TABLE IF NOT EXISTS notes(text)");
 database.transaction(() => database.prepare("INSERT INTO notes VALUES (?)").run("hello")).immediate();
 console.log(`${database.prepare("SELECT count(*) FROM notes").pluck().get()} notes`);

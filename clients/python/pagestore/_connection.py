@@ -3,8 +3,8 @@
 Outside a transaction, a blob commits when it is closed, and a statement with `RETURNING` when it is
 reset. The `sqlite3` module ignores both results.
 
-An I/O error rolls the whole transaction back. The module, Django and SQLAlchemy do not notice that, so
-they would store the statements that follow a caught error, and `commit` would succeed.
+An I/O error rolls the whole transaction back. The module, Django and SQLAlchemy do not notice that,
+so they would store the statements that follow a caught error, and `commit` would succeed.
 """
 
 import functools
@@ -13,7 +13,7 @@ import itertools
 import re
 import sqlite3
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from typing import Any, Literal, TypeVar
 
 _Result = TypeVar("_Result")
@@ -50,6 +50,9 @@ def _call_checked(connection: Any, method: Callable[..., _Result], *arguments: A
         if was_in_transaction and not connection.in_transaction:
             connection._rollback_cause = str(error) or type(error).__name__
             connection._has_failed_commit = False
+            # The VFS would report the error again, in case that SQLite has discarded it.
+            with suppress(sqlite3.DatabaseError):
+                _check_commit(connection)
         raise
 
 
@@ -243,7 +246,7 @@ class Connection(sqlite3.Connection):
     """
 
     _rollback_cause: str | None = None
-    """The error that has rolled the transaction back, until the application ends that transaction."""
+    """The error that has rolled the transaction back, until the application ends it."""
     _has_failed_commit = False
     """Whether that error was raised by a commit, so that any other statement starts anew."""
 
@@ -268,7 +271,7 @@ class Connection(sqlite3.Connection):
         try:
             _call_checked(self, method, *arguments)
         except sqlite3.OperationalError as error:
-            # SQLite keeps a transaction open that has lost the write lock, although it cannot commit.
+            # A transaction that has lost the write lock stays open, although it cannot commit.
             if self.in_transaction and "database is locked" in str(error) and _is_writing(self):
                 super().rollback()
                 self._rollback_cause = str(error)

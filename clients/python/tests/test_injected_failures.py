@@ -158,7 +158,7 @@ class Databases:
         self.control_connection = open_plain(f"file:{name}-control?vfs=pagestore")
 
     def arm_failpoint(self, count):
-        """Return what remains of the previous `count`. It applies to all connections of the thread."""
+        """Apply `count` to all connections of the thread, and return the rest of the last one."""
         return int(
             fetch_rows(self.control_connection, f"PRAGMA pagestore_failpoint = {count}")[0][0]
         )
@@ -206,7 +206,7 @@ class Databases:
                 branch = None
 
     def check_connection_after_error(self, connection, context):
-        # SQLCipher takes a page whose read has failed for a damaged one, and refuses all later reads.
+        # SQLCipher takes an unread page for a damaged one, and refuses all later reads.
         if self.open_connection is open_sqlcipher:
             return
         if connection.in_transaction:

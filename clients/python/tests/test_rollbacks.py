@@ -14,7 +14,7 @@ def connection(request, name):
     with closing(pagestore.sqlite.connect(name)) as connection:
         connection.executescript("""
             CREATE TABLE items(value UNIQUE ON CONFLICT ROLLBACK);
-            CREATE TABLE blobs AS SELECT 1 AS value UNION ALL SELECT 2 UNION ALL SELECT zeroblob(1e5)
+            CREATE TABLE blobs AS VALUES (1), (2), (zeroblob(1e5))
         """)
     with closing(pagestore.sqlite.connect(name, isolation_level=request.param)) as connection:
         connection.execute("BEGIN")
@@ -44,7 +44,7 @@ def fail_fetch(connection):
 def fail_blob(connection):
     if not hasattr(connection, "blobopen"):
         pytest.skip("it needs Python 3.11")
-    with connection.blobopen("blobs", "value", 3, readonly=True) as blob:
+    with connection.blobopen("blobs", "column1", 3, readonly=True) as blob:
         fail_next_read(connection)
         blob.read()
 

@@ -156,7 +156,8 @@ def test_a_row_that_does_not_get_the_write_lock_ends_the_shell(name, tmp_path, c
             [*command, ".print end"], capture_output=True, text=True, cwd=tmp_path, check=False
         )
     assert (shell.returncode, "end" in shell.stdout) == (1, False)
-    assert "pagestore: " in shell.stderr
+    assert "a row is not stored" in shell.stderr
+    assert "INSERT failed" not in shell.stderr
 
 
 def test_imports_with_a_busy_timeout_wait_for_each_other(name, tmp_path):

@@ -221,8 +221,9 @@ impl Connection {
         self.find_own_schema().is_some_and(|schema| {
             let statement =
                 self.prepare_statement(&create_c_string(&format_pragma(schema, pragma)));
-            // SAFETY: the routine accepts a null statement.
-            !unsafe { statement.api.column_name()(statement.pointer, 0) }.is_null()
+            // SAFETY: the pointer is a statement.
+            !statement.pointer.is_null()
+                && !unsafe { statement.api.column_name()(statement.pointer, 0) }.is_null()
         })
     }
 

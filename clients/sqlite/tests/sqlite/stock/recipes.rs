@@ -1,8 +1,8 @@
 //! The recipes of `docs/guides/sqlite.md`. `scripts/test-sqlite-recipes` installs their packages.
 
-use std::{fs, process::Command};
+use std::{fs, process::Command, time::Duration};
 
-use pagestore_client::LimitsUpdate;
+use pagestore_client::{LimitsUpdate, Lsn};
 
 use super::{get_example_path, run_command};
 use crate::support::*;
@@ -114,4 +114,21 @@ fn node_returns_no_row_of_a_statement_whose_commit_fails() {
            try { const [row] = insert.iterate(500000); console.log(row); } catch (error) { console.log(error.code); }";
     let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\n2\nSQLITE_FULL\nSQLITE_FULL\n");
+}
+
+#[test]
+#[ignore = "requires Node.js and better-sqlite3"]
+fn node_rejects_a_backup_into_a_locked_database() {
+    let cluster = TestCluster::start(1);
+    cluster.open_connection("copy", "").execute_batch("CREATE TABLE items(value)").unwrap();
+    // This lock does not expire, unlike that of a connection whose renewals are late.
+    let database = cluster.open_database("copy");
+    let reservation = database.reserve_commit(1, Lsn(1), Duration::from_secs(60));
+    assert!(cluster.runtime.block_on(reservation).unwrap().is_granted);
+    let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()
+        + "database.backup('file:copy?vfs=pagestore').catch((error) => console.log(error.code))
+             .then(() => database.backup('file:free?vfs=pagestore'))
+             .then((result) => console.log(result.totalPages));";
+    let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\nSQLITE_BUSY\n2\n");
 }
