@@ -38,7 +38,7 @@ Writing it showed one missing rule: the reply to the commit of the instance reco
 
 ## What remains
 
-Each has an expected-failure test.
+Each had an expected-failure test. [The second](bugs/volume-answered-after-its-lease.md) and [the third](bugs/volume-sync-omitted-mappings.md) were fixed later.
 
 - A resumed virtual machine can schedule the engine before a watchdog. Only a check in each of the engine's replies would prevent that.
 - A rewind is an ordinary commit by a client that knows nothing of volumes, so it does not wait for a lease. A wait would add 11 s to each rewind of a running volume.

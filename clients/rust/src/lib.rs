@@ -30,6 +30,8 @@ mod rewind;
 mod route;
 mod tokens;
 mod version;
+#[doc(hidden)]
+pub mod volume_instance;
 mod writer;
 
 pub use client::Client;

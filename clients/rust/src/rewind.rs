@@ -16,9 +16,13 @@ use pagestore_types::{
     ApiError, ChangeSet, CommitHeader, CommitInfo, ErrorCode, Lsn, Operation, RecordBatch,
     RecordBatchBuilder, VersionQuery, WriterToken,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{ChangeQuery, Database, WriterCondition, commit_stream::StreamSource};
+use crate::{
+    ChangeQuery, Database, WriterCondition,
+    commit_stream::StreamSource,
+    volume_instance::{self, FENCE_DELAY, may_have_running_instance},
+};
 
 /// For this long, an interrupted rewind keeps its version from expiring.
 const HOLD_DURATION: Duration = Duration::from_secs(120);
@@ -48,7 +52,7 @@ struct Rewind {
 impl Database {
     /// Appends a commit after which the database equals its last commit at or before `version`, and
     /// returns its LSN. It fences every earlier writer. All history stays readable, so a second rewind
-    /// undoes it.
+    /// undoes it. For a volume that may be in use, it returns only after the lease of that instance, 11 s.
     pub async fn rewind_to_version(&self, version: VersionQuery) -> Result<Lsn, ApiError> {
         self.rewind_to_version_if(version, None).await
     }
@@ -86,7 +90,11 @@ impl Database {
         );
         // Both expire if they are not released.
         _ = timeout(RELEASE_TIMEOUT, release).await;
-        outcome
+        let (lsn, lease_end) = outcome?;
+        if let Some(lease_end) = lease_end {
+            sleep_until(lease_end).await;
+        }
+        Ok(lsn)
     }
 }
 
@@ -142,7 +150,7 @@ impl Rewind {
         WriterToken(self.database.get_config().environment.generate_u128())
     }
 
-    async fn run_attempts(&self) -> Result<Lsn, ApiError> {
+    async fn run_attempts(&self) -> Result<(Lsn, Option<Instant>), ApiError> {
         for attempt in 1..MAX_ATTEMPT_COUNT {
             let queue_wait = if attempt == 1 { FIRST_QUEUE_WAIT } else { LATER_QUEUE_WAIT };
             match self.run_attempt(queue_wait).await {
@@ -154,8 +162,11 @@ impl Rewind {
         self.run_attempt(LATER_QUEUE_WAIT).await
     }
 
-    async fn run_attempt(&self, queue_wait: Duration) -> Result<Lsn, ApiError> {
+    /// Returns the commit's LSN, and until when the fenced instance of a volume can answer from its caches.
+    async fn run_attempt(&self, queue_wait: Duration) -> Result<(Lsn, Option<Instant>), ApiError> {
         let Self { database, target, .. } = self;
+        let may_be_volume = database.get_page_size().as_usize() == volume_instance::PAGE_SIZE;
+        let earlier_status = if may_be_volume { Some(database.get_status().await?) } else { None };
         self.reserve_commit(queue_wait).await;
         let token = self.generate_writer_token();
         let WriterState { epoch, durable_lsn } = match self.expected_lsn {
@@ -165,14 +176,22 @@ impl Rewind {
                 database.open_epoch_if(token, condition).await?
             }
         };
+        let lease_end = Instant::now() + FENCE_DELAY;
         // If it ends above `durable_lsn`, the epoch has been fenced, and the commit is refused.
         let query = ChangeQuery { after_lsn: target.lsn, ..ChangeQuery::default() };
         let changes = database.query_changes(query).await?;
+        let has_lease = match &earlier_status {
+            Some(status) => {
+                may_have_running_instance(database, status, changes.lsn, changes.page_count).await
+            }
+            None => false,
+        };
         let lsn = durable_lsn.next();
         let header = CommitHeader { previous_lsn: durable_lsn, lsn, page_count: target.page_count };
         let read_records = || self.read_records(&changes).boxed();
         let source = StreamSource::Rewind { target_lsn: target.lsn };
-        database.send_stream(epoch, header, read_records, source).await.map(|_| lsn)
+        database.send_stream(epoch, header, read_records, source).await?;
+        Ok((lsn, has_lease.then_some(lease_end)))
     }
 
     fn read_records<'a>(

@@ -1,6 +1,6 @@
 //! Why a volume cannot be opened, or has stopped.
 
-use std::{io, sync::Arc};
+use std::{io, path::PathBuf, sync::Arc};
 
 use pagestore_client::{ApiError, ErrorCode};
 use pagestore_transfer::TransferError;
@@ -19,6 +19,8 @@ pub enum VolumeError {
     Damaged(String),
     #[error("this instance is fenced, because another writer has opened the volume")]
     Fenced,
+    #[error("the volume is no longer mounted at {}, so its command was ended", .0.display())]
+    Unmounted(PathBuf),
     #[error("{0}")]
     InvalidArgument(String),
     #[error("cannot {action}: {source}")]

@@ -30,6 +30,7 @@ pub enum Mutation {
     IgnorePreviousLsn,
     IgnoreDatabaseHash,
     AcceptLargerEpochGap,
+    RewindWithoutWait,
     OmitSupervisorWatchdog,
     OmitGuardWatchdog,
     /// The command's processes survive the guard.
@@ -133,6 +134,8 @@ pub struct State {
     instances: Vec<Instance>,
     rewind_count: u8,
     rewind_epoch: Option<u8>,
+    /// The epoch of the last rewind, and how long it has waited for the lease. It may return at `WAIT_TICKS`.
+    rewind_wait: (u8, u8),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -343,7 +346,10 @@ impl VolumeLeaseModel {
             ))?;
         }
         match action {
-            Action::Tick => state.instances.iter_mut().try_for_each(|it| self.advance_time(it))?,
+            Action::Tick => {
+                state.instances.iter_mut().try_for_each(|it| self.advance_time(it))?;
+                state.rewind_wait.1 = WAIT_TICKS.min(state.rewind_wait.1 + 1);
+            }
             Action::AdvancePhase(index) => self.advance_phase(state, index)?,
             Action::AdvanceRenewal(index) => {
                 self.advance_renewal(&mut state.instances[index], state.epoch)?
@@ -375,6 +381,9 @@ impl VolumeLeaseModel {
             }
             Action::OpenRewindEpoch => {
                 require_condition(state.rewind_count < self.rewind_count)?;
+                let needs_wait = self.find_predecessor(state, state.epoch) != Phase::StoringRecord
+                    && !self.has_mutation(Mutation::RewindWithoutWait);
+                state.rewind_wait = (state.epoch + 1, if needs_wait { 0 } else { WAIT_TICKS });
                 (state.epoch, state.rewind_count) = (state.epoch + 1, state.rewind_count + 1);
                 state.rewind_epoch = Some(state.epoch);
             }
@@ -408,6 +417,7 @@ impl Model for VolumeLeaseModel {
             instances: vec![Instance::default(); self.instance_count],
             rewind_count: 0,
             rewind_epoch: None,
+            rewind_wait: (0, WAIT_TICKS),
         };
         [None, Some(own_record), Some(inherited_record)].map(create_state).into()
     }
@@ -437,6 +447,15 @@ impl Model for VolumeLeaseModel {
             Property::<Self>::always("no command runs once a successor has started", |_, state| {
                 !state.has_superseded_command(CommandState::Running)
             }),
+            Property::<Self>::always(
+                "no earlier command runs once a rewind has returned",
+                |_, state| {
+                    let (epoch, wait_ticks) = state.rewind_wait;
+                    let is_stale =
+                        |it: &Instance| it.command == CommandState::Running && it.epoch < epoch;
+                    wait_ticks < WAIT_TICKS || !state.instances.iter().any(is_stale)
+                },
+            ),
             Property::<Self>::sometimes(
                 "a successor starts beside a paused command",
                 |_, state| state.has_superseded_command(CommandState::Paused),

@@ -26,7 +26,7 @@ impl FileContent {
 }
 
 /// Returns the index of each page that `range` overlaps, and the overlap within that page.
-fn split_into_pages(range: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
+pub(super) fn split_into_pages(range: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
     let page_size = PAGE_SIZE as u64;
     let end_index = if range.is_empty() { 0 } else { range.end.div_ceil(page_size) };
     (range.start / page_size..end_index).map(move |index| {
@@ -40,6 +40,10 @@ impl Transaction<'_> {
         let inode = self.read_inode(number)?;
         let (mut parts, mut missing_pages) = (Vec::new(), Vec::new());
         for (page_index, part) in split_into_pages(range.start..range.end.min(inode.size)) {
+            if let Some(content) = self.get_deferred_page(number, page_index) {
+                parts.push((content, part));
+                continue;
+            }
             let page = self.find_page(&inode.extents, page_index)?;
             match page.map_or(Ok(&*ZERO_PAGE), |page| self.read_page(page, PageKind::Data)) {
                 Err(Abort::NeedsPages(pages)) => missing_pages.extend(pages),
@@ -73,6 +77,10 @@ impl Transaction<'_> {
         let is_streaming = data.len() >= MIN_STREAMING_WRITE_SIZE;
         for (page_index, part) in split_into_pages(range) {
             let page = self.map_page(&mut inode.extents, page_index, PageKind::Data)?;
+            if let Some(content) = self.get_deferred_page(number, page_index) {
+                self.replace_page(page, content, PageKind::Data);
+                self.deferred_changes.push(((number, page_index), None));
+            }
             if is_streaming && part.len() == PAGE_SIZE {
                 self.released_pages.push(page);
             }
@@ -103,6 +111,7 @@ impl Transaction<'_> {
                 self.write_data(page, part.clone(), &ZERO_PAGE[part])?;
             }
         }
+        self.truncate_deferred_pages(number, size);
         if inode.size > extent_end {
             inode.flags |= Inode::NEEDS_TRIM;
             self.schedule_reclaim(number, &mut inode);

@@ -3,6 +3,7 @@
 //! Every later release must open this format, so a change needs a new [`FORMAT_VERSION`].
 
 use nix::libc::{S_IFDIR, S_IFMT};
+pub use pagestore_client::volume_instance::{INSTANCE_PAGE, InstanceRecord, MAGIC, PAGE_SIZE};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -11,10 +12,8 @@ use crate::VolumeError;
 const _: () = assert!(cfg!(target_endian = "little"), "the structures are stored as in memory");
 const _: () = assert!(size_of::<Inode>() == 128 && size_of::<Superblock>() == 128);
 
-pub const MAGIC: [u8; 16] = *b"pagestore volume";
 pub const FORMAT_VERSION: u32 = 1;
 
-pub const PAGE_SIZE: usize = 8192;
 /// The bytes of a metadata page before its checksum.
 pub const PAYLOAD_SIZE: usize = PAGE_SIZE - size_of::<u64>();
 pub const PAGES_PER_EXTENT: u64 = 8;
@@ -29,7 +28,6 @@ pub const MAX_FILE_SIZE: u64 = 1 << 47;
 pub const MAX_NAME_LENGTH: usize = 255;
 
 pub const SUPERBLOCK_PAGE: u64 = 0;
-pub const INSTANCE_PAGE: u64 = 1;
 pub const ROOT_INODE: InodeNumber = 1;
 
 /// 0 means none, because extent 0 holds the superblock.
@@ -54,21 +52,6 @@ pub struct Superblock {
     pub first_free_inode: InodeNumber,
     pub first_reclaim_inode: InodeNumber,
     pub inode_table: ExtentMap,
-}
-
-/// The last instance that has started processes on the volume, or zeros.
-#[derive(Clone, Copy, Debug, FromBytes, IntoBytes, Immutable)]
-#[repr(C)]
-pub struct InstanceRecord {
-    /// Distinguishes the record that a branch has inherited.
-    pub database_hash: u64,
-    pub writer_epoch: u64,
-    /// A random number, or [`Self::ENDED`].
-    pub instance_id: u64,
-}
-
-impl InstanceRecord {
-    pub const ENDED: u64 = 0;
 }
 
 /// A radix tree from the extent indexes of a file to extent numbers.

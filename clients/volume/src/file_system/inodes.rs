@@ -90,6 +90,7 @@ impl Transaction<'_> {
                 (predecessor, number) = (Some((number, inode)), inode.next);
                 continue;
             } else if self.trim_extents(&mut inode.extents, 0)? {
+                self.truncate_deferred_pages(number, 0);
                 self.set_reclaim_successor(predecessor, inode.next)?;
                 let next = std::mem::replace(&mut self.superblock.first_free_inode, number);
                 inode = Inode { next, ..Inode::default() };

@@ -9,6 +9,7 @@
 //! - Extents are allocated only below the durable page count, which commits raise in advance. So no
 //!   size limit can refuse the records of a request that has succeeded.
 
+mod deferred_pages;
 mod directories;
 mod extents;
 mod files;
@@ -45,6 +46,10 @@ use self::{
 pub const MAX_ALLOCATION_SIZE: u64 = 4 << 20;
 /// The page count is one to two of these steps above the allocated extents.
 const GROWTH_PAGE_COUNT: u64 = 2 * MAX_ALLOCATION_SIZE / PAGE_SIZE as u64;
+/// Exceeds the records of any one transaction, of which the largest is a write of 256 KiB.
+const MAX_TRANSACTION_SIZE: u64 = 512 << 10;
+/// The lowest limit of a server on the size of a commit with which a volume works.
+pub const MIN_COMMIT_LIMIT: u64 = 2 * MAX_TRANSACTION_SIZE;
 /// Changes wait while the open commit has this size, or while this many pages are dirty.
 const MAX_COMMIT_SIZE: usize = 4 << 20;
 const MAX_DIRTY_PAGE_COUNT: usize = 8192;
@@ -57,8 +62,16 @@ pub struct FileSystem {
     /// The result of the last transaction.
     superblock: Superblock,
     max_page_count: u64,
-    reference_counts: FxHashMap<InodeNumber, u64>,
+    max_commit_size: usize,
+    references: FxHashMap<InodeNumber, Reference>,
+    last_generation: u32,
     open_commit_sizes: FxHashMap<InodeNumber, usize>,
+}
+
+struct Reference {
+    count: u64,
+    /// Distinguishes the file from earlier ones with its inode number.
+    generation: u32,
 }
 
 /// The space of a volume, in extents.
@@ -74,7 +87,10 @@ impl FileSystem {
             cache,
             superblock: Superblock::default(),
             max_page_count: MAX_PAGE_COUNT,
-            reference_counts: FxHashMap::default(),
+            max_commit_size: MAX_COMMIT_SIZE,
+            references: FxHashMap::default(),
+            // A file handle can outlive the mount.
+            last_generation: rand::random(),
             open_commit_sizes: FxHashMap::default(),
         }
     }
@@ -120,10 +136,10 @@ impl FileSystem {
 
     /// Frees some space of deleted and truncated files. Returns `false` if nothing was left to do.
     pub fn reclaim_space(&mut self) -> Outcome<bool> {
-        let reference_counts = std::mem::take(&mut self.reference_counts);
-        let is_referenced = |number| reference_counts.contains_key(&number);
+        let references = std::mem::take(&mut self.references);
+        let is_referenced = |number| references.contains_key(&number);
         let outcome = self.run_transaction(0, |it| it.reclaim_space(is_referenced));
-        self.reference_counts = reference_counts;
+        self.references = references;
         outcome
     }
 
@@ -133,15 +149,34 @@ impl FileSystem {
 
     /// Drops `count` references of [`Transaction::reference_inode`].
     pub fn release_inode(&mut self, number: InodeNumber, count: u64) {
-        match self.reference_counts.get_mut(&number) {
-            Some(reference_count) if *reference_count > count => *reference_count -= count,
-            _ => _ = self.reference_counts.remove(&number),
+        match self.references.get_mut(&number) {
+            Some(reference) if reference.count > count => reference.count -= count,
+            _ => _ = self.references.remove(&number),
         }
+    }
+
+    /// The result is constant while the inode has a reference.
+    pub fn get_generation(&self, number: InodeNumber) -> u32 {
+        self.references.get(&number).map_or(0, |reference| reference.generation)
+    }
+
+    pub fn list_referenced_inodes(&self) -> Vec<InodeNumber> {
+        self.references.keys().copied().collect()
+    }
+
+    pub fn has_deferred_pages(&self) -> bool {
+        !self.cache.deferred_pages.is_empty()
     }
 
     pub fn set_size_limit(&mut self, max_size_bytes: Option<u64>) {
         let page_count = max_size_bytes.unwrap_or(u64::MAX) / PAGE_SIZE as u64;
         self.max_page_count = MAX_PAGE_COUNT.min(page_count - page_count % PAGES_PER_EXTENT);
+    }
+
+    /// `max_commit_bytes` is at least [`MIN_COMMIT_LIMIT`].
+    pub fn set_commit_limit(&mut self, max_commit_bytes: u64) {
+        self.max_commit_size =
+            (max_commit_bytes - MAX_TRANSACTION_SIZE).min(MAX_COMMIT_SIZE as u64) as usize;
     }
 
     pub fn get_space_usage(&self) -> SpaceUsage {
@@ -174,7 +209,7 @@ impl FileSystem {
     ) -> Outcome<T> {
         let page_count = self.cache.get_durable_page_count();
         let commit_size = self.cache.get_open_commit_size();
-        let is_commit_full = commit_size >= MAX_COMMIT_SIZE
+        let is_commit_full = commit_size >= self.max_commit_size
             || self.cache.get_dirty_page_count() >= MAX_DIRTY_PAGE_COUNT;
         let max_extent_count = (page_count.min(self.max_page_count) / PAGES_PER_EXTENT) as u32;
         let mut transaction = Transaction::new(&mut self.cache, max_extent_count, time_ns);
@@ -200,7 +235,11 @@ impl FileSystem {
             *file_share += self.cache.get_open_commit_size() - commit_size;
         }
         if let Some(number) = referenced_inode {
-            *self.reference_counts.entry(number).or_default() += 1;
+            let reference = self.references.entry(number).or_insert_with(|| {
+                self.last_generation = self.last_generation.wrapping_add(1);
+                Reference { count: 0, generation: self.last_generation }
+            });
+            reference.count += 1;
         }
         Ok(result)
     }

@@ -7,7 +7,7 @@
 //! - At most one commit is in flight.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     num::NonZeroUsize,
     sync::{Arc, LazyLock},
 };
@@ -18,7 +18,7 @@ use pagestore_session::{Page, compute_operations};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::SetOnce;
 
-use super::format::PAGE_SIZE;
+use super::format::{InodeNumber, PAGE_SIZE};
 
 /// After this many records, a page is sent whole, which bounds the server's replay of it.
 const MAX_DELTA_COUNT: usize = 1024;
@@ -56,6 +56,8 @@ pub struct PageCache {
     /// With the LSN of the last change.
     dirty_pages: FxHashMap<u64, (CachedPage, Lsn)>,
     fetches: FxHashMap<u64, FetchSignal>,
+    /// By file and page index. They have no page in the database yet.
+    pub(super) deferred_pages: BTreeMap<(InodeNumber, u64), Page>,
     /// The oldest is first.
     released_pages: VecDeque<u64>,
     open_records: RecordBatchBuilder,
@@ -73,6 +75,7 @@ impl PageCache {
             clean_pages,
             dirty_pages: FxHashMap::default(),
             fetches: FxHashMap::default(),
+            deferred_pages: BTreeMap::new(),
             released_pages: VecDeque::new(),
             open_records: RecordBatchBuilder::default(),
             open_lsn: durable_lsn.next(),

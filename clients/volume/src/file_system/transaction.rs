@@ -57,6 +57,8 @@ pub struct Transaction<'a> {
     /// The inode to which the reply gives the kernel a reference.
     pub(super) referenced_inode: Option<InodeNumber>,
     pub(super) written_inode: Option<InodeNumber>,
+    /// The new content of deferred pages. `None` removes one.
+    pub(super) deferred_changes: Vec<((InodeNumber, u64), Option<Page>)>,
     original_superblock: Superblock,
     changes: BTreeMap<u64, (Page, PageKind)>,
 }
@@ -73,6 +75,7 @@ impl<'a> Transaction<'a> {
             released_pages: Vec::new(),
             referenced_inode: None,
             written_inode: None,
+            deferred_changes: Vec::new(),
             original_superblock: Superblock::default(),
             changes: BTreeMap::new(),
         }
@@ -84,9 +87,19 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
+    /// Returns a random number that a volume shares with its branches, versions and restored backups.
+    pub fn get_family_id(&self) -> u32 {
+        self.superblock.name_hash_seed as u32
+    }
+
+    pub fn read_instance_record(&mut self) -> Outcome<InstanceRecord> {
+        // The page has no checksum until the first record.
+        Ok(InstanceRecord::decode_page(self.read_page(INSTANCE_PAGE, PageKind::Data)?))
+    }
+
     pub fn write_instance_record(&mut self, record: InstanceRecord) -> Outcome<()> {
         self.replace_page(INSTANCE_PAGE, ZERO_PAGE.clone(), PageKind::Data);
-        self.write_value(INSTANCE_PAGE, 0, record)
+        self.write_value(INSTANCE_PAGE, 0, record.encode_fields())
     }
 
     pub(super) fn has_changes(&self) -> bool {
@@ -106,6 +119,12 @@ impl<'a> Transaction<'a> {
                 Arc::make_mut(&mut content)[PAYLOAD_SIZE..].copy_from_slice(&checksum);
             }
             self.cache.write_page(page, &content, kind == PageKind::Metadata);
+        }
+        for (key, content) in self.deferred_changes {
+            match content {
+                Some(content) => self.cache.deferred_pages.insert(key, content),
+                None => self.cache.deferred_pages.remove(&key),
+            };
         }
         self.cache.release_pages(self.released_pages);
         Ok(())

@@ -34,6 +34,12 @@ pub fn describe_new_file(file_type: FileType, mode: Mode, owner: Owner) -> Outco
     Ok(NewFile { mode: *bits as u16 | mode.bits(), user_id: owner.uid, group_id: owner.gid })
 }
 
+/// Returns how long the kernel may cache the attributes of `inode`, if the volume allows `max_timeout`.
+pub fn limit_cache_timeout(inode: &Inode, max_timeout: Duration) -> Duration {
+    // The block count falls without a request.
+    if inode.has_flag(Inode::NEEDS_TRIM) { Duration::ZERO } else { max_timeout }
+}
+
 pub fn convert_inode(number: InodeNumber, inode: &Inode) -> FileAttr {
     FileAttr {
         ino: INodeNo(number.into()),

@@ -1,15 +1,16 @@
 //! Translates FUSE requests into transactions.
 //!
 //! The FUSE thread never waits for I/O: a request that cannot complete at once moves to a task. The kernel
-//! caches names, attributes and content indefinitely, because nobody else changes the volume. Its cache
-//! is write-through, so requests arrive in the order in which the application observes them.
+//! caches names and attributes briefly, and content indefinitely, because nobody else changes
+//! the volume. Its cache is write-through, so requests arrive in the order in which the application
+//! observes them.
 
 use std::{
     ffi::OsStr,
     io::{self, IoSlice},
     os::unix::ffi::OsStrExt,
     path::Path,
-    sync::{Arc, OnceLock, atomic::Ordering},
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -19,35 +20,46 @@ use fuser::{
     ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
     ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
 };
-use nix::libc::{O_DIRECT, O_DSYNC, PATH_MAX};
+use nix::libc::{O_ACCMODE, O_DIRECT, O_DSYNC, O_RDONLY, O_RDWR, O_WRONLY, PATH_MAX, S_IFDIR};
 
 use super::{
-    attributes::{change_attributes, convert_inode, decode_file_type, describe_new_file},
-    sync_calls::SyncCoverage,
+    allocation::allocate_range,
+    attributes::{
+        change_attributes, convert_inode, decode_file_type, describe_new_file, limit_cache_timeout,
+    },
+    callers::Caller,
+    instance::Instance,
+    kernel_cache::HANDLE_DIRECTORY_NAME,
+    open_files::{FileUse, UNLISTED_HANDLE},
 };
 use crate::{
     file_system::{
-        DirectoryEntry, FileContent, MAX_ALLOCATION_SIZE, Outcome, Transaction,
+        DirectoryEntry, FileContent, Outcome, Transaction,
         format::{Inode, InodeNumber, MAX_NAME_LENGTH, PAGE_SIZE, PAGES_PER_EXTENT},
     },
     storage::{RequestResult, Volume},
 };
 
-const CACHE_TIMEOUT: Duration = Duration::from_secs(365 * 24 * 3600);
 /// Bounds how long one write holds the volume's lock.
 const MAX_WRITE_SIZE: u32 = 256 << 10;
 /// The kernel's limit on concurrent asynchronous reads.
 const MAX_BACKGROUND_REQUEST_COUNT: u16 = 512;
 /// `.` and `..` precede the entries of a directory.
 const FIRST_ENTRY_OFFSET: u64 = 2;
-/// An inode number is reused only after the kernel has released it.
-const GENERATION: Generation = Generation(0);
+/// The guard's directory. No inode has this number.
+const HANDLE_DIRECTORY: INodeNo = INodeNo(1 << InodeNumber::BITS);
+const HANDLE_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The kernel keeps the content of a closed file, and closes it without a request that waits.
+const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE.union(FopenFlags::FOPEN_NOFLUSH);
 
 pub struct FuseAdapter {
-    /// Is set before the session starts.
-    volume: Arc<OnceLock<Arc<Volume>>>,
-    sync_coverage: SyncCoverage,
+    /// The first request that needs it blocks the FUSE thread until the volume has been opened.
+    instance: Arc<OnceLock<Arc<Instance>>>,
+    can_map_direct_files: bool,
 }
+
+/// An inode with its number, which is 0 if a name does not exist.
+type Entry = (InodeNumber, Inode);
 
 fn get_number(inode: INodeNo) -> InodeNumber {
     inode.0 as InodeNumber
@@ -73,21 +85,61 @@ fn send_content(reply: ReplyData, result: RequestResult<FileContent>) {
     }
 }
 
-fn send_attributes(reply: ReplyAttr, result: RequestResult<FileAttr>) {
-    match result {
-        Ok(attributes) => reply.attr(&CACHE_TIMEOUT, &attributes),
-        Err(errno) => reply.error(convert_errno(errno)),
+/// Returns the cache timeout, the attributes and the generation.
+fn describe_entry(instance: &Instance, (number, inode): Entry) -> (Duration, FileAttr, Generation) {
+    let timeout = limit_cache_timeout(&inode, instance.get_cache_timeout());
+    (
+        timeout,
+        convert_inode(number, &inode),
+        Generation(instance.volume.get_generation(number).into()),
+    )
+}
+
+fn describe_handle_directory() -> FileAttr {
+    let inode = Inode { mode: S_IFDIR as u16 | 0o111, link_count: 1, ..Inode::default() };
+    FileAttr { ino: HANDLE_DIRECTORY, ..convert_inode(0, &inode) }
+}
+
+/// Returns the reply to an open of `number`.
+fn register_file(
+    instance: &Instance,
+    (caller, can_map_direct_files): (Caller, bool),
+    number: InodeNumber,
+    flags: OpenFlags,
+) -> (FileHandle, FopenFlags) {
+    let access_mode = flags.0 & O_ACCMODE;
+    if caller == Caller::Guard
+        || access_mode == O_WRONLY
+        || instance.volume.backend.is_past_version()
+    {
+        return (FileHandle(UNLISTED_HANDLE), OPEN_FLAGS);
+    } else if caller == Caller::Outside && access_mode == O_RDONLY && can_map_direct_files {
+        // Each read is a request, which fails after a crash. A direct write could leave a stale page in the cache.
+        return (FileHandle(UNLISTED_HANDLE), OPEN_FLAGS | FopenFlags::FOPEN_DIRECT_IO);
     }
+    let file_use = FileUse {
+        may_have_dirty_pages: access_mode == O_RDWR,
+        has_untraced_writer: access_mode == O_RDWR && caller != Caller::Traced,
+        has_outside_reader: caller == Caller::Outside,
+    };
+    (FileHandle(instance.writeback.add_file(number, file_use)), OPEN_FLAGS)
 }
 
 impl FuseAdapter {
-    pub fn new(volume: Arc<OnceLock<Arc<Volume>>>, is_command_traced: bool) -> Self {
-        Self { volume, sync_coverage: SyncCoverage::new(is_command_traced) }
+    pub fn new(instance: Arc<OnceLock<Arc<Instance>>>) -> Self {
+        Self { instance, can_map_direct_files: false }
     }
 
-    /// Returns whether a change must be durable before its reply, because the caller's `sync` would not wait.
-    fn needs_sync(&self, request: &Request) -> bool {
-        !self.sync_coverage.includes_thread(request.pid())
+    fn get_instance(&self) -> &Arc<Instance> {
+        self.instance.wait()
+    }
+
+    fn get_volume(&self) -> &Arc<Volume> {
+        &self.get_instance().volume
+    }
+
+    fn get_caller(&self, request: &Request) -> Caller {
+        self.get_instance().callers.classify_thread(request.pid())
     }
 
     /// If `needs_sync`, the returned function delays a successful reply until the request is durable.
@@ -106,48 +158,115 @@ impl FuseAdapter {
         }
     }
 
-    fn get_volume(&self) -> &Arc<Volume> {
-        self.volume.wait()
-    }
-
     fn execute<T: Send, Reply: Send + 'static>(
         &self,
+        request: &Request,
         reply: Reply,
         send_reply: impl FnOnce(Reply, RequestResult<T>) + Send + 'static,
-        request: impl Fn(&mut Transaction<'_>) -> Outcome<T> + Send + Sync + 'static,
+        operation: impl Fn(&mut Transaction<'_>) -> Outcome<T> + Send + Sync + 'static,
     ) {
-        if let Some(result) = self.get_volume().try_execute(&request) {
-            return send_reply(reply, result);
+        match self.try_execute(request, &operation) {
+            Some(result) => send_reply(reply, result),
+            None => self.execute_in_task(request, reply, send_reply, operation),
         }
-        let volume = self.get_volume().clone();
-        self.spawn_task(async move { send_reply(reply, volume.execute(request).await) });
+    }
+
+    /// Returns `None` if the request would have to wait.
+    fn try_execute<T>(
+        &self,
+        request: &Request,
+        operation: impl FnOnce(&mut Transaction<'_>) -> Outcome<T>,
+    ) -> Option<RequestResult<T>> {
+        let instance = self.get_instance();
+        instance.may_answer(request.pid()).then(|| instance.volume.try_execute(operation)).flatten()
+    }
+
+    fn execute_in_task<T: Send, Reply: Send + 'static>(
+        &self,
+        request: &Request,
+        reply: Reply,
+        send_reply: impl FnOnce(Reply, RequestResult<T>) + Send + 'static,
+        operation: impl Fn(&mut Transaction<'_>) -> Outcome<T> + Send + Sync + 'static,
+    ) {
+        let (instance, thread_id) = (self.get_instance().clone(), request.pid());
+        self.spawn_task(async move {
+            send_reply(
+                reply,
+                instance.run_request(thread_id, instance.volume.execute(operation)).await,
+            );
+        });
+    }
+
+    /// Like [`Self::execute`], for a change that needs no open file.
+    fn execute_change<T: Send + 'static, Reply: Send + 'static>(
+        &self,
+        request: &Request,
+        reply: Reply,
+        send_reply: impl FnOnce(Reply, RequestResult<T>) + Send + 'static,
+        operation: impl Fn(&mut Transaction<'_>) -> Outcome<T> + Send + Sync + 'static,
+    ) {
+        match self.get_caller(request) {
+            Caller::OtherInstance => send_reply(reply, Err(nix::errno::Errno::EACCES)),
+            caller => {
+                let send_reply = self.wrap_reply(caller != Caller::Traced, send_reply);
+                self.execute(request, reply, send_reply, operation);
+            }
+        }
     }
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.get_volume().runtime.spawn(task);
     }
 
-    /// Executes a request that resolves `name` to an inode. The kernel also caches a result of `None`.
-    fn resolve_name(
+    fn create_attribute_sender(
         &self,
-        needs_sync: bool,
+    ) -> impl FnOnce(ReplyAttr, RequestResult<Entry>) + Send + use<> {
+        let instance = self.get_instance().clone();
+        move |reply, result| match result.map(|entry| describe_entry(&instance, entry)) {
+            Ok((timeout, attributes, _)) => reply.attr(&timeout, &attributes),
+            Err(errno) => reply.error(convert_errno(errno)),
+        }
+    }
+
+    /// Unless `is_name_cached`, the kernel repeats the lookup at each use of the name.
+    fn create_entry_sender(
+        &self,
+        is_name_cached: bool,
+    ) -> impl FnOnce(ReplyEntry, RequestResult<Entry>) + Send + use<> {
+        let instance = self.get_instance().clone();
+        move |reply, result| match result.map(|entry| describe_entry(&instance, entry)) {
+            Ok((timeout, attributes, generation)) => {
+                let name_timeout = if is_name_cached { timeout } else { Duration::ZERO };
+                reply.entry_with_ttls(&timeout, &name_timeout, &attributes, generation);
+            }
+            Err(errno) => reply.error(convert_errno(errno)),
+        }
+    }
+
+    /// Executes a change that adds `name`, and returns its inode.
+    fn add_name(
+        &self,
+        request: &Request,
         name: &OsStr,
         reply: ReplyEntry,
-        request: impl Fn(&mut Transaction<'_>, &[u8]) -> Outcome<Option<InodeNumber>>
-        + Send
-        + Sync
-        + 'static,
+        operation: impl Fn(&mut Transaction<'_>, &[u8]) -> Outcome<InodeNumber> + Send + Sync + 'static,
     ) {
         let name = name.to_owned();
-        let send_entry = |reply: ReplyEntry, result| match result {
-            Ok(attributes) => reply.entry(&CACHE_TIMEOUT, &attributes, GENERATION),
-            Err(errno) => reply.error(convert_errno(errno)),
-        };
-        self.execute(reply, self.wrap_reply(needs_sync, send_entry), move |transaction| {
-            Ok(match request(transaction, name.as_bytes())? {
-                Some(number) => convert_inode(number, &transaction.reference_inode(number)?),
-                None => convert_inode(0, &Inode::default()),
-            })
+        self.execute_change(request, reply, self.create_entry_sender(true), move |transaction| {
+            let number = operation(transaction, name.as_bytes())?;
+            Ok((number, transaction.reference_inode(number)?))
+        });
+    }
+
+    /// Resolves a name in the guard's directory.
+    fn find_open_file(&self, request: &Request, name: &OsStr, reply: ReplyEntry) {
+        let handle = name.to_str().and_then(|it| it.parse().ok()).unwrap_or(UNLISTED_HANDLE);
+        let instance = self.get_instance().clone();
+        self.execute(request, reply, self.create_entry_sender(false), move |transaction| {
+            // While the file is open, its inode is not reclaimed.
+            let number = instance.writeback.read_open_files(|it| it.find_inode(handle));
+            let number = number.ok_or(nix::errno::Errno::ENOENT)?;
+            Ok((number, transaction.reference_inode(number)?))
         });
     }
 
@@ -160,9 +279,29 @@ impl FuseAdapter {
         reply: ReplyEmpty,
     ) {
         let name = name.to_owned();
-        let send_reply = self.wrap_reply(self.needs_sync(request), send_empty);
-        self.execute(reply, send_reply, move |transaction| {
+        self.execute_change(request, reply, send_empty, move |transaction| {
             transaction.remove_file(get_number(parent), name.as_bytes(), is_directory)
+        });
+    }
+
+    /// Executes the kernel's writeback of a shared mapping.
+    fn write_mapped_pages(
+        &self,
+        (number, offset, data): (InodeNumber, u64, Vec<u8>),
+        reply: ReplyWrite,
+        send_reply: impl FnOnce(ReplyWrite, RequestResult<()>) + Send + 'static,
+    ) {
+        let instance = self.get_instance().clone();
+        let needs_sync =
+            instance.writeback.read_open_files(|it| it.may_have_untraced_mapping(number));
+        let (send_reply, index) =
+            (self.wrap_reply(needs_sync, send_reply), instance.writeback.begin_write());
+        self.spawn_task(async move {
+            let result = instance
+                .run_request(0, instance.volume.write_mapped_pages(number, offset, &data))
+                .await;
+            instance.writeback.end_write(index);
+            send_reply(reply, result);
         });
     }
 }
@@ -171,19 +310,37 @@ impl Filesystem for FuseAdapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         let flags = InitFlags::FUSE_PARALLEL_DIROPS
             | InitFlags::FUSE_CACHE_SYMLINKS
-            | InitFlags::FUSE_NO_OPEN_SUPPORT
+            | InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP
             | InitFlags::FUSE_HAS_SYNCFS;
+        self.can_map_direct_files =
+            config.capabilities().contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         config.add_capabilities(flags & config.capabilities()).expect("the kernel has the flags");
-        let has_syncfs = config.capabilities().contains(InitFlags::FUSE_HAS_SYNCFS);
-        self.sync_coverage.has_kernel_support.store(has_syncfs, Ordering::Relaxed);
         config.set_max_write(MAX_WRITE_SIZE).expect("the size is within the library's limits");
         config.set_max_background(MAX_BACKGROUND_REQUEST_COUNT).expect("the count is not 0");
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        self.resolve_name(false, name, reply, move |it, name| {
-            it.find_entry(get_number(parent), name)
+    /// The kernel also caches that a name does not exist.
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if parent == HANDLE_DIRECTORY {
+            return self.find_open_file(request, name, reply);
+        } else if name.as_bytes() == HANDLE_DIRECTORY_NAME
+            && self.get_caller(request) == Caller::Guard
+        {
+            let attributes = describe_handle_directory();
+            return reply.entry_with_ttls(
+                &HANDLE_DIRECTORY_TIMEOUT,
+                &Duration::ZERO,
+                &attributes,
+                Generation(0),
+            );
+        }
+        let name = name.to_owned();
+        self.execute(request, reply, self.create_entry_sender(true), move |transaction| {
+            Ok(match transaction.find_entry(get_number(parent), name.as_bytes())? {
+                Some(number) => (number, transaction.reference_inode(number)?),
+                None => Entry::default(),
+            })
         });
     }
 
@@ -191,10 +348,13 @@ impl Filesystem for FuseAdapter {
         self.get_volume().release_inode(get_number(inode), count);
     }
 
-    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        if inode == HANDLE_DIRECTORY {
+            return reply.attr(&HANDLE_DIRECTORY_TIMEOUT, &describe_handle_directory());
+        }
         let number = get_number(inode);
-        self.execute(reply, send_attributes, move |transaction| {
-            Ok(convert_inode(number, &transaction.read_inode(number)?))
+        self.execute(request, reply, self.create_attribute_sender(), move |transaction| {
+            Ok((number, transaction.read_inode(number)?))
         });
     }
 
@@ -208,15 +368,16 @@ impl Filesystem for FuseAdapter {
         reply: ReplyAttr,
     ) {
         let number = get_number(inode);
-        let send_reply = self.wrap_reply(self.needs_sync(request), send_attributes);
-        self.execute(reply, send_reply, move |transaction| {
-            Ok(convert_inode(number, &change_attributes(transaction, number, &changes)?))
+        self.execute_change(request, reply, self.create_attribute_sender(), move |transaction| {
+            Ok((number, change_attributes(transaction, number, &changes)?))
         });
     }
 
-    fn readlink(&self, _: &Request, inode: INodeNo, reply: ReplyData) {
+    fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
         let number = get_number(inode);
-        self.execute(reply, send_content, move |it| it.read_file(number, 0..PATH_MAX as u64));
+        self.execute(request, reply, send_content, move |it| {
+            it.read_file(number, 0..PATH_MAX as u64)
+        });
     }
 
     fn mknod(
@@ -232,9 +393,9 @@ impl Filesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        self.resolve_name(self.needs_sync(request), name, reply, move |transaction, name| {
+        self.add_name(request, name, reply, move |transaction, name| {
             let file = describe_new_file(file_type, mode, owner)?;
-            transaction.create_file(get_number(parent), name, file).map(Some)
+            transaction.create_file(get_number(parent), name, file)
         });
     }
 
@@ -263,10 +424,10 @@ impl Filesystem for FuseAdapter {
         reply: ReplyEntry,
     ) {
         let target = target.as_os_str().to_owned();
-        self.resolve_name(self.needs_sync(request), name, reply, move |transaction, name| {
+        self.add_name(request, name, reply, move |transaction, name| {
             let file = describe_new_file(FileType::Symlink, Mode::from_bits_retain(0o777), owner)?;
             let number = transaction.create_file(get_number(parent), name, file)?;
-            transaction.write_file(number, 0, target.as_bytes()).map(|()| Some(number))
+            transaction.write_file(number, 0, target.as_bytes()).map(|()| number)
         });
     }
 
@@ -279,8 +440,8 @@ impl Filesystem for FuseAdapter {
         reply: ReplyEntry,
     ) {
         let number = get_number(inode);
-        self.resolve_name(self.needs_sync(request), name, reply, move |transaction, name| {
-            transaction.link_file(get_number(parent), name, number).map(|()| Some(number))
+        self.add_name(request, name, reply, move |transaction, name| {
+            transaction.link_file(get_number(parent), name, number).map(|()| number)
         });
     }
 
@@ -307,17 +468,48 @@ impl Filesystem for FuseAdapter {
             return reply.error(Errno::EINVAL);
         }
         let (name, new_name) = (name.to_owned(), new_name.to_owned());
-        let send_reply = self.wrap_reply(self.needs_sync(request), send_empty);
-        self.execute(reply, send_reply, move |transaction| {
+        self.execute_change(request, reply, send_empty, move |transaction| {
             let source = (get_number(parent), name.as_bytes());
             let destination = (get_number(new_parent), new_name.as_bytes());
             transaction.rename_file(source, destination, flags.is_empty())
         });
     }
 
-    /// After `ENOSYS`, the kernel opens and closes files without requests, and keeps their cache.
-    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
-        reply.error(Errno::ENOSYS);
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let (instance, caller) = (self.get_instance().clone(), self.get_caller(request));
+        if caller == Caller::OtherInstance {
+            return reply.error(Errno::EACCES);
+        }
+        let opener = (caller, self.can_map_direct_files);
+        let send_handle = move |reply: ReplyOpen, result| match result {
+            Ok(()) => {
+                let (handle, flags) = register_file(&instance, opener, get_number(inode), flags);
+                reply.opened(handle, flags);
+            }
+            Err(errno) => reply.error(convert_errno(errno)),
+        };
+        self.execute(request, reply, send_handle, |_| Ok(()));
+    }
+
+    fn opendir(&self, request: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        match self.get_caller(request) {
+            Caller::OtherInstance => reply.error(Errno::EACCES),
+            _ => reply.opened(FileHandle(UNLISTED_HANDLE), FopenFlags::empty()),
+        }
+    }
+
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
+        self.get_instance().writeback.release_file(handle.0);
+        reply.ok();
     }
 
     fn create(
@@ -327,28 +519,33 @@ impl Filesystem for FuseAdapter {
         name: &OsStr,
         mode: Mode,
         _: Mode,
-        _: OpenFlags,
+        flags: OpenFlags,
         _: bool,
         owner: Owner,
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
-        let (name, flags) = (name.to_owned(), FopenFlags::FOPEN_KEEP_CACHE);
-        let send_entry = move |reply: ReplyCreate, result| match result {
-            Ok(entry) => reply.created(&CACHE_TIMEOUT, &entry, GENERATION, FileHandle(0), flags),
+        let instance = self.get_instance().clone();
+        let opener = (self.get_caller(request), self.can_map_direct_files);
+        let send_entry = move |reply: ReplyCreate, result: RequestResult<Entry>| match result {
+            Ok(entry) => {
+                let (handle, flags) = register_file(&instance, opener, entry.0, flags);
+                let (timeout, attributes, generation) = describe_entry(&instance, entry);
+                reply.created(&timeout, &attributes, generation, handle, flags);
+            }
             Err(errno) => reply.error(convert_errno(errno)),
         };
-        let send_entry = self.wrap_reply(self.needs_sync(request), send_entry);
-        self.execute(reply, send_entry, move |transaction| {
+        let name = name.to_owned();
+        self.execute_change(request, reply, send_entry, move |transaction| {
             let file = describe_new_file(FileType::RegularFile, mode, owner)?;
             let number = transaction.create_file(get_number(parent), name.as_bytes(), file)?;
-            Ok(convert_inode(number, &transaction.reference_inode(number)?))
+            Ok((number, transaction.reference_inode(number)?))
         });
     }
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -360,7 +557,7 @@ impl Filesystem for FuseAdapter {
         let (number, range) = (get_number(inode), offset..offset + u64::from(size));
         let is_scan = self.get_volume().start_read_ahead(number, &range);
         let has_kernel_copy = flags.0 & O_DIRECT == 0;
-        self.execute(reply, send_content, move |transaction| {
+        self.execute(request, reply, send_content, move |transaction| {
             if is_scan && has_kernel_copy {
                 transaction.release_range(number, range.clone())?;
             }
@@ -375,25 +572,36 @@ impl Filesystem for FuseAdapter {
         _: FileHandle,
         offset: u64,
         data: &[u8],
-        _: WriteFlags,
+        write_flags: WriteFlags,
         flags: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        let (volume, number, size) = (self.get_volume(), get_number(inode), data.len() as u32);
+        let (instance, number, size) = (self.get_instance(), get_number(inode), data.len() as u32);
         let send_reply = move |reply: ReplyWrite, result| match result {
             Ok(()) => reply.written(size),
             Err(errno) => reply.error(convert_errno(errno)),
         };
+        if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            return self.write_mapped_pages((number, offset, data.to_vec()), reply, send_reply);
+        }
         // The kernel sends its own sync after a buffered write, but not after every direct one.
-        let needs_sync = flags.0 & (O_DIRECT | O_DSYNC) == O_DIRECT | O_DSYNC;
-        let send_reply = self.wrap_reply(needs_sync || self.needs_sync(request), send_reply);
-        if let Some(result) = volume.try_execute(|it| it.write_file(number, offset, data)) {
+        let is_sync = flags.0 & (O_DIRECT | O_DSYNC) == O_DIRECT | O_DSYNC;
+        let send_reply =
+            self.wrap_reply(!is_sync && self.get_caller(request) != Caller::Traced, send_reply);
+        let syncing_instance = is_sync.then(|| instance.clone());
+        let send_reply = move |reply, result: RequestResult<()>| match syncing_instance
+            .filter(|_| result.is_ok())
+        {
+            Some(instance) => instance.writeback.request_sync(|result| send_reply(reply, result)),
+            None => send_reply(reply, result),
+        };
+        if let Some(result) = self.try_execute(request, |it| it.write_file(number, offset, data)) {
             return send_reply(reply, result);
         }
-        let (volume, data) = (volume.clone(), data.to_vec());
-        self.spawn_task(async move {
-            send_reply(reply, volume.execute(|it| it.write_file(number, offset, &data)).await);
+        let data = data.to_vec();
+        self.execute_in_task(request, reply, send_reply, move |it| {
+            it.write_file(number, offset, &data)
         });
     }
 
@@ -410,17 +618,12 @@ impl Filesystem for FuseAdapter {
         if !flags.is_empty() {
             return reply.error(Errno::EOPNOTSUPP);
         }
-        let (volume, number, end) = (self.get_volume().clone(), get_number(inode), offset + length);
-        let allocate_range = async move {
-            for start in (offset..end).step_by(MAX_ALLOCATION_SIZE as usize) {
-                let range = start..end.min(start + MAX_ALLOCATION_SIZE);
-                volume.execute(|it| it.allocate_range(number, range.clone())).await?;
-                tokio::task::consume_budget().await;
-            }
-            Ok(())
-        };
-        let send_reply = self.wrap_reply(self.needs_sync(request), send_empty);
-        self.spawn_task(async move { send_reply(reply, allocate_range.await) });
+        let (instance, thread_id) = (self.get_instance().clone(), request.pid());
+        let send_reply = self.wrap_reply(self.get_caller(request) != Caller::Traced, send_empty);
+        self.spawn_task(async move {
+            let range = offset..offset + length;
+            send_reply(reply, allocate_range(&instance, thread_id, get_number(inode), range).await);
+        });
     }
 
     fn fsync(&self, request: &Request, inode: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
@@ -439,12 +642,16 @@ impl Filesystem for FuseAdapter {
     }
 
     fn syncfs(&self, _: &Request, _: INodeNo, reply: ReplyEmpty) {
-        self.get_volume().request_sync(|result| send_empty(reply, result));
+        match self.instance.get() {
+            Some(instance) => instance.writeback.request_sync(|result| send_empty(reply, result)),
+            // A `sync` of the machine need not wait for the start.
+            None => reply.ok(),
+        }
     }
 
     fn readdir(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -472,7 +679,7 @@ impl Filesystem for FuseAdapter {
             }
             reply.ok();
         };
-        self.execute(reply, send_entries, move |transaction| {
+        self.execute(request, reply, send_entries, move |transaction| {
             let cursor = offset.saturating_sub(FIRST_ENTRY_OFFSET);
             Ok((
                 transaction.read_inode(number)?.parent,

@@ -7,11 +7,15 @@
 use std::{
     convert::Infallible,
     env,
+    ffi::CString,
     fs::File,
     io::{self, PipeReader, Read, Write},
     os::{
         fd::{FromRawFd, OwnedFd},
-        unix::process::{CommandExt, parent_id},
+        unix::{
+            net::UnixStream,
+            process::{CommandExt, parent_id},
+        },
     },
     process::Command,
     sync::Arc,
@@ -29,24 +33,44 @@ use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::{
     signal::unix::{SignalKind, signal},
     task::JoinSet,
+    time::sleep,
 };
 
 use super::{
+    kernel_cache::KernelCache,
     process_tree::{change_user, find_user, kill_descendants, reap_children, set_exit_signal},
     seccomp::SyncFilter,
     signals::Signals,
-    sync_calls::sync_volume,
-    tracer::{attach_to_process, resume_sync_call, resume_unless_syncing},
-    watchdog::{CHECK_INTERVAL, Watchdog},
+    sync_calls::perform_sync_call,
+    tracer::{Stop, attach_to_process, classify_stop, detach_from_tracee, resume_tracee},
+    untraced::{SCAN_INTERVAL, UntracedProcesses},
+    watchdog::{CHECK_INTERVAL, LeaseDeadline, Watchdog},
 };
 use crate::{Result, VolumeError};
 
 /// The guard gets this signal when the supervisor ends. It also resumes a paused guard.
 pub const SUPERVISOR_EXIT_SIGNAL: Signal = Signal::SIGCONT;
-/// The supervisor passes the mount point in this variable if the command is to be traced.
+
+// The supervisor passes the guard's settings in these variables.
 pub const MOUNT_POINT_VARIABLE: &str = "VOLUME_GUARD_MOUNT_POINT";
+/// The guard's process name.
+pub const NAME_VARIABLE: &str = "VOLUME_GUARD_NAME";
+/// Is set if the command is to be traced.
+pub const TRACE_VARIABLE: &str = "VOLUME_GUARD_TRACE";
+/// Is set if the command must enter its working directory again, because the mount has covered it.
+pub const DIRECTORY_VARIABLE: &str = "VOLUME_GUARD_DIRECTORY";
 /// The number of the inherited descriptor of the lease deadline.
 pub const DEADLINE_VARIABLE: &str = "VOLUME_GUARD_DEADLINE_FD";
+/// The number of an inherited socket. Its first byte shows that the supervisor knows the guard's id.
+pub const SOCKET_VARIABLE: &str = "VOLUME_GUARD_SOCKET_FD";
+const VARIABLES: [&str; 6] = [
+    MOUNT_POINT_VARIABLE,
+    NAME_VARIABLE,
+    TRACE_VARIABLE,
+    DIRECTORY_VARIABLE,
+    DEADLINE_VARIABLE,
+    SOCKET_VARIABLE,
+];
 
 /// Runs `command` as `user` until it or the supervisor ends, and returns its exit code. If the command
 /// cannot be executed, this also returns the error in a child process, which must then exit.
@@ -56,10 +80,12 @@ pub const DEADLINE_VARIABLE: &str = "VOLUME_GUARD_DEADLINE_FD";
 /// The process must have no other thread, because this forks.
 pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command) -> Result<u8> {
     let wrap_error = || VolumeError::wrap_io("start the guard");
-    let mut watchdog = create_watchdog().map_err(wrap_error())?;
-    let root_directory = env::var_os(MOUNT_POINT_VARIABLE).map(File::open);
-    let root_directory = root_directory.transpose().map_err(wrap_error())?;
-    let (is_traced, guard_id) = (root_directory.is_some(), getpid());
+    let deadline = take_descriptor(DEADLINE_VARIABLE).map_err(wrap_error())?;
+    let deadline = Arc::new(LeaseDeadline(deadline.into()));
+    let mut socket = UnixStream::from(take_descriptor(SOCKET_VARIABLE).map_err(wrap_error())?);
+    let (root_directory, kernel_cache) = enter_mount(&mut socket).map_err(wrap_error())?;
+    let (is_traced, guard_id) = (env::var_os(TRACE_VARIABLE).is_some(), getpid());
+    let mut watchdog = Watchdog::new(deadline.clone(), guard_id);
     let user = user.map(find_user).transpose()?;
     prctl::set_child_subreaper(true).map_err(VolumeError::wrap_io("become a subreaper"))?;
     let (start_reader, mut start_writer) = io::pipe().map_err(wrap_error())?;
@@ -77,7 +103,8 @@ pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command
         attach_to_process(command_id).map_err(VolumeError::wrap_io("trace the command"))?;
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-    runtime.map_err(wrap_error())?.block_on(async {
+    let runtime = runtime.map_err(wrap_error())?;
+    let result = runtime.block_on(async {
         let signals = Signals::install_handlers()?;
         // The terminal's stop signal does not reach processes in other sessions, so it must not stop the watchdog.
         let _stop_signals =
@@ -85,19 +112,44 @@ pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command
         // The lease can have expired since the instance stored its record.
         watchdog.enforce_deadline();
         thread::Builder::new().spawn(|| run_watchdog(watchdog)).map_err(wrap_error())?;
+        kernel_cache.clone().start_threads(socket, deadline.clone()).map_err(wrap_error())?;
+        let mut untraced_processes = (!is_traced).then(UntracedProcesses::default);
         start_writer.write_all(&[0]).map_err(wrap_error())?;
-        let result = wait_for_command(supervisor_id, command_id, signals, root_directory).await;
-        kill_descendants(command_id).await;
+        let result = wait_for_command(
+            supervisor_id,
+            command_id,
+            signals,
+            root_directory,
+            &deadline,
+            untraced_processes.as_mut(),
+        )
+        .await;
+        kill_descendants(command_id, &[]).await;
+        if parent_id() != supervisor_id {
+            kernel_cache.remove_outside_pages();
+        }
         result
-    })
+    });
+    // A `sync` of a killed process can still wait for space.
+    runtime.shutdown_background();
+    result
 }
 
-fn create_watchdog() -> io::Result<Watchdog> {
-    let number = env::var(DEADLINE_VARIABLE).map_err(io::Error::other)?;
-    // SAFETY: the descriptor was inherited from the supervisor, and the variable is read once.
+fn take_descriptor(variable: &str) -> io::Result<OwnedFd> {
+    let number = env::var(variable).map_err(io::Error::other)?;
+    // SAFETY: the descriptor was inherited from the supervisor, and each variable is read once.
     let descriptor = unsafe { OwnedFd::from_raw_fd(number.parse().map_err(io::Error::other)?) };
     fcntl_setfd(&descriptor, FdFlags::CLOEXEC)?;
-    Ok(Watchdog::new(descriptor.into()))
+    Ok(descriptor)
+}
+
+/// Opens the root directory of the supervisor's mount, which also makes `umount` fail.
+fn enter_mount(socket: &mut UnixStream) -> io::Result<(File, Arc<KernelCache>)> {
+    prctl::set_name(&CString::new(env::var(NAME_VARIABLE).map_err(io::Error::other)?)?)?;
+    socket.read_exact(&mut [0])?;
+    env::var_os(DIRECTORY_VARIABLE).map_or(Ok(()), env::set_current_dir)?;
+    let root_directory = File::open(env::var_os(MOUNT_POINT_VARIABLE).unwrap_or_default())?;
+    KernelCache::open(&root_directory).map(|kernel_cache| (root_directory, kernel_cache))
 }
 
 fn run_watchdog(mut watchdog: Watchdog) {
@@ -125,27 +177,49 @@ fn execute_command(
     }
     // A change of the user clears this setting, so it comes last.
     set_exit_signal(guard_id, Signal::SIGKILL)?;
-    Err(command.env_remove(MOUNT_POINT_VARIABLE).env_remove(DEADLINE_VARIABLE).exec())
+    for name in VARIABLES {
+        command.env_remove(name);
+    }
+    Err(command.exec())
 }
 
-/// Forwards signals and resumes the tracees. `root_directory` is `None` if nothing is traced.
+/// Forwards signals, and resumes the tracees while the lease is valid.
 async fn wait_for_command(
     supervisor_id: u32,
     command_id: Pid,
     mut signals: Signals,
-    root_directory: Option<File>,
+    root_directory: File,
+    deadline: &LeaseDeadline,
+    mut untraced_processes: Option<&mut UntracedProcesses>,
 ) -> Result<u8> {
-    let (root_directory, mut syncs) = (root_directory.map(Arc::new), JoinSet::new());
+    let (root_directory, mut syncs) = (Arc::new(root_directory), JoinSet::new());
+    let mut resumptions = Vec::new();
+    let is_traced = untraced_processes.is_none();
     while parent_id() == supervisor_id {
-        let (exit_code, _) = reap_children(command_id, |thread_id, status| {
-            if !resume_unless_syncing(thread_id, status)
-                && let Some(root_directory) = root_directory.clone()
-            {
-                syncs.spawn_blocking(move || sync_volume(&root_directory).map(|()| thread_id));
-            }
-        });
+        let (exit_code, _) =
+            reap_children(command_id, |thread_id, status| match classify_stop(thread_id, status) {
+                Stop::Transparent(resumption) => resumptions.push((thread_id, resumption)),
+                Stop::SyncCall(call) => {
+                    let root_directory = root_directory.clone();
+                    syncs.spawn_blocking(move || {
+                        Ok((thread_id, perform_sync_call(&root_directory, call)?))
+                    });
+                }
+            });
         if let Some(exit_code) = exit_code {
             return Ok(exit_code);
+        }
+        if let Some(processes) = &mut untraced_processes {
+            processes.scan_processes();
+            if deadline.has_expired() {
+                processes.stop_threads();
+            } else {
+                resumptions.drain(..).for_each(|it| detach_from_tracee(it.0, it.1));
+            }
+        // A stopped tracee that gets `SIGCONT` stops for the tracer first, so it stays paused.
+        } else if !resumptions.is_empty() && !deadline.has_expired() {
+            (resumptions.drain(..).try_for_each(|it| resume_tracee(it.0, it.1)))
+                .map_err(VolumeError::wrap_io("resume the command"))?;
         }
         tokio::select! {
             signal = signals.receive_signal() => {
@@ -154,10 +228,10 @@ async fn wait_for_command(
                 }
             }
             Some(result) = syncs.join_next() => {
-                // `sync` cannot return an error, so a failure ends the command.
                 let result = result.map_err(io::Error::other).flatten();
-                resume_sync_call(result.map_err(VolumeError::wrap_io("sync the volume"))?);
+                resumptions.push(result.map_err(VolumeError::wrap_io("sync the volume"))?);
             }
+            () = sleep(SCAN_INTERVAL), if !is_traced || !resumptions.is_empty() => {}
         }
     }
     Ok(128 + Signal::SIGKILL as u8)

@@ -3,18 +3,27 @@
 //! This process never accesses its own mount: if it were killed during such a system call, the call
 //! would wait forever for its reply.
 
+mod allocation;
 mod attributes;
+mod block_device;
+mod callers;
+mod data_directories;
 mod fuse;
 mod guard;
-mod lock_files;
+mod inherited_links;
+mod instance;
+mod kernel_cache;
 mod mount_point;
+mod open_files;
 mod process_tree;
 mod seccomp;
 mod signals;
 mod supervisor;
 mod sync_calls;
 mod tracer;
+mod untraced;
 mod watchdog;
+mod writeback;
 
 use std::{
     panic,
@@ -28,11 +37,17 @@ use pagestore_client::Database;
 use tokio::task::block_in_place;
 
 pub use self::guard::run_guard;
-use self::{fuse::FuseAdapter, signals::Signals};
+use self::{
+    callers::Callers,
+    fuse::FuseAdapter,
+    instance::Instance,
+    mount_point::{Mount, MountPoint},
+    signals::Signals,
+};
 use crate::{
     Result, VolumeError, VolumeOptions,
     file_system::format::{InstanceRecord, ROOT_INODE},
-    storage::{Backend, InstanceLock, Volume, remove_instance_lock},
+    storage::{Backend, InstanceLock, TemporaryDirectory, Volume},
 };
 
 /// Holds the pages of many concurrent requests.
@@ -47,7 +62,7 @@ pub struct RunOptions {
     /// A program that passes the user's command to [`run_guard`].
     pub guard: Command,
     /// Whether the guard traces the command. Otherwise a debugger can, but each change waits until it is
-    /// durable, and processes survive a simultaneous kill of the supervisor and the guard.
+    /// durable, and a new process can survive a simultaneous kill of the supervisor and the guard.
     pub is_traced: bool,
 }
 
@@ -69,47 +84,85 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
     // These checks and the mount come first, so that a node which cannot run the command fences nobody.
     if options.is_traced {
         tracer::check_tracing_support()?;
-        options.guard.env(guard::MOUNT_POINT_VARIABLE, &options.mount_point);
+        options.guard.env(guard::TRACE_VARIABLE, "1");
     }
-    let volume_slot = Arc::default();
-    let adapter = FuseAdapter::new(Arc::clone(&volume_slot), options.is_traced);
-    let session = mount_point::mount_file_system(adapter, &options.mount_point)?;
+    let mount_point = MountPoint::prepare(&options.mount_point)?;
+    options.guard.env(guard::MOUNT_POINT_VARIABLE, &mount_point.path);
+    options.guard.envs(mount_point.working_directory.map(|it| (guard::DIRECTORY_VARIABLE, it)));
+    let temporary_directory = TemporaryDirectory::select(&mount_point.path);
+    let instance_slot = Arc::default();
+    let adapter = FuseAdapter::new(Arc::clone(&instance_slot));
+    let mount = Mount::create(adapter, &mount_point.path, options.volume.version.is_none())?;
     let mut signals = Signals::install_handlers()?;
     let open_volume = async {
-        let backend = Backend::open(database, options.volume).await?;
+        let backend = Backend::open(database, options.volume, &temporary_directory).await?;
         let volume = Volume::start(backend, cache_size_bytes).await?;
-        prepare_volume(&volume, user.as_ref()).await?;
         let record = volume.backend.create_instance_record();
+        let result =
+            data_directories::prepare_directories(&volume, &mount_point.path, record).await;
+        volume.describe_result("prepare the data directories", result)?;
+        change_root_owner(&volume, user.as_ref()).await?;
+        let family_id = volume.execute(|it| Ok(it.get_family_id())).await;
+        let family_id = volume.describe_result("read the superblock", family_id)?;
         // Without the lock, a successor waits for the lease to expire.
-        let instance_lock = record.and_then(|it| InstanceLock::create(it.instance_id).ok());
+        let instance_lock =
+            record.and_then(|it| InstanceLock::create(&temporary_directory, it.instance_id).ok());
         if let Some(predecessor) = &volume.backend.predecessor {
-            predecessor.wait_for_end().await;
+            predecessor.wait_for_end(&temporary_directory).await;
         }
-        store_record(&volume, record).await.map(|()| (volume, record, instance_lock))
+        store_record(&volume, record).await?;
+        Ok((
+            Arc::new(Instance::new(volume, Callers::new(family_id, options.is_traced))),
+            record,
+            instance_lock,
+        ))
     };
-    let (volume, record, instance_lock) =
+    let (instance, record, instance_lock) =
         signals.run_until_terminated("open the volume", open_volume).await?;
-    volume_slot.get_or_init(|| volume.clone());
-    let session = session.spawn().map_err(VolumeError::wrap_io("start the FUSE thread"))?;
+    instance_slot.get_or_init(|| instance.clone());
 
     let report_guard_id = |guard_id| {
         if let Some(instance_lock) = instance_lock.as_ref().filter(|_| options.is_traced) {
             _ = instance_lock.write_tracer_id(guard_id);
         }
     };
-    let result =
-        supervisor::supervise_command(&volume, &mut signals, options.guard, report_guard_id).await;
-    // The kernel writes the dirty pages of memory mappings during the unmount at the latest.
-    block_in_place(|| drop(session));
+    let result = supervisor::supervise_command(
+        &instance,
+        &mount,
+        &mut signals,
+        options.guard,
+        report_guard_id,
+    )
+    .await;
+    let mapping_result = close_mount(&instance, mount, &mut signals).await;
+    let volume = &instance.volume;
     let final_record = record.map(|it| InstanceRecord { instance_id: InstanceRecord::ENDED, ..it });
     let sync_result = signals
-        .run_until_terminated("sync the last changes", store_record(&volume, final_record))
+        .run_until_terminated("sync the last changes", store_record(volume, final_record))
         .await;
-    if let (Ok(()), Some(record)) = (&sync_result, record) {
-        remove_instance_lock(record.instance_id);
+    if let (Ok(()), Some(instance_lock)) = (&sync_result, instance_lock) {
+        instance_lock.remove_file();
     }
     volume.backend.release_hold().await;
-    sync_result.and(result)
+    sync_result.and(mapping_result).and(result)
+}
+
+/// Unmounts, so that no process gets another answer, even if it has an open file. Fails if changes of a
+/// mapping are lost.
+async fn close_mount(instance: &Instance, mount: Mount, signals: &mut Signals) -> Result<()> {
+    let volume = &instance.volume;
+    let finish_requests = async {
+        instance.close_mount().await;
+        let result = volume.store_deferred_pages().await;
+        volume.sync_changes().await.map(|()| result)
+    };
+    let result = signals.run_until_terminated("sync the last changes", finish_requests).await;
+    let result = result.inspect_err(|error| volume.record_failure(error.clone()));
+    block_in_place(|| {
+        instance.invalidate_kernel_cache(&mount.get_notifier());
+        drop(mount);
+    });
+    volume.describe_result("store the changes of a mapped file", result?)
 }
 
 /// Makes `record` and all earlier changes durable.
@@ -130,8 +183,7 @@ fn abort_on_panic() {
     }));
 }
 
-async fn prepare_volume(volume: &Volume, user: Option<&User>) -> Result<()> {
-    volume.describe_result("remove lock files", lock_files::remove_lock_files(volume).await)?;
+async fn change_root_owner(volume: &Volume, user: Option<&User>) -> Result<()> {
     let (user_id, group_id) = match user {
         Some(user) => (user.uid.as_raw(), user.gid.as_raw()),
         None if geteuid().is_root() => return Ok(()),

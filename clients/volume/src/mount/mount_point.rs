@@ -1,49 +1,135 @@
-//! Checks the FUSE device and the mount point, and mounts.
+//! Checks the FUSE device and the mount point, mounts and unmounts.
 
 use std::{
+    env,
     fs::{self, File},
     io,
-    os::unix::fs::MetadataExt,
-    path::Path,
+    mem::ManuallyDrop,
+    os::fd::{AsFd, OwnedFd},
+    path::{self, Path, PathBuf},
     process::Command,
 };
 
-use fuser::{Config, MountOption, Session, SessionACL};
+use fuser::{BackgroundSession, Config, MountOption, Notifier, Session, SessionACL};
 use nix::{
     errno::Errno,
     mount::{MntFlags, umount2},
     sys::statfs::{FUSE_SUPER_MAGIC, statfs},
     unistd::geteuid,
 };
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    fs::{AtFlags, CWD, StatxFlags, makedev, statx},
+};
 
-use super::fuse::FuseAdapter;
+use super::{block_device::mount_on_loop_device, fuse::FuseAdapter};
 use crate::{Result, VolumeError};
 
 const DEVICE_PATH: &str = "/dev/fuse";
 
-/// The session answers no request until it is started, and unmounts when it is dropped.
-pub fn mount_file_system(adapter: FuseAdapter, path: &Path) -> Result<Session<FuseAdapter>> {
-    File::options().read(true).write(true).open(DEVICE_PATH).map_err(VolumeError::wrap_io(
-        format!("open {DEVICE_PATH} (a container needs `--device {DEVICE_PATH}`)"),
-    ))?;
-    prepare_directory(path)
-        .map_err(VolumeError::wrap_io(format!("use the mount point {}", path.display())))?;
+/// An empty directory.
+pub struct MountPoint {
+    /// It is canonical.
+    pub path: PathBuf,
+    /// Where the command starts, if the inherited directory would be the one that the mount covers.
+    pub working_directory: Option<PathBuf>,
+}
 
-    let mut config = Config::default();
-    config.mount_options = vec![
-        MountOption::FSName("pagestore".to_owned()),
-        MountOption::Subtype("pagestore".to_owned()),
-        MountOption::DefaultPermissions,
-        MountOption::NoAtime,
-        MountOption::NoDev,
-        MountOption::NoSuid,
-    ];
-    config.acl = if geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
-    // Transactions run under one lock, and the kernel would send each request to the coldest thread.
-    config.n_threads = Some(1);
-    Session::new(adapter, path, &config).map_err(VolumeError::wrap_io(format!(
-        "mount {} (this needs CAP_SYS_ADMIN or fusermount3)",
-        path.display()
+impl MountPoint {
+    pub fn prepare(path: &Path) -> Result<Self> {
+        open_device()?;
+        let prepare_path = || {
+            // These are unknown once a stale mount that contains them has been removed.
+            let (path, working_directory) = (path::absolute(path)?, env::current_dir().ok());
+            prepare_directory(&path)?;
+            let path = path.canonicalize()?;
+            let is_covered = identify_file(Path::new(".")).ok() == Some(identify_file(&path)?);
+            let working_directory = (working_directory.filter(|it| it.starts_with(&path)))
+                .or(is_covered.then(|| path.clone()));
+            io::Result::Ok(Self { path, working_directory })
+        };
+        prepare_path()
+            .map_err(VolumeError::wrap_io(format!("use the mount point {}", path.display())))
+    }
+}
+
+/// It unmounts when it is dropped.
+pub struct Mount {
+    path: PathBuf,
+    device_id: u64,
+    connection: OwnedFd,
+    /// Its destructor would unmount whatever is at the path.
+    session: ManuallyDrop<BackgroundSession>,
+}
+
+impl Mount {
+    /// If `needs_syncs`, it prefers a type of mount that receives `sync` and `syncfs`.
+    pub fn create(adapter: FuseAdapter, path: &Path, needs_syncs: bool) -> Result<Self> {
+        let mut config = Config::default();
+        config.mount_options = vec![
+            MountOption::FSName("pagestore".to_owned()),
+            MountOption::Subtype("pagestore".to_owned()),
+            MountOption::DefaultPermissions,
+            MountOption::NoAtime,
+            MountOption::NoDev,
+            MountOption::NoSuid,
+        ];
+        config.acl = if geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
+        // Transactions run under one lock, and the kernel would send each request to the coldest thread.
+        config.n_threads = Some(1);
+        let device = open_device()?;
+        let session = if needs_syncs
+            && geteuid().is_root()
+            && mount_on_loop_device(device.as_fd(), path).is_ok()
+        {
+            Session::from_fd(adapter, device.into(), config.acl, config)
+        } else {
+            Session::new(adapter, path, &config)
+        };
+        let action = format!("mount {} (this needs CAP_SYS_ADMIN or fusermount3)", path.display());
+        let describe_mount = |session: Session<FuseAdapter>| {
+            Ok(Self {
+                path: path.to_owned(),
+                device_id: identify_file(path)?.0,
+                connection: session.as_fd().try_clone_to_owned()?,
+                session: ManuallyDrop::new(session.spawn()?),
+            })
+        };
+        session.and_then(describe_mount).map_err(VolumeError::wrap_io(action))
+    }
+
+    pub fn get_notifier(&self) -> Notifier {
+        self.session.notifier()
+    }
+
+    /// Fails if the path leads elsewhere: after an unmount, another mount, or a rename of a parent.
+    pub fn check_path(&self) -> Result<()> {
+        match identify_file(&self.path) {
+            Ok((device_id, _)) if device_id == self.device_id => Ok(()),
+            Ok(_) | Err(rustix::io::Errno::NOENT | rustix::io::Errno::NOTDIR) => {
+                Err(VolumeError::Unmounted(self.path.clone()))
+            }
+            // The command's accesses fail too.
+            Err(_) => Ok(()),
+        }
+    }
+}
+
+impl Drop for Mount {
+    fn drop(&mut self) {
+        // Once the connection has ended, another mount can have the device id.
+        let mut connection = [PollFd::new(&self.connection, PollFlags::empty())];
+        if identify_file(&self.path).is_ok_and(|it| it.0 == self.device_id)
+            && poll(&mut connection, Some(&Timespec::default())) == Ok(0)
+        {
+            _ = detach_mount(&self.path);
+        }
+    }
+}
+
+fn open_device() -> Result<File> {
+    File::options().read(true).write(true).open(DEVICE_PATH).map_err(VolumeError::wrap_io(format!(
+        "open {DEVICE_PATH} (a container needs `--device {DEVICE_PATH}`)"
     )))
 }
 
@@ -53,7 +139,7 @@ fn prepare_directory(path: &Path) -> io::Result<()> {
         // A killed instance has left its mount behind.
         Err(Errno::ENOTCONN | Errno::ECONNABORTED) => detach_mount(path)?,
         Err(errno) => return Err(errno.into()),
-        // The other instance would unmount this one, since an unmount removes the topmost mount.
+        // This mount would hide the other one from its command.
         Ok(status) if status.filesystem_type() == FUSE_SUPER_MAGIC && is_mount_point(path)? => {
             return Err(io::Error::other("another FUSE file system is mounted there"));
         }
@@ -65,13 +151,22 @@ fn prepare_directory(path: &Path) -> io::Result<()> {
     }
 }
 
+/// Returns the device id and the inode number. For the root of a FUSE mount, this sends no request.
+pub fn identify_file(path: &Path) -> rustix::io::Result<(u64, u64)> {
+    let status = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?;
+    Ok((makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino))
+}
+
 fn is_mount_point(path: &Path) -> io::Result<bool> {
-    Ok(fs::metadata(path)?.dev() != fs::metadata(path.join(".."))?.dev())
+    let path = path.canonicalize()?;
+    Ok(identify_file(&path)?.0 != identify_file(path.parent().unwrap_or(&path))?.0)
 }
 
 fn detach_mount(path: &Path) -> io::Result<()> {
-    match umount2(path, MntFlags::MNT_DETACH) {
+    // `MNT_FORCE` ends the connection first. Otherwise the call would wait for a reply of this process.
+    match umount2(path, MntFlags::MNT_DETACH | MntFlags::MNT_FORCE) {
         // If this fails too, the next access to `path` reports the stale mount.
+        Err(Errno::EPERM) if umount2(path, MntFlags::MNT_DETACH).is_ok() => Ok(()),
         Err(Errno::EPERM) => {
             Command::new("fusermount3").args(["-u", "-z", "--"]).arg(path).status().map(drop)
         }

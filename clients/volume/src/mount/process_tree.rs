@@ -15,7 +15,7 @@ use nix::{
     unistd::{Pid, Uid, User, geteuid, getpid, getppid, initgroups, setgid, setuid},
 };
 use rustc_hash::{FxHashMap, FxHashSet};
-use rustix::process::{WaitOptions, WaitStatus, wait};
+use rustix::process::{WaitId, WaitIdOptions, WaitOptions, WaitStatus, wait, waitid};
 use tokio::time::{Instant, sleep};
 
 use crate::{Result, VolumeError, process_status::read_process_status};
@@ -69,11 +69,11 @@ pub fn change_user(user: &User, command: &mut Command) -> io::Result<()> {
     Ok(())
 }
 
-/// Sends `signal` to each descendant, including those that are started meanwhile.
-pub fn signal_descendants(signal: Signal) {
+/// Sends `signal` to each listed process, including those that are started meanwhile.
+pub fn signal_processes(list_processes: impl Fn() -> Vec<Pid>, signal: Signal) {
     let mut signalled_ids = FxHashSet::default();
     loop {
-        let mut process_ids = list_descendants();
+        let mut process_ids = list_processes();
         process_ids.retain(|&process_id| signalled_ids.insert(process_id));
         process_ids.iter().for_each(|&process_id| signal_process(process_id, signal));
         // Resumed processes can start new ones without end, and those are not stopped.
@@ -96,26 +96,23 @@ fn signal_process(process_id: Pid, signal: Signal) {
 }
 
 /// Returns the process or thread ids in a directory of `/proc`.
-fn list_ids(path: &str) -> impl Iterator<Item = i32> + use<> {
+pub fn list_ids(path: &str) -> impl Iterator<Item = i32> + use<> {
     let entries = fs::read_dir(path).into_iter().flatten().flatten();
     entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok())
 }
 
-pub fn is_descendant(thread_id: Pid) -> bool {
-    let get_parent_id = |id: &Pid| read_parent_id(id.as_raw());
-    std::iter::successors(get_parent_id(&thread_id), get_parent_id).any(|id| id == getpid())
-}
-
-pub fn list_descendants() -> Vec<Pid> {
+/// Omits `excluded_ids` and their descendants.
+pub fn list_descendants(root_id: Pid, excluded_ids: &[Pid]) -> Vec<Pid> {
     let mut children = FxHashMap::<Pid, Vec<Pid>>::default();
     for process_id in list_ids("/proc") {
         if let Some(parent_id) = read_parent_id(process_id) {
             children.entry(parent_id).or_default().push(Pid::from_raw(process_id));
         }
     }
-    let (mut descendants, mut parent_ids) = (Vec::new(), vec![getpid()]);
+    let (mut descendants, mut parent_ids) = (Vec::new(), vec![root_id]);
     while let Some(parent_id) = parent_ids.pop() {
-        let child_ids = children.remove(&parent_id).unwrap_or_default();
+        let mut child_ids = children.remove(&parent_id).unwrap_or_default();
+        child_ids.retain(|child_id| !excluded_ids.contains(child_id));
         descendants.extend(&child_ids);
         parent_ids.extend(child_ids);
     }
@@ -126,14 +123,23 @@ fn read_parent_id(process_id: i32) -> Option<Pid> {
     read_process_status(process_id).ok().map(|status| status.parent_id)
 }
 
-pub async fn kill_descendants(command_id: Pid) {
-    let start_time = Instant::now();
+/// Spares `excluded_ids` and their descendants.
+pub async fn kill_descendants(command_id: Pid, excluded_ids: &[Pid]) {
+    let (start_time, list_processes) =
+        (Instant::now(), || list_descendants(getpid(), excluded_ids));
     while let (_, true) = reap_children(command_id, |_, _| {})
+        && (excluded_ids.is_empty() || !list_processes().is_empty())
         && start_time.elapsed() < EXIT_TIMEOUT
     {
-        signal_descendants(Signal::SIGKILL);
+        signal_processes(list_processes, Signal::SIGKILL);
         sleep(EXIT_POLL_INTERVAL).await;
     }
+}
+
+/// Returns whether this process has a child, and reaps none.
+pub fn has_children() -> bool {
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    waitid(WaitId::All, options).is_ok()
 }
 
 /// Returns the command's exit code if it was among the ended children, and whether any child is left.

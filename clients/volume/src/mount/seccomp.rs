@@ -16,6 +16,13 @@ const SYNC_CALLS: [(u32, [u32; 2]); 4] = [
     (0x4000_0028, [36, 373]),
 ];
 
+/// The value is the message of the tracer's event.
+#[derive(Clone, Copy, Debug)]
+pub enum SyncCall {
+    All = 1,
+    FileSystem = 2,
+}
+
 pub struct SyncFilter {
     instructions: Vec<sock_filter>,
 }
@@ -26,11 +33,12 @@ fn build_program() -> Vec<sock_filter> {
     let rules = SYNC_CALLS.into_iter().flat_map(|(architecture, [sync, syncfs])| {
         [
             load_field(mem::offset_of!(seccomp_data, arch)),
-            encode(BPF_JMP | BPF_JEQ, architecture, 0, 4),
+            encode(BPF_JMP | BPF_JEQ, architecture, 0, 5),
             load_field(mem::offset_of!(seccomp_data, nr)),
-            encode(BPF_JMP | BPF_JEQ, sync, 1, 0),
+            encode(BPF_JMP | BPF_JEQ, sync, 0, 1),
+            encode(BPF_RET, libc::SECCOMP_RET_TRACE | SyncCall::All as u32, 0, 0),
             encode(BPF_JMP | BPF_JEQ, syncfs, 0, 1),
-            encode(BPF_RET, libc::SECCOMP_RET_TRACE, 0, 0),
+            encode(BPF_RET, libc::SECCOMP_RET_TRACE | SyncCall::FileSystem as u32, 0, 0),
         ]
     });
     rules.chain([encode(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0)]).collect()

@@ -3,43 +3,67 @@
 //! An engine answers queries from its own cache, without any request to the volume. So it is killed
 //! when the volume fails, and stopped while a fence could go unnoticed.
 
-use std::{io, os::fd::AsRawFd, process::Command};
+use std::{
+    fs::File,
+    io::{self, Write},
+    os::{fd::AsRawFd, unix::net::UnixStream},
+    process::Command,
+    sync::Arc,
+    thread,
+};
 
 use nix::{
     sys::signal::{Signal, kill},
-    unistd::Pid,
+    unistd::{Pid, getpid},
 };
-use rustix::fs::{MemfdFlags, memfd_create};
-use tokio::time::sleep;
+use rustix::{
+    fs::{MemfdFlags, memfd_create},
+    io::{FdFlags, fcntl_setfd},
+};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    time::sleep,
+};
 
 use super::{
-    guard::{DEADLINE_VARIABLE, SUPERVISOR_EXIT_SIGNAL},
-    process_tree::{kill_descendants, reap_children, spawn_child},
+    guard::{DEADLINE_VARIABLE, NAME_VARIABLE, SOCKET_VARIABLE, SUPERVISOR_EXIT_SIGNAL},
+    instance::Instance,
+    mount_point::Mount,
+    process_tree::{has_children, kill_descendants, list_descendants, reap_children, spawn_child},
     signals::{Signals, TERMINATION_SIGNALS},
-    watchdog::{CHECK_INTERVAL, Watchdog},
+    watchdog::{CHECK_INTERVAL, LeaseDeadline, Watchdog},
 };
-use crate::{Result, VolumeError, storage::Volume};
+use crate::{Result, VolumeError, process_status::read_process_status};
 
 /// Returns the exit code once the command and all its descendants have ended.
 pub async fn supervise_command(
-    volume: &Volume,
+    instance: &Arc<Instance>,
+    mount: &Mount,
     signals: &mut Signals,
-    mut guard: Command,
+    guard: Command,
     report_guard_id: impl FnOnce(Pid),
 ) -> Result<u8> {
+    let volume = &instance.volume;
     let deadline_file = memfd_create("lease-deadline", MemfdFlags::empty())
         .map_err(VolumeError::wrap_io("share the lease deadline"))?;
-    guard.env(DEADLINE_VARIABLE, deadline_file.as_raw_fd().to_string());
-    let mut watchdog = Watchdog::new(deadline_file.into());
-    let update_deadline = |watchdog: &Watchdog| {
-        if let Err(error) = watchdog.set_deadline(volume.backend.get_lease_deadline()) {
+    let deadline = Arc::new(LeaseDeadline(deadline_file.into()));
+    let update_deadline = || {
+        if let Err(error) = deadline.set_time(volume.backend.get_lease_deadline()) {
             volume.record_failure(VolumeError::wrap_io("share the lease deadline")(error));
         }
     };
-    update_deadline(&watchdog);
-    let guard_id = spawn_child(guard, SUPERVISOR_EXIT_SIGNAL)
-        .map_err(VolumeError::wrap_io("start the guard"))?;
+    update_deadline();
+    let mount_table = File::open("/proc/self/mountinfo")
+        // SAFETY: a `File` owns its descriptor, and does not replace it.
+        .and_then(|file| Ok(unsafe { AsyncFd::register_with_interest(file, Interest::PRIORITY) }?))
+        .map_err(VolumeError::wrap_io("watch /proc/self/mountinfo"))?;
+    mount.check_path()?;
+    // This process inherits children through `exec`, and orphans as the first process of a container.
+    let foreign_ids = if has_children() { list_descendants(getpid(), &[]) } else { Vec::new() };
+    let guard_id =
+        start_guard(instance, guard, &deadline).map_err(VolumeError::wrap_io("start the guard"))?;
     report_guard_id(guard_id);
+    let mut watchdog = Watchdog::new(deadline.clone(), guard_id);
     let result = loop {
         tokio::select! {
             biased;
@@ -52,12 +76,17 @@ pub async fn supervise_command(
                 } else if !matches!(signal, Signal::SIGCHLD | Signal::SIGCONT) {
                     _ = kill(guard_id, signal);
                 } else if let (Some(exit_code), _) = reap_children(guard_id, |_, _| {}) {
-                    break Ok(exit_code);
+                    break mount.check_path().map(|()| exit_code);
                 }
             }
+            Ok(mut change) = mount_table.ready(Interest::PRIORITY) => change.clear_ready(),
             () = sleep(CHECK_INTERVAL) => {}
         }
-        update_deadline(&watchdog);
+        // The command's paths would lead to another file system.
+        if let Err(error) = mount.check_path() {
+            break Err(error);
+        }
+        update_deadline();
         match (watchdog.enforce_deadline(), watchdog.is_paused) {
             (true, true) => {
                 tracing::warn!("the command is paused until the cluster confirms the writer epoch")
@@ -66,6 +95,45 @@ pub async fn supervise_command(
             (false, _) => {}
         }
     };
-    kill_descendants(guard_id).await;
+    end_command(guard_id, foreign_ids).await;
     result
+}
+
+/// Kills the guard and the processes of the command, but none of `foreign_ids`.
+async fn end_command(guard_id: Pid, mut foreign_ids: Vec<Pid>) {
+    if !has_children() {
+        return;
+    }
+    // Until the guard ends, all processes of the command are its descendants.
+    let is_guard_running = || {
+        read_process_status(guard_id.as_raw())
+            .is_ok_and(|it| it.parent_id == getpid() && !it.is_zombie)
+    };
+    if is_guard_running() {
+        if !foreign_ids.is_empty() {
+            // They can have left further orphans.
+            foreign_ids = list_descendants(getpid(), &[guard_id]);
+        }
+        // The kernel then kills the command sooner than a search could.
+        _ = kill(guard_id, Signal::SIGKILL);
+    }
+    kill_descendants(guard_id, &foreign_ids).await;
+}
+
+fn start_guard(
+    instance: &Arc<Instance>,
+    mut guard: Command,
+    deadline: &LeaseDeadline,
+) -> io::Result<Pid> {
+    let (mut socket, guard_socket) = UnixStream::pair()?;
+    fcntl_setfd(&guard_socket, FdFlags::empty())?;
+    guard.env(SOCKET_VARIABLE, guard_socket.as_raw_fd().to_string());
+    guard.env(DEADLINE_VARIABLE, deadline.0.as_raw_fd().to_string());
+    guard.env(NAME_VARIABLE, &instance.callers.guard_name);
+    let guard_id = spawn_child(guard, SUPERVISOR_EXIT_SIGNAL)?;
+    _ = instance.callers.guard_id.set(guard_id);
+    socket.write_all(&[0])?;
+    let instance = instance.clone();
+    thread::Builder::new().spawn(move || instance.writeback.run_passes(&socket))?;
+    Ok(guard_id)
 }

@@ -2,19 +2,18 @@
 //!
 //! A tracee stops for each signal, new thread and process, and `sync` or `syncfs`. No signal except
 //! `SIGKILL` interrupts such a stop. The thread that attaches must make all other calls.
-//!
-//! Invariant of the `unsafe` blocks: the kernel dereferences no argument of these requests.
 
 use std::{io, os::unix::process::CommandExt, process::Command};
 
 use nix::{
     errno::Errno,
     libc::{self, c_int},
+    sys::ptrace,
     unistd::Pid,
 };
 use rustix::process::WaitStatus;
 
-use super::seccomp::SyncFilter;
+use super::seccomp::{SyncCall, SyncFilter};
 use crate::{Result, VolumeError};
 
 const TRACE_OPTIONS: c_int = libc::PTRACE_O_EXITKILL
@@ -25,7 +24,7 @@ const TRACE_OPTIONS: c_int = libc::PTRACE_O_EXITKILL
 
 fn send_request(request: i64, thread_id: Pid, data: c_int) -> io::Result<()> {
     let (thread_id, data) = (i64::from(thread_id.as_raw()), i64::from(data));
-    // SAFETY: see the module's invariant.
+    // SAFETY: the kernel dereferences no argument of the requests that have a number as their data.
     let result = unsafe { libc::syscall(libc::SYS_ptrace, request, thread_id, 0_i64, data) };
     Ok(Errno::result(result).map(drop)?)
 }
@@ -51,24 +50,72 @@ pub fn attach_to_process(process_id: Pid) -> io::Result<()> {
     send_request(libc::PTRACE_SEIZE.into(), process_id, TRACE_OPTIONS)
 }
 
-/// Lets a stopped tracee continue as if it were not traced. Returns `false`, and leaves it stopped,
-/// if it is at the start of `sync` or `syncfs`.
-pub fn resume_unless_syncing(thread_id: Pid, status: WaitStatus) -> bool {
-    let signal_number = libc::WSTOPSIG(status.as_raw());
-    // A request fails only if the tracee has been killed.
-    _ = match status.as_raw() >> 16 {
-        libc::PTRACE_EVENT_SECCOMP => return false,
-        0 => send_request(libc::PTRACE_CONT.into(), thread_id, signal_number),
-        // A stop signal has stopped the process, which `SIGCONT` must still resume.
-        libc::PTRACE_EVENT_STOP if signal_number != libc::SIGTRAP => {
-            send_request(libc::PTRACE_LISTEN.into(), thread_id, 0)
-        }
-        _ => send_request(libc::PTRACE_CONT.into(), thread_id, 0),
-    };
-    true
+/// Traces a thread until [`detach_from_tracee`], and makes it report a stop.
+pub fn stop_thread(thread_id: Pid) -> io::Result<()> {
+    attach_to_process(thread_id)?;
+    send_request(libc::PTRACE_INTERRUPT.into(), thread_id, 0)
 }
 
-/// Lets the kernel execute the `sync` or `syncfs` of a stopped tracee.
-pub fn resume_sync_call(thread_id: Pid) {
-    _ = send_request(libc::PTRACE_CONT.into(), thread_id, 0);
+/// Lets a stopped thread of an untraced command continue.
+pub fn detach_from_tracee(thread_id: Pid, resumption: Resumption) {
+    let signal = if let Resumption::Continue(signal) = resumption { signal } else { 0 };
+    // It fails only if the tracee has been killed.
+    _ = send_request(libc::PTRACE_DETACH.into(), thread_id, signal);
+}
+
+/// How a stopped tracee continues.
+#[derive(Clone, Copy, Debug)]
+pub enum Resumption {
+    /// With this signal, or 0.
+    Continue(c_int),
+    /// A stop signal has stopped the process, which `SIGCONT` must still resume.
+    Listen,
+    /// The system call at whose start it has stopped returns this error.
+    FailSystemCall(Errno),
+}
+
+pub enum Stop {
+    /// With this resumption, the tracee continues as if it were not traced.
+    Transparent(Resumption),
+    SyncCall(SyncCall),
+}
+
+pub fn classify_stop(thread_id: Pid, status: WaitStatus) -> Stop {
+    let signal_number = libc::WSTOPSIG(status.as_raw());
+    Stop::Transparent(match status.as_raw() >> 16 {
+        libc::PTRACE_EVENT_SECCOMP => {
+            let is_syncfs = ptrace::getevent(thread_id) == Ok(SyncCall::FileSystem as _);
+            return Stop::SyncCall(if is_syncfs { SyncCall::FileSystem } else { SyncCall::All });
+        }
+        0 => Resumption::Continue(signal_number),
+        libc::PTRACE_EVENT_STOP if signal_number != libc::SIGTRAP => Resumption::Listen,
+        _ => Resumption::Continue(0),
+    })
+}
+
+/// After an error, the tracee is still stopped.
+pub fn resume_tracee(thread_id: Pid, resumption: Resumption) -> io::Result<()> {
+    let result = match resumption {
+        Resumption::Continue(signal) => send_request(libc::PTRACE_CONT.into(), thread_id, signal),
+        Resumption::Listen => send_request(libc::PTRACE_LISTEN.into(), thread_id, 0),
+        Resumption::FailSystemCall(errno) => skip_system_call(thread_id, errno)
+            .and_then(|()| send_request(libc::PTRACE_CONT.into(), thread_id, 0)),
+    };
+    // The tracee has been killed.
+    result.or_else(
+        |error| if error.raw_os_error() == Some(libc::ESRCH) { Ok(()) } else { Err(error) },
+    )
+}
+
+#[cfg(target_arch = "x86_64")]
+fn skip_system_call(thread_id: Pid, errno: Errno) -> io::Result<()> {
+    let set_register = |offset: usize, value| ptrace::write_user(thread_id, offset as _, value);
+    set_register(std::mem::offset_of!(libc::user_regs_struct, orig_rax), -1)?;
+    Ok(set_register(std::mem::offset_of!(libc::user_regs_struct, rax), -(errno as i64))?)
+}
+
+/// The error ends the command, which thus cannot take its sync for a success.
+#[cfg(not(target_arch = "x86_64"))]
+fn skip_system_call(_: Pid, errno: Errno) -> io::Result<()> {
+    Err(errno.into())
 }

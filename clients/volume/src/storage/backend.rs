@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagestore_client::{
     ApiError, Commit, Database, DatabaseStatus, ErrorCode, Lsn, VersionQuery, WriterCondition,
-    WriterEpoch,
+    WriterEpoch, volume_instance::LEASE_DURATION,
 };
 use pagestore_session::Page;
 use pagestore_transfer::HeldVersion;
@@ -12,16 +12,22 @@ use parking_lot::Mutex;
 use tokio::{task::block_in_place, time::sleep};
 
 use super::{
-    lease::{LEASE_DURATION, Predecessor, create_instance_record, get_boot_time},
+    TemporaryDirectory,
+    lease::{Predecessor, get_boot_time},
     overlay::Overlay,
 };
 use crate::{
     Result, VolumeError,
-    file_system::format::{InstanceRecord, PAGE_SIZE, SUPERBLOCK_PAGE, check_format},
+    file_system::{
+        MIN_COMMIT_LIMIT,
+        format::{InstanceRecord, PAGE_SIZE, SUPERBLOCK_PAGE, check_format},
+    },
 };
 
 /// The client has its own backoff within a request's timeout.
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const RESERVATION_DURATION: Duration = Duration::from_secs(1);
+const RESERVATION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct VolumeOptions {
@@ -54,6 +60,7 @@ pub struct Backend {
     pub start_lsn: Lsn,
     pub start_page_count: u64,
     pub start_size_limit: Option<u64>,
+    pub max_commit_bytes: u64,
 }
 
 /// Fails unless the latest version of `database` is a volume in a known format. It changes nothing.
@@ -78,11 +85,55 @@ async fn check_version(database: &Database, lsn: Lsn, page_count: u64) -> Result
     }
 }
 
+struct Fence {
+    previous_epoch: WriterEpoch,
+    epoch: WriterEpoch,
+    max_commit_bytes: u64,
+}
+
+/// It first waits for a rewind, which would otherwise start again.
+async fn fence_writer(database: &Database, connection: &Database) -> Result<Fence> {
+    let holder_id = rand::random();
+    loop {
+        let DatabaseStatus { durable_lsn, writer_epoch, .. } = check_volume(database).await?;
+        let outcome = database.reserve_commit(holder_id, durable_lsn, RESERVATION_DURATION).await?;
+        let max_commit_bytes = outcome.max_commit_bytes;
+        if max_commit_bytes < MIN_COMMIT_LIMIT {
+            return Err(VolumeError::InvalidArgument(format!(
+                "max_commit_size of the page server is {max_commit_bytes} bytes; a volume needs {MIN_COMMIT_LIMIT}"
+            )));
+        }
+        // A running instance commits without a reservation.
+        if !outcome.is_granted && outcome.durable_lsn == durable_lsn {
+            sleep(RESERVATION_POLL_INTERVAL).await;
+            continue;
+        }
+        let condition = WriterCondition { expected_epoch: Some(writer_epoch), expected_lsn: None };
+        let writer = connection.open_writer_if(condition).await;
+        // It expires if this fails.
+        _ = database.reserve_commit(holder_id, durable_lsn, Duration::ZERO).await;
+        match writer {
+            Err(error) if error.code == ErrorCode::WriterFenced => {}
+            writer => {
+                return Ok(Fence {
+                    previous_epoch: writer_epoch,
+                    epoch: writer?.get_epoch(),
+                    max_commit_bytes,
+                });
+            }
+        }
+    }
+}
+
 impl Backend {
     /// Unless `options` selects a past version, this fences the former writer of a valid volume.
-    pub async fn open(database: &Database, options: VolumeOptions) -> Result<Self> {
+    pub async fn open(
+        database: &Database,
+        options: VolumeOptions,
+        temporary_directory: &TemporaryDirectory,
+    ) -> Result<Self> {
         let (database, start_time) = (database.with_retry_budget(false), get_boot_time());
-        let mut predecessor = None;
+        let (mut predecessor, mut max_commit_bytes) = (None, u64::MAX);
         let (destination, start_lsn, start_page_count, start_size_limit);
         if options.version.is_some() {
             let version = HeldVersion::acquire(&database, options.version).await?;
@@ -91,21 +142,15 @@ impl Backend {
                 version.release().await;
                 return Err(error);
             }
-            let overlay = Overlay::create(commit.page_count)
+            let overlay = Overlay::create(temporary_directory, commit.page_count)
                 .map_err(VolumeError::wrap_io("create a temporary file in TMPDIR"))?;
             destination = Destination::Overlay { overlay, version };
             (start_lsn, start_page_count, start_size_limit) = (commit.lsn, commit.page_count, None);
         } else {
             let connection = database.with_bulk_connection();
-            let (previous_epoch, epoch) = loop {
-                let previous_epoch = check_volume(&database).await?.writer_epoch;
-                let condition =
-                    WriterCondition { expected_epoch: Some(previous_epoch), expected_lsn: None };
-                match connection.open_writer_if(condition).await {
-                    Err(error) if error.code == ErrorCode::WriterFenced => {}
-                    writer => break (previous_epoch, writer?.get_epoch()),
-                }
-            };
+            let fence = fence_writer(&database, &connection).await?;
+            let Fence { previous_epoch, epoch, .. } = fence;
+            max_commit_bytes = fence.max_commit_bytes;
             let status = database.get_status().await?;
             check_epoch(&status, epoch)?;
             // The former writer may have changed the format before it was fenced.
@@ -124,6 +169,7 @@ impl Backend {
             start_lsn,
             start_page_count,
             start_size_limit,
+            max_commit_bytes,
         })
     }
 
@@ -140,17 +186,21 @@ impl Backend {
         }
     }
 
+    pub fn get_remaining_lease(&self) -> Duration {
+        self.get_lease_deadline().saturating_sub(get_boot_time())
+    }
+
     /// Returns `None` for a past version.
     pub fn create_instance_record(&self) -> Option<InstanceRecord> {
         let Destination::Database { epoch, .. } = self.destination else { return None };
-        Some(create_instance_record(&self.database, epoch))
+        Some(InstanceRecord::new(&self.database, epoch, rand::random_range(1..=u64::MAX)))
     }
 
     /// Returns no pages if the caller must repeat the read at a later LSN.
     pub async fn read_pages(&self, pages: &[u64], lsn: Lsn) -> Result<Vec<Page>> {
         let Destination::Overlay { overlay, .. } = &self.destination else {
             return match self.read_stored_pages(pages, lsn).await {
-                Err(error) if error.code == ErrorCode::LsnExpired => {
+                Err(error) if self.needs_later_lsn(&error, lsn) => {
                     self.confirm_epoch().await.map(|_| Vec::new())
                 }
                 result => Ok(result?),
@@ -222,8 +272,21 @@ impl Backend {
         if pages.is_empty() {
             return Ok(Vec::new());
         }
-        let response = self.retry_request(|| self.database.read_pages(pages, lsn)).await?;
-        Ok(response.iter().map(Page::from).collect())
+        let read_pages = || async {
+            match self.database.read_pages(pages, lsn).await {
+                Err(error) if self.needs_later_lsn(&error, lsn) => Ok(Err(error)),
+                result => result.map(Ok),
+            }
+        };
+        Ok(self.retry_request(read_pages).await??.iter().map(Page::from).collect())
+    }
+
+    /// Returns whether a writer's read at `lsn` has failed with `error` only because `lsn` is outdated.
+    fn needs_later_lsn(&self, error: &ApiError, lsn: Lsn) -> bool {
+        // A renewed token can exclude the history.
+        let may_be_excluded = error.code == ErrorCode::PermissionDenied
+            && self.database.get_known_durable_lsn() > lsn;
+        !self.is_past_version() && (error.code == ErrorCode::LsnExpired || may_be_excluded)
     }
 
     async fn retry_request<T, Attempt: Future<Output = Result<T, ApiError>>>(
@@ -235,7 +298,11 @@ impl Backend {
             match send_request().await {
                 Err(error)
                     if error.is_retryable()
-                        || self.is_token_renewable && error.code == ErrorCode::Unauthenticated =>
+                        || self.is_token_renewable
+                            && matches!(
+                                error.code,
+                                ErrorCode::Unauthenticated | ErrorCode::PermissionDenied
+                            ) =>
                 {
                     if logged_code.replace(error.code) != Some(error.code) {
                         tracing::warn!(%error, "a request of the volume failed, and is repeated");

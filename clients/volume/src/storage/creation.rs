@@ -24,19 +24,22 @@ pub async fn create_volume(
 ) -> Result<DatabaseInfo> {
     let has_retention = options.retention_s.is_some() || options.is_retention_unlimited;
     options.page_size = Some(PageSize::try_from(PAGE_SIZE as u64)?);
-    match client.open_database(name.clone()).await {
+    let has_content = match client.open_database(name.clone()).await {
         Ok(database) if database.get_status().await?.durable_lsn > Lsn::ZERO => {
-            check_volume(&database).await?;
-            options.ignores_default_retention = !has_retention;
+            check_volume(&database).await.map(|_| true)?
         }
         Err(error) if error.code != ErrorCode::DatabaseNotFound => return Err(error.into()),
-        _ if has_retention => {}
-        _ => {
-            let cluster_default = match client.get_cluster().await {
-                Err(error) if error.code == ErrorCode::PermissionDenied => None,
-                cluster => cluster?.defaults.retention_s,
-            };
-            options.retention_s = cluster_default.or(Some(DEFAULT_RETENTION_S));
+        _ => false,
+    };
+    if !has_retention {
+        match client.get_cluster().await {
+            // A token that cannot read the cluster's default cannot choose a retention either.
+            Err(error) if error.code == ErrorCode::PermissionDenied => {}
+            Err(error) => return Err(error.into()),
+            Ok(_) if has_content => options.ignores_default_retention = true,
+            Ok(cluster) => {
+                options.retention_s = cluster.defaults.retention_s.or(Some(DEFAULT_RETENTION_S));
+            }
         }
     }
 

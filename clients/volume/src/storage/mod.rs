@@ -5,9 +5,11 @@ mod creation;
 mod lease;
 mod overlay;
 mod read_ahead;
+mod temporary_directory;
 mod volume;
 
 pub use backend::{Backend, VolumeOptions};
 pub use creation::create_volume;
-pub use lease::{InstanceLock, get_boot_time, remove_instance_lock};
-pub use volume::{RequestResult, Volume, convert_to_nanoseconds};
+pub use lease::{CACHE_TIMEOUT, InstanceLock, get_boot_time};
+pub use temporary_directory::TemporaryDirectory;
+pub use volume::{RequestResult, SyncCallback, Volume, convert_to_nanoseconds};

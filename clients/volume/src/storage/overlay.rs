@@ -6,6 +6,7 @@ use pagestore_session::Page;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+use super::TemporaryDirectory;
 use crate::file_system::{ZERO_PAGE, format::PAGE_SIZE};
 
 #[derive(Clone, Copy)]
@@ -21,8 +22,9 @@ pub struct Overlay {
 }
 
 impl Overlay {
-    pub fn create(base_page_count: u64) -> io::Result<Self> {
-        Ok(Self { file: tempfile::tempfile()?, base_page_count, locations: Mutex::default() })
+    pub fn create(directory: &TemporaryDirectory, base_page_count: u64) -> io::Result<Self> {
+        let file = tempfile::tempfile_in(directory.get_path()?)?;
+        Ok(Self { file, base_page_count, locations: Mutex::default() })
     }
 
     /// Returns `None` if the past version has the page's content. A concurrent write can tear the

@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - The lock is never held during I/O.
-//! - A sync succeeds once every request that completed before it is durable.
+//! - A sync succeeds once every request that completed before it is durable. That includes a writeback
+//!   only if [`Volume::finish_sync`] performs the sync.
 //! - The first failure is permanent: from then on every request and every sync gets `EIO`.
 
 use std::{
@@ -30,7 +31,7 @@ use super::{
 use crate::{
     Result, VolumeError,
     file_system::{
-        Abort, Fetch, FileSystem, Outcome, PageCache, SpaceUsage, Transaction,
+        Abort, DirectoryEntry, Fetch, FileSystem, Outcome, PageCache, SpaceUsage, Transaction,
         format::{InodeNumber, PAGE_SIZE, ROOT_INODE},
     },
 };
@@ -45,12 +46,14 @@ const RELEASE_DELAY: Duration = Duration::from_millis(100);
 const TIME_RESOLUTION_NS: i64 = 10_000_000;
 
 pub type RequestResult<T> = Result<T, Errno>;
-type SyncCallback = Box<dyn FnOnce(RequestResult<()>) + Send>;
+pub type SyncCallback = Box<dyn FnOnce(RequestResult<()>) + Send>;
 
 struct State {
     file_system: FileSystem,
     /// In LSN order.
     syncs: VecDeque<(Lsn, SyncCallback)>,
+    /// Includes the last stored change of a mapping.
+    writeback_lsn: Lsn,
 }
 
 pub struct Volume {
@@ -83,10 +86,15 @@ impl Volume {
         let cache = PageCache::new(capacity, backend.start_lsn, backend.start_page_count);
         let mut file_system = FileSystem::new(cache);
         file_system.set_size_limit(backend.start_size_limit);
+        file_system.set_commit_limit(backend.max_commit_bytes);
         let volume = Arc::new(Self {
             backend,
             runtime: Handle::current(),
-            state: Mutex::new(State { file_system, syncs: VecDeque::new() }),
+            state: Mutex::new(State {
+                file_system,
+                syncs: VecDeque::new(),
+                writeback_lsn: Lsn::ZERO,
+            }),
             read_ahead: Mutex::new(ReadAhead::new(cache_size_bytes)),
             commit_request: Notify::new(),
             commit_progress: Notify::new(),
@@ -106,7 +114,7 @@ impl Volume {
         &self,
         request: impl FnOnce(&mut Transaction<'_>) -> Outcome<T>,
     ) -> Option<RequestResult<T>> {
-        match self.attempt_step(|file_system| file_system.execute(get_coarse_time_ns(), request)) {
+        match self.attempt_step(|it| it.file_system.execute(get_coarse_time_ns(), request)) {
             Ok(result) => Some(Ok(result)),
             Err(Abort::Refused(errno)) if errno != Errno::ENOSPC => Some(Err(errno)),
             Err(_) => None,
@@ -118,21 +126,99 @@ impl Volume {
         &self,
         request: impl Fn(&mut Transaction<'_>) -> Outcome<T>,
     ) -> RequestResult<T> {
-        self.complete_step(|file_system| file_system.execute(get_coarse_time_ns(), &request)).await
+        self.complete_step(|it| it.file_system.execute(get_coarse_time_ns(), &request)).await
+    }
+
+    pub async fn list_entries(&self, directory: InodeNumber) -> RequestResult<Vec<DirectoryEntry>> {
+        let mut entries = Vec::<DirectoryEntry>::new();
+        loop {
+            let cursor = entries.last().map_or(0, |entry| entry.next_cursor);
+            match self.execute(|it| it.list_directory(directory, cursor)).await? {
+                batch if batch.is_empty() => return Ok(entries),
+                batch => entries.extend(batch),
+            }
+        }
+    }
+
+    /// Stores the kernel's writeback of a mapping, or defers it until there is space.
+    pub async fn write_mapped_pages(
+        &self,
+        number: InodeNumber,
+        offset: u64,
+        data: &[u8],
+    ) -> RequestResult<()> {
+        let mut result = self.execute_writeback(|it| it.write_file(number, offset, data)).await;
+        if result == Err(Errno::ENOSPC) {
+            result = self.execute(|it| it.defer_write(number, offset, data)).await;
+        }
+        // No program would learn of the loss.
+        result.inspect_err(|&errno| {
+            self.record_failure(VolumeError::wrap_io("store the changes of a mapped file")(errno));
+        })
+    }
+
+    pub async fn store_deferred_pages(&self) -> RequestResult<()> {
+        while self.state.lock().file_system.has_deferred_pages() {
+            self.execute_writeback(|it| it.store_deferred_page()).await?;
+        }
+        Ok(())
+    }
+
+    async fn execute_writeback<T>(
+        &self,
+        request: impl Fn(&mut Transaction<'_>) -> Outcome<T>,
+    ) -> RequestResult<T> {
+        let step = |state: &mut State| {
+            let result = state.file_system.execute(get_coarse_time_ns(), &request)?;
+            state.writeback_lsn = state.file_system.cache.get_latest_lsn();
+            Ok(result)
+        };
+        self.complete_step(step).await
     }
 
     /// Calls `callback` once all completed requests are durable.
     pub fn request_sync(&self, callback: impl FnOnce(RequestResult<()>) + Send + 'static) {
+        self.wait_for_lsn(self.get_latest_lsn(), Box::new(callback));
+    }
+
+    /// Returns the LSN that includes all completed requests.
+    pub fn get_latest_lsn(&self) -> Lsn {
+        self.state.lock().file_system.cache.get_latest_lsn()
+    }
+
+    /// Calls `callback` once `lsn` and all completed writebacks are durable, or with `ENOSPC` if there is
+    /// no space for one of them.
+    pub fn finish_sync(self: &Arc<Self>, lsn: Lsn, callback: SyncCallback) {
+        let state = self.state.lock();
+        let (lsn, has_deferred_pages) =
+            (lsn.max(state.writeback_lsn), state.file_system.has_deferred_pages());
+        drop(state);
+        if !has_deferred_pages {
+            return self.wait_for_lsn(lsn, callback);
+        }
+        let volume = self.clone();
+        self.runtime.spawn(async move {
+            let result = volume.store_deferred_pages().await;
+            volume.request_sync(move |synced| callback(synced.and(result)));
+        });
+    }
+
+    /// Calls `callback` once `lsn` is durable.
+    pub fn wait_for_lsn(&self, lsn: Lsn, callback: SyncCallback) {
         let mut state = self.state.lock();
-        let lsn = state.file_system.cache.get_latest_lsn();
-        let has_failed = self.failure.initialized();
-        if has_failed || lsn == state.file_system.cache.get_durable_lsn() {
+        let cache = &state.file_system.cache;
+        let (has_failed, is_open) = (self.has_failed(), lsn == cache.get_latest_lsn());
+        if has_failed || lsn <= cache.get_durable_lsn() {
             drop(state);
             return callback(if has_failed { Err(Errno::EIO) } else { Ok(()) });
         }
-        state.syncs.push_back((lsn, Box::new(callback)));
+        let index = state.syncs.partition_point(|sync| sync.0 <= lsn);
+        state.syncs.insert(index, (lsn, callback));
         drop(state);
-        self.commit_request.notify_one();
+        // An earlier LSN is already in flight.
+        if is_open {
+            self.commit_request.notify_one();
+        }
     }
 
     pub async fn sync_changes(&self) -> Result<()> {
@@ -174,6 +260,18 @@ impl Volume {
         self.state.lock().file_system.release_inode(number, count);
     }
 
+    pub fn get_generation(&self, number: InodeNumber) -> u32 {
+        self.state.lock().file_system.get_generation(number)
+    }
+
+    pub fn list_referenced_inodes(&self) -> Vec<InodeNumber> {
+        self.state.lock().file_system.list_referenced_inodes()
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.failure.initialized()
+    }
+
     pub fn get_space_usage(&self) -> SpaceUsage {
         self.state.lock().file_system.get_space_usage()
     }
@@ -200,13 +298,13 @@ impl Volume {
         tokio::spawn(async move { task.await.map_err(|error| volume.record_failure(error)) });
     }
 
-    fn attempt_step<T>(&self, step: impl FnOnce(&mut FileSystem) -> Outcome<T>) -> Outcome<T> {
+    fn attempt_step<T>(&self, step: impl FnOnce(&mut State) -> Outcome<T>) -> Outcome<T> {
         if self.failure.initialized() {
             return Err(Errno::EIO.into());
         }
         let mut state = self.state.lock();
         let previous_size = state.file_system.cache.get_open_commit_size();
-        let outcome = step(&mut state.file_system);
+        let outcome = step(&mut state);
         let size = state.file_system.cache.get_open_commit_size();
         drop(state);
         if (previous_size..size).contains(&EARLY_COMMIT_SIZE) {
@@ -215,10 +313,7 @@ impl Volume {
         outcome
     }
 
-    async fn complete_step<T>(
-        &self,
-        step: impl Fn(&mut FileSystem) -> Outcome<T>,
-    ) -> RequestResult<T> {
+    async fn complete_step<T>(&self, step: impl Fn(&mut State) -> Outcome<T>) -> RequestResult<T> {
         let mut has_awaited_release = false;
         loop {
             let commit_progress = self.commit_progress.notified();
@@ -245,7 +340,7 @@ impl Volume {
         }
     }
 
-    fn has_unreclaimed_files(&self) -> bool {
+    pub fn has_unreclaimed_files(&self) -> bool {
         self.state.lock().file_system.has_unreclaimed_files()
     }
 
@@ -290,7 +385,7 @@ impl Volume {
             let page_count =
                 self.backend.store_commit(commit, previous_page_count, dirty_pages).await?;
             let syncs: Vec<_> = {
-                let State { file_system, syncs } = &mut *self.state.lock();
+                let State { file_system, syncs, .. } = &mut *self.state.lock();
                 file_system.cache.end_commit(page_count);
                 if page_count < requested_page_count {
                     file_system.set_size_limit(Some(page_count * PAGE_SIZE as u64));
@@ -317,10 +412,11 @@ impl Volume {
         loop {
             sleep(COMMIT_INTERVAL).await;
             while self.has_unreclaimed_files()
-                && self.complete_step(FileSystem::reclaim_space).await == Ok(true)
+                && self.complete_step(|it| it.file_system.reclaim_space()).await == Ok(true)
             {
                 yield_now().await;
             }
+            _ = self.store_deferred_pages().await;
         }
     }
 

@@ -58,7 +58,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     cache_size: ByteSize,
     /// Do not trace the command, so that a debugger can. Each change then waits until it is durable,
-    /// and the command's processes can survive a SIGKILL of both pagestore processes
+    /// and a process that has just started can survive a SIGKILL of both pagestore processes
     #[arg(long)]
     no_trace: bool,
     #[command(flatten)]

@@ -41,6 +41,7 @@ fn each_rule_of_the_lease_is_necessary() {
         IgnorePreviousLsn,
         IgnoreDatabaseHash,
         AcceptLargerEpochGap,
+        RewindWithoutWait,
         OmitSupervisorWatchdog,
         OmitGuardWatchdog,
         OmitExitKill,

@@ -8,7 +8,7 @@ use serde_json::json;
 use tokio::process::Command;
 
 use super::support::{ComputeNode, get_durable_lsn, start_cluster};
-use crate::support::{EXECUTABLE, TestCluster, expect_failure, wait_until};
+use crate::support::{EXECUTABLE, TestCluster, expect_failure, expect_success, wait_until};
 
 /// The size of a volume with little content.
 const PAGE_COUNT: u64 = 2048;
@@ -47,6 +47,18 @@ async fn creating_a_volume_is_repeatable_and_overwrites_nothing() {
     let epoch = cluster.get_writer_epoch("other").await;
     expect_failure(&mut cluster.create_command("volume create other"), "is not a volume").await;
     assert_eq!(cluster.get_writer_epoch("other").await, epoch);
+}
+
+#[tokio::test]
+async fn prefix_token_creates_a_volume_with_the_default_retention() {
+    let cluster = TestCluster::start(1).await;
+    cluster.run_command("cluster defaults --retention 7d").await;
+    let token = cluster.run_command("token issue tenant- --create --write").await;
+    for _ in 0..2 {
+        let mut command = cluster.create_command("volume create tenant-data");
+        expect_success(command.env("PAGESTORE_TOKEN", token.trim())).await;
+    }
+    assert_eq!(cluster.run_json_command("db show tenant-data").await["retention_s"], 604_800);
 }
 
 #[tokio::test]
@@ -150,6 +162,18 @@ async fn command_gets_signals_and_its_user_but_no_token() {
 
     node.mount_volume("data").await;
     assert_eq!(node.stop_process(Signal::TERM).await, Some(128 + libc::SIGTERM));
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn lock_file_of_postgresql_is_removed_beside_many_directories() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "cd mount; for index in $(seq 500); do echo a/$index/main; done > ../names; \
+                  xargs mkdir -p < ../names; \
+                  sed 's,.*,&/PG_VERSION &/postmaster.pid,' ../names | xargs touch";
+    node.run_script("data", script).await;
+    assert_eq!(node.run_script("data", "find mount -name postmaster.pid | wc -l").await, "0\n");
 }
 
 #[tokio::test]

@@ -14,11 +14,13 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::{
     fs::{FallocateFlags, fallocate, statvfs},
+    io::Errno,
     process::Signal,
 };
+use tokio::time::timeout;
 
 use super::support::{ComputeNode, start_cluster};
-use crate::support::wait_until;
+use crate::support::{HANG_TIMEOUT, wait_until};
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
@@ -114,7 +116,7 @@ async fn full_volume_refuses_writes_but_no_sync() {
     fs::remove_file(&path).unwrap();
     assert_eq!(fs::write(&path, "a").unwrap_err().kind(), ErrorKind::StorageFull);
     let result = fallocate(&file, FallocateFlags::empty(), 0, 30 << 20);
-    assert_eq!(result, Err(rustix::io::Errno::NOSPC));
+    assert_eq!(result, Err(Errno::NOSPC));
     cluster.run_command("db update data --max-size 40MiB").await;
     wait_until("the new limit applies", async || {
         let status = statvfs(&path).unwrap();
@@ -122,4 +124,76 @@ async fn full_volume_refuses_writes_but_no_sync() {
     })
     .await;
     fallocate(&file, FallocateFlags::empty(), 0, 30 << 20).unwrap();
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn failed_fallocate_leaves_the_size_unchanged() {
+    let cluster = start_cluster().await;
+    cluster.run_command("db update data --max-size 32MiB").await;
+    let mut node = ComputeNode::new(&cluster);
+    node.mount_volume("data").await;
+    let path = node.mount_point.join("journal");
+    let mut file = File::options().append(true).create(true).open(&path).unwrap();
+    // An open, deleted file prevents the check in advance, so that the steps begin.
+    let mut deleted_files = Vec::new();
+    for record in ["first;", "second;"] {
+        assert_eq!(fallocate(&file, FallocateFlags::empty(), 0, 100 << 20), Err(Errno::NOSPC));
+        file.write_all(record.as_bytes()).unwrap();
+        deleted_files.push(File::create(node.mount_point.join("deleted")).unwrap());
+        fs::remove_file(node.mount_point.join("deleted")).unwrap();
+    }
+    drop((file, deleted_files));
+    node.stop_process(Signal::TERM).await;
+    assert_eq!(
+        node.run_script("data", "stat -c %s mount/journal; head -c 13 mount/journal").await,
+        "13\nfirst;second;"
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn fallocate_refuses_an_oversized_file_and_ends_at_a_fatal_signal() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "! timeout 100 fallocate -l 200T mount/file 2>&1; ! timeout 0.3 fallocate -l 100T mount/file; stat -c %s mount/file";
+    let output = timeout(HANG_TIMEOUT, node.run_script("data", script)).await.unwrap();
+    assert_eq!(output, "fallocate: fallocate failed: File too large\n0\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn block_count_falls_after_a_truncation() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    // The kernel caches the attributes of a past version without a limit.
+    node.mount_volume("data --lsn 1").await;
+    let mut file = File::create(node.mount_point.join("file")).unwrap();
+    file.write_all(&vec![1; 2 << 20]).unwrap();
+    file.set_len(0).unwrap();
+    wait_until("st_blocks is 0", async || (file.metadata().unwrap().blocks() == 0).then_some(()))
+        .await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn handle_of_a_deleted_file_opens_no_other_file() {
+    let program = r#"
+import ctypes, errno, itertools, os, struct, time
+libc, root = ctypes.CDLL(None, use_errno=True), os.open("mount", os.O_RDONLY)
+open("mount/deleted", "w").close()
+number = os.stat("mount/deleted").st_ino
+handle = ctypes.create_string_buffer(struct.pack("II", 128, 0) + bytes(128))
+assert libc.name_to_handle_at(root, b"deleted", handle, ctypes.byref(ctypes.c_int()), 0) == 0
+os.close(libc.open_by_handle_at(root, handle, os.O_RDONLY))
+os.unlink("mount/deleted")
+for index in itertools.count():
+    time.sleep(0.05)
+    if os.fstat(os.open(f"mount/{index}", os.O_CREAT)).st_ino == number:
+        break
+print(libc.open_by_handle_at(root, handle, os.O_RDONLY), errno.errorcode.get(ctypes.get_errno()))
+"#;
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    assert_eq!(node.run_script("data", &node.write_program(program)).await, "-1 ESTALE\n");
 }

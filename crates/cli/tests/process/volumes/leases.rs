@@ -1,11 +1,20 @@
 //! No process of a fenced instance runs once its successor has started.
 
-use std::fs;
+use std::{
+    fs::{self, File},
+    io,
+    os::unix::fs::FileExt,
+    thread,
+    time::Duration,
+};
 
+use pagestore_client::{Client, ClientConfig, DatabaseName, Lsn};
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::process::Command;
+use tokio::{process::Command, time::sleep};
 
-use super::support::{ComputeNode, get_durable_lsn, start_cluster};
+use super::support::{
+    ComputeNode, get_durable_lsn, hide_loop_devices, read_process_state, start_cluster,
+};
 use crate::support::{expect_success, wait_until};
 
 /// Returns whether the instance has waited for a lease. With its own `TMPDIR`, it is as on another machine.
@@ -46,9 +55,16 @@ impl InstanceProcesses {
     }
 }
 
+const DAEMON_SCRIPT: &str = "exec python3 daemon.py";
+
 async fn start_daemon(node: &mut ComputeNode<'_>) -> InstanceProcesses {
+    // Otherwise a stopped supervisor would delay the `sync` of concurrent tests.
+    start_daemon_with(node, hide_loop_devices(node.create_command("data", DAEMON_SCRIPT))).await
+}
+
+async fn start_daemon_with(node: &mut ComputeNode<'_>, command: Command) -> InstanceProcesses {
     fs::write(node.directory.path().join("daemon.py"), DAEMON_PROGRAM).unwrap();
-    node.spawn_process(node.create_command("data", "exec python3 daemon.py"));
+    node.spawn_process(command);
     node.wait_for_output("started").await;
     let log = node.read_log();
     let line = log.lines().find(|line| line.ends_with("started")).unwrap();
@@ -71,6 +87,32 @@ async fn daemon_ends_before_the_successor_starts_after_a_kill_of_supervisor_and_
     assert!(!String::from_utf8(output.stderr).unwrap().contains("waiting for the lease"));
     wait_until("the daemon has ended", async || (!processes.is_daemon_running()).then_some(()))
         .await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn untraced_daemon_ends_after_a_kill_of_supervisor_and_guard() {
+    let cluster = start_cluster().await;
+    let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let command = first.create_command("data --no-trace", DAEMON_SCRIPT);
+    let processes = start_daemon_with(&mut first, command).await;
+    // The guard needs a scan to see the daemon. It has one pipe for the command, and two for the daemon.
+    let count_pipes = || {
+        let descriptors = fs::read_dir(format!("/proc/{}/fdinfo", processes.guard_id)).unwrap();
+        let read_flags = |path| {
+            let text = fs::read_to_string(path).ok()?;
+            i32::from_str_radix(text.split_once("flags:\t")?.1.lines().next()?, 8).ok()
+        };
+        let flags = descriptors.filter_map(|entry| read_flags(entry.ok()?.path()));
+        flags.filter(|flags| flags & libc::O_ASYNC != 0).count() / 2
+    };
+    let has_seen_daemon = async || (count_pipes() >= 3).then_some(());
+    wait_until("the guard has seen the daemon", has_seen_daemon).await;
+    first.send_signal(Signal::STOP);
+    kill_process(processes.guard_id, Signal::KILL).unwrap();
+    first.stop_process(Signal::KILL).await;
+    second.run_script("data", "true").await;
+    assert!(!processes.is_daemon_running(), "the fenced daemon is running");
 }
 
 #[tokio::test]
@@ -109,7 +151,6 @@ async fn fenced_instance_does_not_run_after_its_machine_resumes() {
 
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and Python"]
-#[should_panic = "the fenced daemon is running"]
 async fn instance_that_misses_a_rewind_is_paused_before_the_rewind_returns() {
     let cluster = start_cluster().await;
     let mut node = ComputeNode::new(&cluster);
@@ -147,6 +188,137 @@ async fn instance_that_misses_its_fence_is_paused_before_the_successor_starts() 
 }
 
 #[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn sigcont_does_not_resume_a_paused_command() {
+    // The handler reports any instruction after the signal.
+    let program = r#"
+import os, signal
+signal.signal(signal.SIGUSR1, lambda *_: os.write(1, b"answered\n"))
+print(os.getpid(), "started")
+while True:
+    signal.pause()
+"#;
+    let cluster = start_cluster().await;
+    let check_pause = async |name: &str, options: &str| {
+        cluster.run_command(&format!("volume create {name}")).await;
+        let mut node = ComputeNode::new(&cluster);
+        let arguments = format!("{name} {options} {}", node.create_token_option(name).await);
+        node.spawn_process(node.create_command(&arguments, &node.write_program(program)));
+        node.wait_for_output("started").await;
+        let process_id =
+            Pid::from_raw(node.read_log().split(' ').next().unwrap().parse().unwrap()).unwrap();
+        node.cut_off_instance(name).await;
+        node.wait_for_output("the command is paused").await;
+        let is_held = async || (read_process_state(process_id) == Some('t')).then_some(());
+        wait_until("the guard has stopped the command", is_held).await;
+        kill_process(process_id, Signal::USR1).unwrap();
+        for _ in 0..10 {
+            kill_process(process_id, Signal::CONT).unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+        assert!(!node.read_log().contains("answered"), "the paused command has answered");
+        node.create_token_option(name).await;
+        node.wait_for_output("answered").await;
+        if !options.is_empty() {
+            let read_status = || fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+            let is_untraced = async || read_status().contains("TracerPid:\t0").then_some(());
+            wait_until("a debugger can attach", is_untraced).await;
+        }
+    };
+    tokio::join!(check_pause("traced", ""), check_pause("untraced", "--no-trace"));
+}
+
+/// Returns operations of a process outside the command, whose answers the kernel has cached.
+fn create_cached_reads(node: &ComputeNode<'_>) -> Vec<Box<dyn Fn() -> io::Result<()> + Send>> {
+    let path = node.mount_point.join("file");
+    fs::write(&path, "old").unwrap();
+    let [first, second] = [(); 2].map(|()| File::open(&path).unwrap());
+    let writable = File::options().read(true).write(true).open(&path).unwrap();
+    let (directory, metadata_path) = (node.mount_point.clone(), path.clone());
+    let reads: Vec<Box<dyn Fn() -> io::Result<()> + Send>> = vec![
+        Box::new(move || fs::read(&path).map(drop)),
+        Box::new(move || fs::metadata(&metadata_path).map(drop)),
+        Box::new(move || {
+            fs::read_dir(&directory)?.next().ok_or(io::ErrorKind::NotFound)?.map(drop)
+        }),
+        Box::new(move || first.read_exact_at(&mut [0; 3], 0)),
+        Box::new(move || second.metadata().map(drop)),
+        Box::new(move || writable.read_exact_at(&mut [0; 3], 0)),
+    ];
+    reads.iter().for_each(|read| read().unwrap());
+    reads
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn mount_gives_no_answer_to_other_processes_after_a_successor_has_committed() {
+    let cluster = start_cluster().await;
+    for is_cut_off in [false, true] {
+        let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+        first.mount_volume(&format!("data {}", first.create_token_option("data").await)).await;
+        let reads = create_cached_reads(&first);
+        if is_cut_off {
+            first.cut_off_instance("data").await;
+        } else {
+            first.stop_process(Signal::TERM).await;
+        }
+        second.run_script("data", "echo new > mount/file").await;
+        let readers: Vec<_> = reads.into_iter().map(thread::spawn).collect();
+        if is_cut_off {
+            sleep(Duration::from_secs(1)).await;
+            first.create_token_option("data").await;
+            assert_eq!(first.wait_for_exit().await, Some(1));
+        }
+        let answers: Vec<bool> = readers.into_iter().map(|it| it.join().unwrap().is_ok()).collect();
+        assert_eq!(answers, [false; 6], "is_cut_off: {is_cut_off}");
+    }
+}
+
+/// Returns whether each of [`create_cached_reads`] succeeds after a kill of both processes and a successor's commit.
+async fn read_killed_mount() -> Vec<bool> {
+    let cluster = start_cluster().await;
+    let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let command = first.create_command("data", DAEMON_SCRIPT);
+    let processes = start_daemon_with(&mut first, command).await;
+    let reads = create_cached_reads(&first);
+    first.send_signal(Signal::STOP);
+    kill_process(processes.guard_id, Signal::KILL).unwrap();
+    first.stop_process(Signal::KILL).await;
+    second.run_script("data", "echo new > mount/file").await;
+    reads.iter().map(|read| read().is_ok()).collect()
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn killed_mount_gives_no_answer_after_a_successor_has_committed() {
+    assert_eq!(read_killed_mount().await[..5], [false; 5]);
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+#[should_panic = "the kernel's cache has answered"]
+async fn killed_mount_gives_no_answer_through_a_writable_descriptor() {
+    assert!(!read_killed_mount().await[5], "the kernel's cache has answered");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn reads_of_other_processes_wait_for_the_lease_and_do_not_fail() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    node.mount_volume(&format!("data {}", node.create_token_option("data").await)).await;
+    let reads = create_cached_reads(&node);
+    node.cut_off_instance("data").await;
+    node.wait_for_output("the command is paused").await;
+    let readers: Vec<_> = reads.into_iter().map(thread::spawn).collect();
+    sleep(Duration::from_millis(500)).await;
+    node.create_token_option("data").await;
+    let has_finished = async || readers.iter().all(|it| it.is_finished()).then_some(());
+    wait_until("all reads have returned", has_finished).await;
+    readers.into_iter().for_each(|it| it.join().unwrap().unwrap());
+}
+
+#[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
 async fn start_waits_for_no_lease_unless_an_instance_may_be_running() {
     let cluster = start_cluster().await;
@@ -161,4 +333,9 @@ async fn start_waits_for_no_lease_unless_an_instance_may_be_running() {
     assert!(!run_on_other_machine(&second, "data", "true").await, "clean end");
     cluster.run_command(&format!("db rewind data --lsn {running_lsn}")).await;
     assert!(!run_on_other_machine(&second, "data", "true").await, "rewind");
+    let lsn = get_durable_lsn(&cluster, "data").await;
+    let client = Client::new(ClientConfig::new(&cluster.url, cluster.token.as_str())).unwrap();
+    let database = client.open_database("data".parse::<DatabaseName>().unwrap()).await.unwrap();
+    database.expire_versions(Lsn(lsn)).await.unwrap();
+    assert!(!run_on_other_machine(&second, "data", "true").await, "expired history");
 }

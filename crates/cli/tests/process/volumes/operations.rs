@@ -1,13 +1,15 @@
 //! The operations on databases also work on volumes.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use pagestore_client::{Client, ClientConfig, DatabaseName, Lsn};
 use rustix::process::Signal;
+use tokio::time::sleep;
 
 use super::support::{ComputeNode, get_durable_lsn, start_cluster};
 use crate::{
     backups::create_backup_command,
-    support::{expect_failure, expect_success},
+    support::{TestCluster, expect_failure, expect_success},
 };
 
 #[tokio::test]
@@ -81,4 +83,65 @@ async fn deleting_the_volume_stops_the_command() {
     for node in &mut nodes {
         assert_eq!(node.wait_for_exit().await, Some(1));
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn command_waits_while_its_token_file_has_a_token_without_the_necessary_rights() {
+    let cluster = start_cluster().await;
+    cluster.run_command("db create other").await;
+    let mut node = ComputeNode::new(&cluster);
+    for arguments in ["data", "other --write"] {
+        node.mount_volume(&format!("data {}", node.create_token_option("data").await)).await;
+        node.cut_off_instance("data").await;
+        let token = cluster.run_command(&format!("db token {arguments}")).await;
+        fs::write(node.directory.path().join("token"), token).unwrap();
+        let path = node.mount_point.join("file");
+        let write = tokio::task::spawn_blocking(move || fs::write(path, arguments));
+        node.wait_for_output("permission_denied").await;
+        node.create_token_option("data").await;
+        write.await.unwrap().unwrap();
+        assert_eq!(node.stop_process(Signal::TERM).await, Some(128 + libc::SIGTERM));
+        assert_eq!(node.run_script("data", "cat mount/file").await, arguments);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn commits_fit_the_limit_of_the_server_or_the_start_is_refused() {
+    let cluster = TestCluster::start_with(2, |config| {
+        for (server, limit) in config.servers.iter_mut().zip(["1MiB", "512KiB"]) {
+            server.extra_arguments.push(format!("--max-commit-size={limit}"));
+        }
+    });
+    let cluster = cluster.await;
+    cluster.run_command("volume create data --server server-0").await;
+    let node = ComputeNode::new(&cluster);
+    let script =
+        "head -c 5M /dev/urandom > file; echo a b c d | xargs -P 4 -n 1 sh -c 'cp file mount/$0'";
+    node.run_script("data", script).await;
+    node.run_script("data", "for path in mount/a mount/b mount/c mount/d; do cmp file $path; done")
+        .await;
+    cluster.run_command("db move data server-1").await;
+    let epoch = cluster.get_writer_epoch("data").await;
+    expect_failure(&mut node.create_command("data", "true"), "a volume needs 1048576").await;
+    assert_eq!(cluster.get_writer_epoch("data").await, epoch);
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn start_waits_for_the_reservation_of_a_rewind() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let client = Client::new(ClientConfig::new(&cluster.url, cluster.token.as_str())).unwrap();
+    let database = client.open_database("data".parse::<DatabaseName>().unwrap()).await.unwrap();
+    let reserve_commit =
+        |duration_s| database.reserve_commit(1, Lsn(1), Duration::from_secs(duration_s));
+    let outcome = reserve_commit(60).await.unwrap();
+    assert!(outcome.is_granted);
+    node.spawn_process(node.create_command("data", "true"));
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(database.get_status().await.unwrap().writer_epoch, outcome.writer_epoch);
+    reserve_commit(0).await.unwrap();
+    assert_eq!(node.wait_for_exit().await, Some(0));
 }

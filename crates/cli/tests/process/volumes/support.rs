@@ -1,10 +1,13 @@
 //! Compute nodes: processes of `pagestore volume run`.
 
 use std::{
+    ffi::CStr,
     fs::{self, Permissions},
+    io,
     os::unix::fs::PermissionsExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::Stdio,
+    ptr::null,
 };
 
 use pagestore_local_cluster::NodeConfig;
@@ -32,6 +35,42 @@ pub async fn get_durable_lsn(cluster: &TestCluster, name: &str) -> u64 {
     cluster.run_json_command(&format!("db version {name}")).await["lsn"].as_u64().unwrap()
 }
 
+/// Returns whether the kernel passes the `sync` and `syncfs` of every process to a volume.
+pub fn has_kernel_syncs() -> bool {
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    let version: Vec<u32> = release.split('.').take(2).filter_map(|it| it.parse().ok()).collect();
+    version >= vec![6, 18] && Path::new("/dev/loop-control").exists()
+}
+
+/// Gives `volume run` a mount namespace without loop devices, as in a container. The kernel then passes it
+/// no `sync` or `syncfs`.
+pub fn hide_loop_devices(mut command: Command) -> Command {
+    let enter_namespace = || {
+        let bind_mount = |source: &CStr, target: &CStr, flags| {
+            // SAFETY: the arguments are C strings or null.
+            unsafe { libc::mount(source.as_ptr(), target.as_ptr(), null(), flags, null()) }
+        };
+        // SAFETY: the call has no pointer argument.
+        if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0
+            || bind_mount(c"", c"/", libc::MS_REC | libc::MS_SLAVE) != 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+        // It fails on a machine without loop devices.
+        bind_mount(c"/dev/null", c"/dev/loop-control", libc::MS_BIND);
+        Ok(())
+    };
+    // SAFETY: `enter_namespace` only makes system calls.
+    unsafe { command.pre_exec(enter_namespace) };
+    command
+}
+
+/// Returns the letter of a process's state, or `None` if it does not exist.
+pub fn read_process_state(process_id: Pid) -> Option<char> {
+    let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
+    status.split_once("State:\t")?.1.chars().next()
+}
+
 pub struct ComputeNode<'a> {
     cluster: &'a TestCluster,
     pub directory: TempDir,
@@ -51,6 +90,28 @@ impl<'a> ComputeNode<'a> {
         let mut command = self.cluster.create_command(&format!("volume run {arguments}"));
         command.current_dir(&self.directory).args(["mount", "--", "sh", "-ec", script]);
         command
+    }
+
+    /// Writes a Python program into the parent of the mount point, and returns a script that runs it.
+    pub fn write_program(&self, program: &str) -> String {
+        let path = self.directory.path().join("program.py");
+        fs::write(&path, program).unwrap();
+        format!("exec /usr/bin/env python3 -u {}", path.display())
+    }
+
+    /// Returns the option with which [`Self::cut_off_instance`] affects an instance of `name`.
+    pub async fn create_token_option(&self, name: &str) -> String {
+        let path = self.directory.path().join("token");
+        let token = self.cluster.run_command(&format!("db token {name} --write")).await;
+        fs::write(path.with_extension("new"), token).unwrap();
+        fs::rename(path.with_extension("new"), &path).unwrap();
+        format!("--token-file {}", path.display())
+    }
+
+    /// Like a partition, this keeps the instance from committing and from noticing a successor.
+    pub async fn cut_off_instance(&mut self, name: &str) {
+        self.cluster.run_command(&format!("db revoke-tokens {name}")).await;
+        self.wait_for_output("unauthenticated").await;
     }
 
     /// Returns the standard output of a script that must succeed.
@@ -85,9 +146,12 @@ impl<'a> ComputeNode<'a> {
         fs::read_to_string(self.directory.path().join("log")).unwrap_or_default()
     }
 
+    pub fn get_process_id(&self) -> Pid {
+        Pid::from_raw(self.process.as_ref().unwrap().id().unwrap() as i32).unwrap()
+    }
+
     pub fn send_signal(&self, signal: Signal) {
-        let process_id = self.process.as_ref().unwrap().id().unwrap();
-        kill_process(Pid::from_raw(process_id as i32).unwrap(), signal).unwrap();
+        kill_process(self.get_process_id(), signal).unwrap();
     }
 
     pub async fn wait_for_exit(&mut self) -> Option<i32> {

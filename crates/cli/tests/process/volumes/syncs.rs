@@ -8,8 +8,8 @@ use std::{
 use rustix::process::Signal;
 use tokio::{process::Command, time::timeout};
 
-use super::support::{ComputeNode, start_cluster};
-use crate::support::expect_success;
+use super::support::{ComputeNode, has_kernel_syncs, hide_loop_devices, start_cluster};
+use crate::support::{expect_success, wait_until};
 
 /// Writes its first argument to a file, executes the second, and kills the supervisor.
 const PROGRAM: &str = r#"
@@ -60,7 +60,7 @@ async fn each_kind_of_sync_makes_all_earlier_writes_durable() {
     ];
     for (index, statement) in statements.iter().enumerate() {
         let script = format!("exec python3 program.py {index} '{statement}'");
-        node.spawn_process(node.create_command("data", &script));
+        node.spawn_process(hide_loop_devices(node.create_command("data", &script)));
         assert_eq!(node.wait_for_exit().await, None, "{statement}");
         assert_eq!(
             node.run_script("data", "cat mount/file").await,
@@ -103,7 +103,7 @@ async fn changes_of_an_untraced_command_are_durable_after_its_sync() {
     let mut node = ComputeNode::new(&cluster);
     fs::write(node.directory.path().join("program.py"), PROGRAM).unwrap();
     let script = "grep -x 'TracerPid:.0' /proc/$$/status; exec python3 program.py 1 'libc.sync()'";
-    node.spawn_process(node.create_command("data --no-trace", script));
+    node.spawn_process(hide_loop_devices(node.create_command("data --no-trace", script)));
     assert_eq!(node.wait_for_exit().await, None);
     let output = expect_success(&mut node.create_command("data", "cat mount/file")).await;
     assert_eq!(output.stdout, b"1");
@@ -112,8 +112,10 @@ async fn changes_of_an_untraced_command_are_durable_after_its_sync() {
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
-#[should_panic = "syncfs has returned"]
 async fn syncfs_outside_the_command_waits_for_the_changes_of_the_command() {
+    if !has_kernel_syncs() {
+        return eprintln!("Skipped: it needs Linux 6.18 and loop devices.");
+    }
     let cluster = start_cluster().await;
     let mut node = ComputeNode::new(&cluster);
     // The first write caches all pages that the second one needs.
@@ -128,4 +130,34 @@ async fn syncfs_outside_the_command_waits_for_the_changes_of_the_command() {
     syncfs.arg("--file-system").arg(&node.mount_point).kill_on_drop(true);
     let result = timeout(Duration::from_secs(30), syncfs.status()).await;
     assert!(result.is_err(), "syncfs has returned although no commit was possible");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn inherited_child_of_the_supervisor_is_no_part_of_the_command() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    // As a job that a container's first process has inherited, it is an untraced descendant.
+    let script = r#"supervisor_id=$$
+        (until [ -e started ]; do sleep 0.05; done
+         echo content > mount/file
+         if [ "$1" = kill ]; then kill -KILL $supervisor_id; exit; fi
+         touch written
+         while kill -0 $supervisor_id; do sleep 0.05; done
+         touch survived) &
+        exec "$0" volume run data mount -- sh -c 'touch started; until [ -e written ]; do sleep 0.05; done'"#;
+    let directory = node.directory.path().to_owned();
+    for (action, exit_code) in [("kill", None), ("survive", Some(0))] {
+        let mut command = Command::new("sh");
+        command.args(["-c", script, crate::support::EXECUTABLE, action]).current_dir(&directory);
+        command.env("PAGESTORE_URL", &cluster.url).env("PAGESTORE_TOKEN", &cluster.token);
+        node.spawn_process(command);
+        assert_eq!(node.wait_for_exit().await, exit_code);
+        assert_eq!(
+            node.run_script("data", "cat mount/file; rm mount/file started").await,
+            "content\n"
+        );
+    }
+    let has_survived = async || directory.join("survived").exists().then_some(());
+    wait_until("the job has outlived the instance", has_survived).await;
 }

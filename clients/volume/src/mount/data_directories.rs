@@ -1,0 +1,73 @@
+//! Adapts the data directories of PostgreSQL to the instance that starts.
+//!
+//! PostgreSQL refuses to start if the process id in its lock file exists, but that id belongs to
+//! another machine or container. The writer epoch provides the mutual exclusion instead.
+
+use std::{
+    ffi::OsStr,
+    os::unix::ffi::OsStrExt,
+    path::{Path, PathBuf},
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use nix::{errno::Errno, libc::S_IFDIR};
+
+use super::inherited_links::isolate_links;
+use crate::{
+    file_system::format::{InodeNumber, InstanceRecord, ROOT_INODE},
+    storage::{RequestResult, Volume},
+};
+
+const DATA_DIRECTORY_MARKER: &[u8] = b"PG_VERSION";
+const LOCK_FILE: &[u8] = b"postmaster.pid";
+/// Covers layouts such as `postgresql/15/main`.
+const MAX_DEPTH: usize = 3;
+const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 64;
+
+/// `record` is that of the starting instance, or `None` for a past version.
+pub async fn prepare_directories(
+    volume: &Volume,
+    mount_point: &Path,
+    record: Option<InstanceRecord>,
+) -> RequestResult<()> {
+    let previous_hash = volume.execute(|it| it.read_instance_record()).await?.database_hash;
+    let is_copy = record.is_none_or(|record| record.database_hash != previous_hash);
+    for (directory, path) in find_data_directories(volume).await? {
+        match volume.execute(|it| it.remove_file(directory, LOCK_FILE, false)).await {
+            Err(Errno::ENOENT | Errno::EISDIR) => {}
+            result => result?,
+        }
+        if is_copy {
+            isolate_links(volume, mount_point, directory, &path).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns each with its path from the root directory.
+async fn find_data_directories(volume: &Volume) -> RequestResult<Vec<(InodeNumber, PathBuf)>> {
+    let (mut level, mut data_directories) = (vec![(ROOT_INODE, PathBuf::new())], Vec::new());
+    for depth in 0..=MAX_DEPTH {
+        let inspect_directory = async |(directory, path): (InodeNumber, PathBuf)| {
+            let marker =
+                volume.execute(|it| it.find_entry(directory, DATA_DIRECTORY_MARKER)).await?;
+            // Each subdirectory adds a link.
+            let has_children = volume.execute(|it| it.read_inode(directory)).await?.link_count > 2;
+            let needs_entries = marker.is_none() && has_children && depth < MAX_DEPTH;
+            let entries =
+                if needs_entries { volume.list_entries(directory).await? } else { Vec::new() };
+            Ok::<_, Errno>((directory, path, marker.is_some(), entries))
+        };
+        let mut results = stream::iter(std::mem::take(&mut level))
+            .map(inspect_directory)
+            .buffer_unordered(MAX_CONCURRENT_DIRECTORY_COUNT);
+        while let Some((directory, path, is_data_directory, entries)) = results.try_next().await? {
+            let children = entries.iter().filter(|entry| entry.file_type == S_IFDIR);
+            level.extend(children.map(|it| (it.inode, path.join(OsStr::from_bytes(&it.name)))));
+            if is_data_directory {
+                data_directories.push((directory, path));
+            }
+        }
+    }
+    Ok(data_directories)
+}

@@ -1,0 +1,60 @@
+//! A branch or a past version reaches no file of its original, although it inherits its absolute paths.
+
+use std::fs;
+
+use super::support::{ComputeNode, get_durable_lsn, start_cluster};
+use crate::support::expect_failure;
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn command_of_a_copy_cannot_use_the_mount_of_its_original() {
+    let cluster = start_cluster().await;
+    let (mut original, node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let script =
+        "mkdir mount/files; echo original > mount/files/table; ln -s $PWD/mount/files mount/link";
+    original.run_script("data", script).await;
+    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+    cluster.run_command("db branch data branch").await;
+    original.mount_volume("data").await;
+    for arguments in ["branch", "branch --no-trace", &past_version] {
+        for script in [
+            "cat mount/link/table",
+            "ls mount/link/",
+            "rm mount/link/table",
+            "mv mount/link/table mount/link/other",
+            "chmod 0 mount/link/table",
+            "touch mount/link/new",
+        ] {
+            expect_failure(&mut node.create_command(arguments, script), "Permission denied").await;
+        }
+    }
+    cluster.run_command("volume create unrelated").await;
+    let script = format!("cat {}/files/*", original.mount_point.display());
+    assert_eq!(node.run_script("unrelated", &script).await, "original\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn links_of_a_copied_data_directory_lead_to_its_own_files_or_nowhere() {
+    let cluster = start_cluster().await;
+    let (mut original, node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let script = "mkdir -p mount/data/pg_tblspc mount/wal mount/space local; ln -s mount alias; \
+                  echo original | tee mount/wal/file mount/space/file local/file mount/data/PG_VERSION; \
+                  ln -s $PWD/alias/wal mount/data/pg_wal; ln -s $PWD/local/file mount/data/server.crt; \
+                  ln -s $PWD/mount/space mount/data/pg_tblspc/1; ln -s $PWD/local mount/data/pg_tblspc/2";
+    original.run_script("data", script).await;
+    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+    cluster.run_command("db branch data branch").await;
+    original.mount_volume("data").await;
+    let script = "cd mount/data; echo copy > pg_wal/file; echo copy > pg_tblspc/1/file; \
+                  test ! -e pg_tblspc/2; cat ../wal/file ../space/file server.crt";
+    for arguments in [&past_version, "branch", "branch"] {
+        assert_eq!(node.run_script(arguments, script).await, "copy\ncopy\noriginal\n");
+    }
+    node.run_script("branch", "mkdir own; ln -sfn $PWD/own mount/data/pg_tblspc/2").await;
+    node.run_script("branch", "touch mount/data/pg_tblspc/2/file; test -e own/file").await;
+    for link in ["pg_wal", "pg_tblspc/1", "pg_tblspc/2"] {
+        let path = original.mount_point.join("data").join(link).join("file");
+        assert_eq!(fs::read_to_string(path).unwrap(), "original\n");
+    }
+}

@@ -1,0 +1,197 @@
+//! Changes of shared mappings, which reach the volume only through the kernel's writeback.
+
+use std::time::Duration;
+
+use rustix::{
+    fs::{CWD, FileType, Mode, OFlags},
+    io::Errno,
+    process::Signal,
+};
+use tokio::time::sleep;
+
+use super::support::{
+    ComputeNode, get_durable_lsn, has_kernel_syncs, hide_loop_devices, start_cluster,
+};
+use crate::support::{expect_failure, wait_until};
+
+/// Stores its first argument in a mapping, executes the second, and kills the supervisor.
+const SYNC_PROGRAM: &str = r#"
+import ctypes, mmap, os, signal, sys
+libc = ctypes.CDLL(None)
+supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
+open_log = lambda flags: os.open("mount/log", os.O_WRONLY | os.O_APPEND | os.O_CREAT | flags)
+file = os.open("mount/new", os.O_RDWR | os.O_CREAT)
+os.write(file, b"-")
+view = mmap.mmap(file, 1)
+# The path of the mapping ceases to exist.
+os.system("ln -f mount/new mount/file && rm mount/new")
+os.fsync(file)
+view[:] = sys.argv[1].encode()
+exec(sys.argv[2])
+os.kill(supervisor_id, signal.SIGKILL)
+signal.pause()
+"#;
+
+/// Changes a mapped hole of a full volume, and executes its argument.
+const FULL_VOLUME_PROGRAM: &str = r#"
+import ctypes, errno, mmap, os, subprocess, sys, time
+libc, root = ctypes.CDLL(None, use_errno=True), os.open("mount", os.O_RDONLY)
+file = os.open("mount/file", os.O_RDWR | os.O_CREAT | os.O_TRUNC)
+os.ftruncate(file, 7)
+os.system("head -c 20M /dev/zero > mount/filler 2> /dev/null")
+with mmap.mmap(file, 7) as view:
+    view[:] = b"content"
+os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
+assert os.pread(file, 7, 0) == b"content"
+exec(sys.argv[1])
+"#;
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn each_kind_of_sync_makes_the_changes_of_all_mappings_durable() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let program = node.write_program(SYNC_PROGRAM);
+    let mut cases = vec![
+        ("", "os.fsync(os.open(\"mount\", 0))"),
+        ("", "os.fdatasync(open_log(0))"),
+        ("", "os.write(open_log(os.O_DSYNC), bytes(1))"),
+        ("", "os.write(open_log(os.O_DSYNC | os.O_DIRECT), bytes(1))"),
+        ("", "libc.syncfs(file)"),
+        ("", "libc.sync()"),
+    ];
+    cases.extend(has_kernel_syncs().then_some(("--no-trace", "libc.syncfs(file)")));
+    for (index, (options, statement)) in cases.into_iter().enumerate() {
+        let script = format!("{program} {index} '{statement}'");
+        let command = node.create_command(&format!("data {options}"), &script);
+        node.spawn_process(if options.is_empty() { hide_loop_devices(command) } else { command });
+        assert_eq!(node.wait_for_exit().await, None, "{statement}");
+        assert_eq!(
+            node.run_script("data", "cat mount/file").await,
+            index.to_string(),
+            "{statement}"
+        );
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn sync_covers_more_mapped_files_than_the_guard_can_keep_open() {
+    let program = r#"
+import mmap, os, signal
+supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
+for process_index in range(5):
+    reader, writer = os.pipe()
+    if os.fork() == 0:
+        views = []
+        for index in range(40):
+            with open(f"mount/{process_index}-{index}", "w+b", buffering=0) as file:
+                file.write(b"0")
+                views.append(mmap.mmap(file.fileno(), 1))
+        for view in views:
+            view[:] = b"1"
+        os.write(writer, b"1")
+        signal.pause()
+    os.read(reader, 1)
+os.fsync(os.open("mount", 0))
+os.kill(supervisor_id, signal.SIGKILL)
+"#;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let mut command = node.create_command("data", &node.write_program(program));
+    let limit = rustix::process::Rlimit { current: Some(128), maximum: Some(128) };
+    let set_limit =
+        move || Ok(rustix::process::setrlimit(rustix::process::Resource::Nofile, limit)?);
+    // SAFETY: `set_limit` only makes a system call.
+    unsafe { command.pre_exec(set_limit) };
+    node.spawn_process(command);
+    assert_eq!(node.wait_for_exit().await, None);
+    assert_eq!(node.run_script("data", "cat mount/*").await, "1".repeat(200));
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn change_of_a_mapping_is_committed_without_a_sync() {
+    // The kernel's own writeback skips a file that has been dirty for less than 30 s.
+    let program = r#"
+import mmap, os, signal
+file = os.open("mount/file", os.O_RDWR | os.O_CREAT)
+os.write(file, b"old")
+os.fsync(file)
+view = mmap.mmap(file, 3)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+print("started")
+signal.sigwait([signal.SIGUSR1])
+view[:] = b"new"
+signal.pause()
+"#;
+    let cluster = start_cluster().await;
+    let (mut node, reader) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    node.spawn_process(node.create_command("data", &node.write_program(program)));
+    node.wait_for_output("started").await;
+    node.send_signal(Signal::USR1);
+    for _ in 0..20 {
+        let arguments = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+        if reader.run_script(&arguments, "cat mount/file").await == "new" {
+            return;
+        }
+        sleep(Duration::from_millis(200)).await;
+    }
+    panic!("the change is not durable");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn change_of_a_mapping_on_a_full_volume_is_stored_later_or_reported() {
+    let cluster = start_cluster().await;
+    cluster.run_command("db update data --max-size 16MiB").await;
+    let node = ComputeNode::new(&cluster);
+    let program = node.write_program(FULL_VOLUME_PROGRAM);
+    let mut cases = vec![
+        ("os.unlink(\"mount/filler\"); os.fsync(root)", "content"),
+        ("os.ftruncate(file, 3); os.ftruncate(file, 4); os.unlink(\"mount/filler\")", "con\0"),
+        ("os.unlink(\"mount/filler\"); os.pwrite(file, b\"C\", 0)", "Content"),
+        ("os.ftruncate(file, 0); os.fsync(root)", ""),
+        (
+            "sync = subprocess.Popen(\"sync\"); time.sleep(0.5); assert sync.poll() is None; \
+             os.unlink(\"mount/filler\"); assert sync.wait() == 0",
+            "content",
+        ),
+    ];
+    if cfg!(target_arch = "x86_64") {
+        let statement = "assert [libc.fsync(root), libc.syncfs(root), ctypes.get_errno()] == [-1, -1, errno.ENOSPC]; \
+                         os.unlink(\"mount/filler\"); assert libc.syncfs(root) == 0";
+        cases.push((statement, "content"));
+    }
+    for (statement, expected_content) in cases {
+        node.run_script("data", &format!("{program} '{statement}'")).await;
+        assert_eq!(node.run_script("data", "cat mount/file; rm mount/*").await, expected_content);
+    }
+    let mut command = node.create_command("data", &format!("{program} pass"));
+    expect_failure(&mut command, "cannot store the changes of a mapped file: No space left").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn sync_opens_no_path_of_a_mapping() {
+    let program = r#"
+import ctypes, mmap, os
+file = os.open("mount/file", os.O_RDWR | os.O_CREAT)
+os.write(file, b"content")
+view = mmap.mmap(file, 7)
+os.unlink("mount/file")
+os.symlink("../fifo", "mount/file (deleted)")
+print("synced", ctypes.CDLL(None).syncfs(file))
+"#;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let path = node.directory.path().join("fifo");
+    rustix::fs::mknodat(CWD, &path, FileType::Fifo, Mode::RUSR | Mode::WUSR, 0).unwrap();
+    node.spawn_process(node.create_command("data", &node.write_program(program)));
+    wait_until("the sync has returned", async || {
+        let result = rustix::fs::open(&path, OFlags::WRONLY | OFlags::NONBLOCK, Mode::empty());
+        assert_eq!(result.err(), Some(Errno::NXIO), "the FIFO has a reader");
+        node.read_log().contains("synced 0").then_some(())
+    })
+    .await;
+}

@@ -1,0 +1,120 @@
+//! The command's paths lead to the volume, or the command does not run.
+
+use std::{
+    fs::{self, File},
+    os::unix::fs::symlink,
+    time::Duration,
+};
+
+use rustix::process::Signal;
+use tokio::{
+    process::Command,
+    time::{sleep, timeout},
+};
+
+use super::support::{ComputeNode, hide_loop_devices, start_cluster};
+use crate::support::{HANG_TIMEOUT, expect_success};
+
+async fn run_shell(node: &ComputeNode<'_>, script: &str) {
+    expect_success(Command::new("sh").args(["-ec", script]).current_dir(&node.directory)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn command_that_starts_in_the_mount_point_writes_to_the_volume() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    fs::create_dir(&node.mount_point).unwrap();
+    symlink("mount", node.directory.path().join("link")).unwrap();
+    for (index, path) in [".", "../mount", "../link/"].into_iter().enumerate() {
+        let mut command = cluster.create_command(&format!("volume run data {path} --"));
+        // Only the guard's sync makes the file durable.
+        let script = format!(
+            "echo {index} > file; sync --file-system file; kill -KILL $(cut -d ' ' -f 4 /proc/$PPID/stat)"
+        );
+        command.args(["sh", "-ec", &script]).current_dir(&node.mount_point);
+        assert_eq!(hide_loop_devices(command).status().await.unwrap().code(), None);
+        assert_eq!(node.run_script("data", "cat mount/file").await, format!("{index}\n"));
+        assert_eq!(fs::read_dir(&node.mount_point).unwrap().count(), 0);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn temporary_directory_of_the_command_may_be_on_the_volume() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    node.run_script("data", "mkdir mount/tmp; ln -s mount link; ln -s mount/tmp deep").await;
+    for (arguments, path) in [
+        ("data", "mount/tmp"),
+        ("data", "mount"),
+        ("data", "link/tmp"),
+        ("data", "deep"),
+        ("data --lsn 1", "mount"),
+    ] {
+        let mut command = node.create_command(arguments, "mktemp");
+        command.env("TMPDIR", node.directory.path().join(path));
+        timeout(HANG_TIMEOUT, expect_success(&mut command)).await.unwrap();
+        assert_eq!(fs::read_dir(&node.mount_point).unwrap().count(), 0);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn command_ends_when_its_path_ceases_to_lead_to_the_volume() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    for (options, change, cleanup) in [
+        ("", "umount --lazy parent/mount", "true"),
+        ("--no-trace", "! umount parent/mount; umount --lazy parent/mount", "true"),
+        ("", "mv parent renamed", "umount renamed/mount"),
+        (
+            "",
+            "mount -t tmpfs tmpfs parent/mount; touch parent/mount/other",
+            "rm parent/mount/other; umount parent/mount; umount parent/mount",
+        ),
+    ] {
+        let mut command =
+            cluster.create_command(&format!("volume run data {options} parent/mount --"));
+        command.args([
+            "sh",
+            "-ec",
+            "echo $$ | tee parent/mount/file; echo started; exec sleep infinity",
+        ]);
+        command.current_dir(&node.directory);
+        node.spawn_process(command);
+        node.wait_for_output("started").await;
+        run_shell(&node, change).await;
+        assert_eq!(node.wait_for_exit().await, Some(1), "{change}");
+        assert!(node.read_log().contains("the volume is no longer mounted at"));
+        run_shell(&node, cleanup).await;
+        assert!(node.read_log().starts_with(&node.run_script("data", "cat mount/file").await));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn fenced_instance_leaves_the_mount_of_its_successor() {
+    let cluster = start_cluster().await;
+    let (mut first, mut second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    for is_connection_kept in [true, false] {
+        let arguments = format!("data {}", first.create_token_option("data").await);
+        let script = "echo content > mount/file; sync mount; echo started; \
+                      while true; do echo; sleep 0.05; done > mount/log";
+        first.spawn_process(first.create_command(&arguments, script));
+        first.wait_for_output("started").await;
+        // Without it, the successor's mount can get the same device id.
+        let file = is_connection_kept.then(|| File::open(first.mount_point.join("file")).unwrap());
+        // The instance ends only once it has learned the fate of its last changes.
+        first.cut_off_instance("data").await;
+        sleep(Duration::from_millis(200)).await;
+        run_shell(&first, "umount --lazy mount").await;
+        second.spawn_process(first.create_command("data", "echo mounted; exec sleep infinity"));
+        second.wait_for_output("mounted").await;
+        first.create_token_option("data").await;
+        assert_eq!(first.wait_for_exit().await, Some(1));
+        drop(file);
+        assert_eq!(fs::read_to_string(first.mount_point.join("file")).unwrap(), "content\n");
+        assert_eq!(second.stop_process(Signal::TERM).await, Some(128 + libc::SIGTERM));
+    }
+}
