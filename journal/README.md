@@ -142,6 +142,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Two test harnesses](test-harnesses.md)
 - [Tests on a machine without free CPUs](slow-machines.md)
 - [The duration of CI](ci-duration.md)
+- [Expected failures for the known issues](known-issues.md)
 
 ## Measurements of releases
 

@@ -1,0 +1,12 @@
+import pytest
+from harness.cluster import Cluster
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """A cluster without running nodes. pytest shows the ends of their logs after a failure."""
+    cluster = Cluster(tmp_path)
+    yield cluster
+    cluster.kill_nodes()
+    for node_id in cluster.processes:
+        print(f"--- {node_id}\n{cluster.read_log(node_id)[-3000:]}")
