@@ -13,6 +13,9 @@ from urllib.parse import quote, urlencode
 
 from .errors import DataCorruptError, UnavailableError, create_error
 
+# A selector takes no timeout above 24 days.
+_MAX_HEALTH_CHECK_INTERVAL_S = 3600
+
 
 @dataclass(frozen=True, slots=True)
 class BackupInfo:
@@ -157,7 +160,7 @@ class Backups:
             try:
                 connection.request(method, f"/v1/backups{suffix}", content, headers)
                 selector.register(connection.sock, EVENT_READ)
-                while not selector.select(self._timeout_s):
+                while not selector.select(min(self._timeout_s, _MAX_HEALTH_CHECK_INTERVAL_S)):
                     self._open_connection(address).close()
                 reply: dict[str, Any] = json.load(connection.getresponse())
             except (OSError, HTTPException, json.JSONDecodeError) as error:

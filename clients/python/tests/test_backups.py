@@ -72,3 +72,7 @@ def test_call_fails_if_its_controller_stops_answering():
         backups = Backups(serve_replies(listener, ["{}"]), "token", None, 1)
         with pytest.raises(errors.UnavailableError):
             backups.create_backup()
+
+
+def test_call_accepts_a_timeout_of_years():
+    assert isinstance(Client(timeout_s=1e9).backups.list_backups(), list)
