@@ -71,7 +71,14 @@ impl StoredFormat for SentinelFile {
 pub enum SentinelFiles {
     Directory(PathBuf),
     /// For simulations. Clones share the files.
-    Memory(Arc<Mutex<BTreeMap<usize, Bytes>>>),
+    Memory(Arc<Mutex<MemoryFiles>>),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct MemoryFiles {
+    /// By the index of the store.
+    contents: BTreeMap<usize, Bytes>,
+    is_read_only: bool,
 }
 
 impl Default for SentinelFiles {
@@ -90,11 +97,18 @@ impl SentinelFiles {
         }
     }
 
+    /// Makes the writes of files in memory fail.
+    pub fn set_read_only(&self, is_read_only: bool) {
+        if let Self::Memory(files) = self {
+            files.lock().is_read_only = is_read_only;
+        }
+    }
+
     /// A node may start with an empty disk, so an unreadable file counts as none.
     pub(crate) fn read_file(&self, store_index: usize) -> Option<SentinelFile> {
         let content = match self {
             Self::Directory(directory) => fs::read(get_path(directory, store_index)),
-            Self::Memory(files) => Ok(files.lock().get(&store_index)?.to_vec()),
+            Self::Memory(files) => Ok(files.lock().contents.get(&store_index)?.to_vec()),
         };
         let result = content.and_then(|it| SentinelFile::decode(&it).map_err(io::Error::other));
         if let Some(error) = result.as_ref().err().filter(|it| it.kind() != ErrorKind::NotFound) {
@@ -114,7 +128,11 @@ impl SentinelFiles {
         let path = match self {
             Self::Directory(directory) => get_path(directory, store_index),
             Self::Memory(files) => {
-                files.lock().insert(store_index, content);
+                let mut files = files.lock();
+                if files.is_read_only {
+                    return Err(ErrorKind::ReadOnlyFilesystem.into());
+                }
+                files.contents.insert(store_index, content);
                 return Ok(());
             }
         };

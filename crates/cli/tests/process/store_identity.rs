@@ -9,6 +9,7 @@ use std::{
 
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_local_cluster::{ClusterError, Node, ProxyStream, Role, TcpProxy};
+use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use tokio::io::AsyncReadExt;
 
 use crate::support::{Api, TestCluster, expect_failure, wait_until};
@@ -208,4 +209,23 @@ async fn a_standby_without_heartbeats_takes_over_after_a_server_has_lost_its_sen
     api.assert_counter("a", 1).await;
     server.wait_until_healthy().await.unwrap();
     processes.wait_until_registered(server).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_server_without_free_descriptors_renews_its_sentinel_file() {
+    let cluster = TestCluster::start(1).await;
+    let server = cluster.processes.get_server(0);
+    let path = server.get_data_directory().join("store-sentinel-0");
+    let wait_for_write = async || {
+        let content = fs::read(&path).unwrap_or_default();
+        let has_changed = async || fs::read(&path).ok().filter(|it| *it != content);
+        wait_until("the sentinel file is written", has_changed).await;
+    };
+    wait_for_write().await;
+    let pid = Pid::from_raw(server.get_pid().unwrap() as i32);
+    prlimit(pid, Resource::Nofile, Rlimit { current: Some(0), ..getrlimit(Resource::Nofile) })
+        .unwrap();
+    for _ in 0..2 {
+        wait_for_write().await;
+    }
 }

@@ -46,6 +46,7 @@ mod route_repair;
 mod standby;
 mod store_confirmation;
 mod store_faults;
+mod tenant_limits;
 mod token_rotation;
 mod tokens;
 mod undelete;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use pagestore_bucket::MemoryFaults;
-use pagestore_types::{DatabaseId, Lsn};
+use pagestore_manifest::{MAX_BRANCH_COUNT, Manifest, get_manifest_key};
+use pagestore_types::{DatabaseId, ErrorCode, Lsn, envelope::StoredFormat};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -116,4 +117,25 @@ async fn an_idle_parent_that_has_dropped_a_shared_layer_sends_no_request() {
     count_manifest_requests(&cluster);
     sleep(Duration::from_secs(120)).await;
     assert_eq!(count_manifest_requests(&cluster), 0, "an idle parent polls its branch");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_branches_above_the_limit_is_refused_in_time() {
+    let cluster = Cluster::start(1).await;
+    let parent = cluster.create_counter("template", 0).await;
+    let branch_id = create_branches(&cluster, parent.id, 1).await[0];
+    parent.database.detach().await.unwrap();
+    let (mut manifest, branch) =
+        (cluster.get_manifest(parent.id).await, cluster.get_manifest(branch_id).await);
+    for database_id in (1..MAX_BRANCH_COUNT as u128).map(DatabaseId) {
+        let content = Manifest { database_id, ..branch.clone() }.encode();
+        cluster.store.set_object(&get_manifest_key(database_id), content);
+        manifest.branch_ids.insert(database_id);
+    }
+    cluster.store.set_object(&get_manifest_key(parent.id), manifest.encode());
+    let create_excess_branch = async |index| {
+        let name = parse_name(&format!("excess-{index}"));
+        get_error_code(cluster.client.create_branch(parent.id, name, None).await)
+    };
+    assert_eq!(join_all((0..12).map(create_excess_branch)).await, [Some(ErrorCode::TooLarge); 12]);
 }

@@ -559,3 +559,94 @@ async fn a_replaced_controller_does_not_overwrite_the_witnesses_of_its_successor
         sleep(Duration::from_millis(100)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_server_that_cannot_write_its_file_confirms_no_older_copy() {
+    // The second server stops with the controller, so its file knows no later state either.
+    for (server_count, is_failure_listed) in [(1, false), (2, false), (2, true)] {
+        let (mut deployment, mut counter) = Deployment::start(server_count, 0).await;
+        deployment.files["server-0"].set_read_only(true);
+        if is_failure_listed {
+            sleep(SETTLING_TIME).await;
+        }
+        deployment.cluster.crash_controller(CONTROLLER);
+        if server_count > 1 {
+            deployment.kill_server(1).await;
+        }
+        sleep(Duration::from_secs(4)).await;
+        let copy = deployment.copy_and_commit(&mut counter).await;
+        deployment.kill_all_nodes().await;
+        deployment.files["server-0"].set_read_only(false);
+        deployment.restore_objects(&copy, "");
+        deployment.start_nodes(0..server_count).await;
+        deployment.assert_waiting(&counter, "server server-0 has an outdated").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_disk_needs_no_operator_if_it_recovers_or_a_controller_lists_other_servers() {
+    for has_controller in [false, true] {
+        let (mut deployment, mut counter) = Deployment::start(2, 0).await;
+        if !has_controller {
+            deployment.cluster.crash_controller(CONTROLLER);
+        }
+        deployment.files["server-0"].set_read_only(true);
+        sleep(SETTLING_TIME).await;
+        deployment.files["server-0"].set_read_only(has_controller);
+        sleep(SETTLING_TIME).await;
+        deployment.kill_all_nodes().await;
+        deployment.start_nodes([0, 1]).await;
+        counter.verify().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_acceptance_ends_all_tokens_only_if_it_overrules_a_veto() {
+    for has_veto in [false, true] {
+        let (mut deployment, mut counter) = Deployment::start(1, 0).await;
+        let id = counter.id;
+        let issue_token = async |cluster: &Cluster| {
+            let access = pagestore_client::Access::Read;
+            cluster.client.issue_token(id, access, Duration::from_secs(3600)).await.unwrap().token
+        };
+        let mut tokens = vec![
+            issue_token(&deployment.cluster).await,
+            crate::tokens::issue_prefix_token(&deployment.cluster, 3600).await.token,
+        ];
+        let copy = deployment.copy_and_commit(&mut counter).await;
+        deployment.kill_all_nodes().await;
+        match has_veto {
+            true => deployment.restore_objects(&copy, ""),
+            false => deployment.files.clear(),
+        }
+        deployment.start_nodes([0]).await;
+        deployment.accept_store().await;
+        sleep(SETTLING_TIME).await;
+        tokens.push(issue_token(&deployment.cluster).await);
+        for _ in 0..2 {
+            let (cluster, mut outcomes) = (&deployment.cluster, Vec::new());
+            let info = cluster.client.get_database(id).await.unwrap();
+            for token in &tokens {
+                let client = create_client(&cluster.network, token.expose());
+                outcomes
+                    .push(client.open_database_from_info(info.clone()).get_status().await.is_ok());
+            }
+            assert_eq!(outcomes, [!has_veto, !has_veto, true]);
+            assert_eq!(cluster.client.list_prefix_tokens().await.unwrap()[0].is_revoking, has_veto);
+            deployment.kill_all_nodes().await;
+            deployment.start_nodes([0]).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_full_stop_just_after_the_removal_of_a_server_needs_no_operator() {
+    let (mut deployment, mut counter) = Deployment::start(2, 0).await;
+    deployment.running_servers.pop();
+    deployment.cluster.terminate_server(1).await;
+    deployment.cluster.wait_for_state(1, pagestore_protocol::control::ServerState::Down).await;
+    deployment.cluster.client.remove_server(get_server_id(1)).await.unwrap();
+    deployment.kill_all_nodes().await;
+    deployment.start_nodes([0]).await;
+    counter.verify().await;
+}

@@ -82,3 +82,22 @@ async fn a_standby_that_is_one_step_from_the_servers_in_a_rotation_takes_over_at
         timeout(Duration::from_millis(500), takeover).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_prefix_token_whose_signing_key_is_removed_is_listed_as_revoking() {
+    let (mut cluster, authenticator) = (Cluster::new(), Authenticator::parse(ADMIN_TOKEN).unwrap());
+    cluster.start_controller_with_authenticator(CONTROLLER, authenticator.clone()).await.unwrap();
+    let old_id = crate::tokens::issue_prefix_token(&cluster, 600).await.info.id;
+    replace_tokens(&authenticator, &[NEW_TOKEN, ADMIN_TOKEN]);
+    crate::tokens::issue_prefix_token(&cluster, 600).await;
+    let client = create_client(&cluster.network, NEW_TOKEN);
+    let list_revoking_ids = async || {
+        let tokens = client.list_prefix_tokens().await.unwrap();
+        Vec::from_iter(tokens.iter().filter(|it| it.is_revoking).map(|it| it.id))
+    };
+    assert_eq!(list_revoking_ids().await.len(), 0);
+    replace_tokens(&authenticator, &[NEW_TOKEN]);
+    assert_eq!(list_revoking_ids().await, [old_id]);
+    client.revoke_prefix_token(old_id).await.unwrap();
+    assert_eq!(client.list_prefix_tokens().await.unwrap().len(), 1);
+}

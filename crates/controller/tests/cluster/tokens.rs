@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
-use pagestore_client::{Access, ErrorCode};
+use futures::future::join_all;
+use pagestore_client::{Access, CreateOptions, ErrorCode, IssuedPrefixToken, PrefixRights};
 use pagestore_protocol::control::ControllerRequest;
+use pagestore_types::{CommitInfo, Lsn};
+use tokio::time::{Instant, sleep};
 
 use crate::harness::*;
 
@@ -25,4 +28,63 @@ async fn revocation_works_after_any_accepted_token_generation() {
         cluster.client.revoke_tokens(database_id).await.unwrap();
         assert_eq!(get_error_code(database.get_status().await), Some(ErrorCode::Unauthenticated));
     }
+}
+
+pub async fn issue_prefix_token(cluster: &Cluster, ttl_s: u64) -> IssuedPrefixToken {
+    let rights = PrefixRights { access: Some(Access::Write), ..Default::default() };
+    let (prefix, ttl) = (parse_name("o"), Duration::from_secs(ttl_s));
+    cluster.client.issue_prefix_token(prefix, rights, ttl).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_revocation_of_a_prefix_token_reaches_an_unfinished_import() {
+    let cluster = Cluster::start(1).await;
+    let token_id = issue_prefix_token(&cluster, 600).await.info.id;
+    let options = CreateOptions { import_key: Some("file".into()), ..Default::default() };
+    let id = cluster.client.create_database(parse_name("orders"), options).await.unwrap().id;
+    cluster.client.revoke_prefix_token(token_id).await.unwrap();
+    assert!(cluster.get_manifest(id).await.settings.token_generation > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_revocation_of_a_prefix_token_waits_once_for_all_idle_databases() {
+    let cluster = Cluster::start(1).await;
+    let token_id = issue_prefix_token(&cluster, 600).await.info.id;
+    let create_idle_database = async |index| {
+        let counter = cluster.create_counter(&format!("orders-{index}"), 0).await;
+        counter.database.detach().await.unwrap();
+    };
+    join_all((0..300).map(create_idle_database)).await;
+    sleep(Duration::from_secs(10)).await;
+    let start_time = Instant::now();
+    cluster.client.revoke_prefix_token(token_id).await.unwrap();
+    assert!((3..6).contains(&start_time.elapsed().as_secs()), "{:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_controller_whose_clock_is_ahead_keeps_a_prefix_token() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let issued = issue_prefix_token(&cluster, 600).await;
+    cluster.network.shift_wall_clock(CONTROLLER, 720_000);
+    cluster.client.list_prefix_tokens().await.unwrap();
+    let rename = cluster.client.rename_database(id, parse_name("archive")).await;
+    assert_eq!(get_error_code(rename), Some(ErrorCode::PermissionDenied));
+    cluster.network.shift_wall_clock(CONTROLLER, -720_000);
+    assert_eq!(
+        cluster.client.list_prefix_tokens().await.unwrap(),
+        std::slice::from_ref(&issued.info)
+    );
+    create_client(&cluster.network, issued.token.expose()).get_database(id).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_token_gets_no_page_counts_however_many_commits_it_lists() {
+    let cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let issued = cluster.client.issue_token(id, Access::Read, Duration::from_secs(600)).await;
+    let client = create_client(&cluster.network, issued.unwrap().token.expose());
+    let commits = vec![CommitInfo { lsn: Lsn(1 << 40), ..Default::default() }; 2000];
+    let database = client.open_database(id).await.unwrap();
+    assert_eq!(database.count_changed_pages(&commits).await, Ok(vec![None; 2000]));
 }

@@ -274,3 +274,40 @@ async fn token_without_history_reveals_nothing_below_its_oldest_lsn() {
     let ChangeSet { pages, records, .. } = changes.decode_json().unwrap();
     assert_eq!((pages, records), (None, None));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_full_server_gives_another_tenant_its_share_of_the_connections() {
+    let node = TestServer::start_simulated(|settings| settings.max_connections = 32).await;
+    let connect = async |index| {
+        let expires_at = node.environment.get_wall_time().saturating_add(Duration::from_secs(60));
+        let grant = DatabaseGrant::new(DatabaseId(index), Access::Read, expires_at);
+        let token = create_authenticator().issue_token(grant);
+        let mut client = node.connect_with_token(token.expose()).await.ok()?;
+        client.call(Request::Ping).await.ok().map(|_| client)
+    };
+    let mut clients = Vec::new();
+    // 28 connections are not reserved. Without a larger share to reduce, only an expiry frees one.
+    for (indexes, delay_s, expected_count) in [
+        (vec![1; 40], 0, 28),
+        (vec![2; 40], 0, 14),
+        ((3..43).collect(), 0, 26),
+        (vec![1; 40], 61, 28),
+    ] {
+        tokio::time::sleep(Duration::from_secs(delay_s)).await;
+        let previous_count = clients.len();
+        for index in indexes {
+            clients.extend(connect(index).await);
+        }
+        assert_eq!(clients.len() - previous_count, expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_token_has_one_spelling() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let grant = DatabaseGrant::new(DatabaseId(1), Access::Read, Timestamp(u64::MAX));
+    let token = create_authenticator().issue_token(grant);
+    let (claims, signature) = token.expose().rsplit_once('.').unwrap();
+    let other_spelling = format!("{claims}.{}", signature.to_uppercase());
+    assert!(node.connect_with_token(&other_spelling).await.is_err());
+}

@@ -466,3 +466,78 @@ async fn a_restored_database_does_not_deny_a_rewind() {
     backups.restore_all(&cluster, SLOW_COMMAND).await;
     crate::rewind_bounds::check_rewind_bound(&cluster).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_report_names_the_databases_that_an_earlier_call_has_restored() {
+    let (backups, cluster) = back_up_family().await;
+    for expected in [serde_json::json!([]), serde_json::json!(["orders", "test"])] {
+        let report = serde_json::to_value(backups.restore_all(&cluster, SLOW_COMMAND).await);
+        assert_eq!(report.unwrap()["already_restored_names"], expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_controller_purges_the_origin_that_an_interrupted_restore_has_left() {
+    for is_purged in [true, false] {
+        let (backups, cluster) = back_up_family().await;
+        let wait_for_publication = async {
+            while cluster.client.list_all_databases(false).await.unwrap().len() < 2 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_publication => {}
+            _ = backups.restore_all(&cluster, SLOW_COMMAND) => panic!("the restore has finished"),
+        }
+        assert_eq!(list_all_names(&cluster).await.len(), 3);
+        if is_purged {
+            for name in ["orders", "test"] {
+                cluster.client.purge_database(parse_name(name)).await.unwrap();
+            }
+            sleep(Duration::from_secs(60)).await;
+            assert_eq!(crate::branches::list_layer_keys(&cluster), [""; 0]);
+        } else {
+            sleep(Duration::from_secs(1200)).await;
+            assert_eq!(list_all_names(&cluster).await, ["orders", "test"]);
+            assert_eq!(read_value(&open_database(&cluster, "test").await, 2).await, 2);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_through_a_copy_of_the_bucket_publishes_nothing() {
+    let (backups, cluster) = back_up_family().await;
+    let restore = backups.restore_databases(&cluster, SLOW_COMMAND, select_database("orders"));
+    interrupt_at_stall(stall_slow_command(&cluster, RequestKind::Put, "/layers/"), restore).await;
+    let bucket = crate::binding::copy_store(&cluster.store).connect();
+    let copy = pagestore_backup::Cluster { client: cluster.client.clone(), bucket };
+    let (id, options) = (BackupId::select_latest(), select_database("orders"));
+    let result = backups.store.restore_backup(&id, &copy, &options, &Job::default()).await;
+    assert!(result.unwrap_err().message.contains("not that of the cluster"));
+    assert_eq!(cluster.client.list_all_databases(false).await.unwrap(), []);
+    backups.restore_databases(&cluster, SLOW_COMMAND, options).await.unwrap();
+    assert_eq!(read_value(&open_database(&cluster, "orders").await, 2).await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_names_the_branches_that_another_call_has_restored() {
+    for first_name in ["orders", "test", "nested"] {
+        let (source, backups) = (Cluster::start(1).await, Backups::new());
+        let mut id = source.create_counter("orders", 0).await.id;
+        for name in ["test", "nested"] {
+            id = create_branch(&source, id, name, None).await.get_id();
+        }
+        backups.create_backup(&source).await;
+        let cluster = start_other_cluster(MemoryStore::new()).await;
+        backups
+            .restore_databases(&cluster, SLOW_COMMAND, select_database(first_name))
+            .await
+            .unwrap();
+        assert_eq!(backups.restore_all(&cluster, SLOW_COMMAND).await.failures, []);
+        let result = cluster.client.purge_database(parse_name("orders")).await.unwrap();
+        assert_eq!(result.remaining_branches, ["nested", "test"].map(parse_name), "{first_name}");
+        sleep(CLEANUP_DURATION).await;
+        assert_eq!(read_value(&open_database(&cluster, "nested").await, 1).await, 1);
+    }
+}
