@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use pagestore_manifest::{Manifest, Ownership, read_existing_manifest, replace_manifest};
 use pagestore_protocol::{
-    Fence, Principal,
+    Fence, Principal, Tenant,
     control::{
         CreateOptions, DatabaseInfo, DatabaseSelector, DatabaseState, DatabaseUpdate,
-        RestoredSettings, UpdatedDatabase,
+        NameLockOutcome, RestoredSettings, UpdatedDatabase,
     },
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, ServerId};
@@ -85,13 +85,13 @@ impl Leader {
     pub fn lock_name(
         &self,
         name: DatabaseName,
-        holder_id: u64,
+        holder: (Option<Tenant>, u64),
         duration_ms: u16,
-    ) -> pagestore_protocol::control::NameLockOutcome {
+    ) -> Result<NameLockOutcome, ApiError> {
         let duration = std::time::Duration::from_millis(duration_ms.into());
-        let is_granted = self.advisory_locks.lock_name(&name, holder_id, duration);
+        let is_granted = self.advisory_locks.lock_name(&name, holder, duration)?;
         let has_database = self.catalog.get_state().select_database(&name.into()).is_ok();
-        pagestore_protocol::control::NameLockOutcome { is_granted, has_database }
+        Ok(NameLockOutcome { is_granted, has_database })
     }
 
     /// Does nothing if another call has already changed the manifest.

@@ -11,7 +11,7 @@ use pagestore_node::{
 };
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Authenticator, CompletedCalls, ConnectionLimits, Request,
+    Authenticator, CompletedCalls, ConnectionLimits, Request, TenantBudget,
     control::{ControllerRequest, DatabaseInfo, DatabaseSelector},
     serve_requests,
 };
@@ -32,6 +32,10 @@ use crate::{
 
 /// Without a resignation, a standby takes over when the lease has expired.
 const RESIGNATION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The memory for the requests in progress of one tenant, and for those of all.
+const MAX_TENANT_REQUEST_BYTES: usize = 32 << 20;
+const MAX_TOTAL_REQUEST_BYTES: usize = 256 << 20;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ControllerError {
@@ -96,6 +100,7 @@ pub(crate) struct Node {
     pub metrics: Arc<Metrics>,
     pub completed_calls: CompletedCalls,
     pub startup: Arc<Startup>,
+    request_budget: Arc<TenantBudget>,
     runtimes: Vec<Handle>,
     /// `None` on a standby.
     leader: watch::Sender<Option<Arc<Leader>>>,
@@ -146,6 +151,11 @@ pub async fn start(
         metrics: Arc::new(Metrics::new()),
         completed_calls: CompletedCalls::default(),
         startup,
+        request_budget: TenantBudget::new(
+            "bytes of requests in progress",
+            MAX_TENANT_REQUEST_BYTES,
+            MAX_TOTAL_REQUEST_BYTES,
+        ),
         runtimes: [&reactors[..], &[Handle::current()]].concat(),
         leader: watch::Sender::new(None),
     });
@@ -250,7 +260,8 @@ impl Node {
             }
             self.handle_request(principal, &lookup_permits, request)
         };
-        let result = serve_requests(stream, principal, &self.environment, limits, handle_request);
+        let (environment, budget) = (&self.environment, Some(&self.request_budget));
+        let result = serve_requests(stream, principal, environment, limits, budget, handle_request);
         if let Err(error) = result.await {
             tracing::debug!(%error, "a connection failed");
         }

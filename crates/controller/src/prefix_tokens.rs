@@ -8,7 +8,7 @@
 //!   list. The others reach only [`PrefixTokens::serve_request`].
 
 use pagestore_protocol::{
-    Access, Authenticator, DatabaseGrant, Fence, Response,
+    Access, Authenticator, DatabaseGrant, Fence, Response, Tenant,
     control::{
         ControllerRequest, CreateOptions, DatabaseList, DatabaseSelector, IssuedPrefixToken,
         IssuedToken, PrefixRights, PrefixTokenInfo, PrefixTokenRequest,
@@ -80,6 +80,9 @@ impl PrefixTokens<'_> {
             })
         });
         let (response, bucket) = (transaction.await?, &self.leader.term.bucket);
+        for &token_id in &removed_ids {
+            self.leader.advisory_locks.release_locks(Tenant::Prefix { token_id });
+        }
         if let Err(error) = delete_token_copies(bucket, &removed_ids).await {
             tracing::warn!(%error, ?removed_ids, "cannot delete the copies of prefix tokens");
         }
@@ -159,7 +162,8 @@ impl PrefixTokens<'_> {
                 Ok(Response::encode_json(&leader.create_database(&name, &options, fence).await?))
             }
             LockName { name, holder_id, duration_ms } => {
-                Ok(Response::encode_json(&leader.lock_name(name, holder_id, duration_ms)))
+                let holder = (Some(Tenant::Prefix { token_id: id }), holder_id);
+                Ok(Response::encode_json(&leader.lock_name(name, holder, duration_ms)?))
             }
             ListDatabases { cursor, limit, .. } => {
                 let cursor = cursor.filter(|cursor| *cursor >= token.prefix);

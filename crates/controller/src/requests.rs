@@ -211,7 +211,7 @@ impl Node {
                 encode_result(deletion.await.map(|result| mode.and(Some(result))))
             }
             LockName { name, holder_id, duration_ms } => {
-                encode_result(Ok(leader.lock_name(name, holder_id, duration_ms)))
+                encode_result(leader.lock_name(name, (None, holder_id), duration_ms))
             }
             ListDeletedDatabases { cursor } => {
                 encode_result(Ok(leader.list_deleted_databases(cursor)))

@@ -62,7 +62,25 @@ pub enum Principal {
     },
 }
 
+/// The tokens that share one part of a node's resources. Revoked tokens do not share it with later ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tenant {
+    Database { id: DatabaseId, token_generation: u64 },
+    Prefix { token_id: u64 },
+}
+
 impl Principal {
+    /// Returns `None` for the admin token.
+    pub fn get_tenant(&self) -> Option<Tenant> {
+        match *self {
+            Self::Admin => None,
+            Self::Database(DatabaseGrant { database_id: id, token_generation, .. }) => {
+                Some(Tenant::Database { id, token_generation })
+            }
+            Self::Prefix { id, .. } => Some(Tenant::Prefix { token_id: id }),
+        }
+    }
+
     /// Checks one request. It is called for every request, so a token also expires on an
     /// established connection. The admin path does not read the clock.
     #[inline]

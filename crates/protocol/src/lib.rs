@@ -22,9 +22,10 @@ mod service;
 mod shared_secret;
 mod store_binding;
 mod store_locations;
+mod tenant_budget;
 mod token;
 
-pub use access::{Access, DatabaseGrant, MAX_TOKEN_GENERATION, Permission, Principal};
+pub use access::{Access, DatabaseGrant, MAX_TOKEN_GENERATION, Permission, Principal, Tenant};
 pub use calls::{CallHeader, CallKey, CompletedCalls, compute_call_digest};
 pub use connection::{Connection, PendingResponse, is_silence_error};
 pub use controller_link::{CallFailure, ClusterIdentity, ControllerLink};
@@ -48,4 +49,5 @@ pub use service::serve_requests;
 pub use shared_secret::SharedSecret;
 pub use store_binding::StoreBinding;
 pub use store_locations::compute_location_checksum;
+pub use tenant_budget::{TenantBudget, TenantPermit};
 pub use token::{Authentication, Authenticator, is_database_token, is_prefix_token};

@@ -21,7 +21,14 @@ pub const MAX_PAGES_PER_READ: usize = 128;
 
 /// The messages that a database token may send have under 1 KiB. Decoding a frame of JSON of the largest
 /// size would take tens of milliseconds, and sixteen times its size in memory.
-const MAX_TENANT_MESSAGE_BYTES: usize = 16 << 10;
+pub(crate) const MAX_TENANT_MESSAGE_BYTES: usize = 16 << 10;
+
+pub(crate) fn create_size_error(byte_count: usize) -> ApiError {
+    ApiError::too_large(format!(
+        "the control message has {byte_count} bytes; the limit for a database token is \
+         {MAX_TENANT_MESSAGE_BYTES}"
+    ))
+}
 
 const ABSENT_LSN: u64 = u64::MAX;
 const PIPELINED_FLAG: u32 = 1;
@@ -180,11 +187,7 @@ impl Request {
             && matches!(frame.kind, kind::SERVER_CONTROL | kind::CONTROLLER_CONTROL)
             && principal != Principal::Admin
         {
-            return Err(ApiError::too_large(format!(
-                "the control message has {} bytes; the limit for a database token is \
-                 {MAX_TENANT_MESSAGE_BYTES}",
-                frame.payload.len()
-            )));
+            return Err(create_size_error(frame.payload.len()));
         }
         Self::decode(frame)
     }

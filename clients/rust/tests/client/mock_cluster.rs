@@ -343,7 +343,7 @@ impl MockCluster {
         let principal =
             accept_handshake(&mut *stream, &authenticator, &environment, limits).await?.principal;
         let mut parts = Vec::new();
-        serve_requests(stream, principal, &environment, limits, |request| {
+        serve_requests(stream, principal, &environment, limits, None, |request| {
             let mut model = self.lock_model();
             *model.request_counts.entry(host).or_default() += 1;
             let (call_id, mut request) = match request {
