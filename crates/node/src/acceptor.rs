@@ -7,6 +7,7 @@
 //!   HTTP, their requests and `/health` and `/metrics` are answered even beyond the limit.
 //! - Every step before authentication has a timeout, and a connection that has not been admitted
 //!   with a valid token loses its slot when a new one needs it.
+//! - Tenants share the other slots by the rule of [`ConnectionShares`].
 //! - A connection ends when the admin token that is, or has signed, its token is removed.
 
 use std::{
@@ -29,12 +30,14 @@ use pagestore_types::ApiError;
 use tokio::{
     io::{AsyncWriteExt, copy, sink},
     runtime::Handle,
-    sync::{Semaphore, SemaphorePermit},
+    sync::Semaphore,
     task::JoinSet,
     time::{sleep, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
 use crate::{
+    connection_shares::{ConnectionPermit, ConnectionShares},
     http::{get_token, route_last_request, route_request, serve_http},
     unauthenticated::{Registration, UnauthenticatedConnections},
 };
@@ -73,7 +76,7 @@ pub struct Acceptor {
 /// What the connections of one [`Acceptor`] share.
 struct AcceptorState {
     settings: Acceptor,
-    unreserved_permits: Semaphore,
+    unreserved_shares: ConnectionShares,
     /// Has one further reference for each HTTP call with the admin token that is in progress.
     admin_calls: Arc<()>,
 }
@@ -93,11 +96,9 @@ impl Acceptor {
         let counts: Arc<[AtomicUsize]> = self.runtimes.iter().map(|_| 0.into()).collect();
         let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSAL_COUNT));
         let reserved_count = (max_connections / 8).min(MAX_RESERVED_CONNECTIONS);
-        let unreserved_permits =
-            Semaphore::new((max_connections - reserved_count).min(Semaphore::MAX_PERMITS));
         let state = Arc::new(AcceptorState {
             settings: self,
-            unreserved_permits,
+            unreserved_shares: ConnectionShares::new(max_connections - reserved_count),
             admin_calls: Arc::default(),
         });
         let runtimes = &state.settings.runtimes;
@@ -155,13 +156,19 @@ impl AcceptorState {
     ) {
         let Acceptor { authenticator, environment, has_http_api, router, .. } = &self.settings;
         // The first valid token, and the permit with which the connection may stay open.
-        let admission = OnceLock::new();
+        let (admission, eviction) = (OnceLock::new(), CancellationToken::new());
         let handle_request = |request| {
             if admission.get().is_none()
                 && let Some(token) = get_token(&request).filter(|_| *has_http_api)
                 && let Ok(principal) = authenticator.authenticate(token, environment)
             {
-                let permit = registration.and_then(|_| self.unreserved_permits.try_acquire().ok());
+                let permit = registration.and_then(|_| {
+                    self.unreserved_shares.try_acquire(
+                        principal,
+                        environment.get_wall_time(),
+                        &eviction,
+                    )
+                });
                 // A connection that is being refused stays evictable.
                 if permit.is_some() || principal == Principal::Admin {
                     registration.map(Registration::mark_as_authenticated);
@@ -183,7 +190,7 @@ impl AcceptorState {
                 }
             }
         };
-        serve_http(stream, handle_request).await;
+        eviction.run_until_cancelled(serve_http(stream, handle_request)).await;
     }
 
     async fn refuse_connection<F: Future<Output = ()>>(
@@ -236,14 +243,18 @@ impl AcceptorState {
         &self,
         mut stream: Box<dyn Stream>,
         has_slot: bool,
-    ) -> Option<(Box<dyn Stream>, Authentication, Option<SemaphorePermit<'_>>)> {
+    ) -> Option<(Box<dyn Stream>, Authentication, Option<ConnectionPermit<'_>>)> {
         let Acceptor { authenticator, environment, limits, .. } = &self.settings;
         match accept_handshake(&mut *stream, authenticator, environment, *limits).await {
             Ok(authentication) if authentication.principal == Principal::Admin => {
                 return Some((stream, authentication, None));
             }
-            Ok(authentication) => {
-                if has_slot && let Ok(permit) = self.unreserved_permits.try_acquire() {
+            Ok(mut authentication) => {
+                // An eviction closes the connection like the removal of its key.
+                authentication.key_removal = authentication.key_removal.child_token();
+                let Authentication { principal, ref key_removal, .. } = authentication;
+                let (shares, now) = (&self.unreserved_shares, environment.get_wall_time());
+                if has_slot && let Some(permit) = shares.try_acquire(principal, now, key_removal) {
                     return Some((stream, authentication, Some(permit)));
                 }
                 close_with_error(stream, FrameWriter::new(), &self.create_refusal()).await;

@@ -2,6 +2,7 @@
 //! data directories and process signals.
 
 mod acceptor;
+mod connection_shares;
 mod data_directory;
 mod file_watcher;
 mod http;

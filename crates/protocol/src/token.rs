@@ -246,7 +246,9 @@ impl Authenticator {
 
 fn verify_signed_token<'a>(keys: &'a [Key], token: &str) -> Option<(&'a Key, Principal)> {
     let (claims, signature) = token.rsplit_once('.')?;
-    let signature = Hash::from_hex(signature).ok()?;
+    // Caches take the text of a token for its identity, so it has one spelling.
+    let signature =
+        Hash::from_hex(signature).ok().filter(|it| it.to_hex().as_str() == signature)?;
     let key = keys.iter().find(|key| key.sign_claims(claims) == signature)?;
     if let Some(claims) = claims.strip_prefix(PREFIX_TOKEN_PREFIX) {
         let (id, expires_at) = claims.split_once('.')?;
