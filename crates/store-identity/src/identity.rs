@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
+        atomic::{AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -22,7 +22,7 @@ use crate::{
     cluster::wait_for_cluster,
     error::Result,
     record::{Lineage, WitnessId},
-    sentinel_file::SentinelFiles,
+    sentinel_file::{FileThread, SentinelFiles},
     store_check::CheckedStore,
     verdict::VerdictSummary,
 };
@@ -43,10 +43,22 @@ pub(crate) struct Witness {
 pub(crate) struct FileWriter {
     /// The last `write_time` that was used. It is locked during a write.
     pub last_write_time: Arc<tokio::sync::Mutex<u64>>,
-    pub has_failed: AtomicBool,
+    pub thread: FileThread,
+    /// The `write_time` of the first write that has failed since the last success.
+    pub failure_time: Mutex<Option<Timestamp>>,
     /// The `write_time` on the disk, unless the last write has failed.
     pub stored_time: Mutex<Option<Timestamp>>,
-    pub write_start_time: Mutex<Option<Instant>>,
+    /// The start and the `write_time` of the write in progress.
+    pub pending_write: Mutex<Option<(Instant, Timestamp)>>,
+}
+
+impl FileWriter {
+    /// Returns the `write_time` from which on the writes fail or are stuck.
+    pub fn find_fault_time(&self) -> Option<Timestamp> {
+        let pending_write = *self.pending_write.lock();
+        let stuck_write = pending_write.filter(|it| it.0.elapsed() > MAX_FILE_WRITE_DURATION);
+        self.failure_time.lock().or(stuck_write.map(|(_, write_time)| write_time))
+    }
 }
 
 /// A node calls [`Self::confirm_store`] before it uses its bucket, and then runs [`Self::monitor_store`].
@@ -120,11 +132,8 @@ impl StoreIdentity {
     /// Returns the value for [`ListedWitness::file_time`](crate::ListedWitness::file_time).
     pub fn get_file_time(&self) -> Option<Timestamp> {
         let get_time = |writer: &FileWriter| {
-            let is_stuck = writer
-                .write_start_time
-                .lock()
-                .is_some_and(|it| it.elapsed() > MAX_FILE_WRITE_DURATION);
-            writer.stored_time.lock().filter(|_| !is_stuck)
+            let has_fault = writer.find_fault_time().is_some();
+            writer.stored_time.lock().filter(|_| !has_fault)
         };
         self.witness.as_ref()?.writers.iter().map(get_time).min()?
     }

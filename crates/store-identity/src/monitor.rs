@@ -11,8 +11,8 @@ use tokio::{
 };
 
 use crate::{
-    identity::StoreIdentity,
-    record::{Veto, WitnessRecord},
+    identity::{FileWriter, StoreIdentity, Witness},
+    record::{ListedWitness, Veto, WitnessRecord},
     sentinel::SentinelSweeper,
     sentinel_file::SentinelFile,
     statement::Responder,
@@ -71,13 +71,40 @@ impl StoreIdentity {
             log_id: log.map_or(LogId(0), CommitLog::get_id),
             log_position: log.map_or(0, CommitLog::get_stored_position),
         };
-        *writer.write_start_time.lock() = Some(Instant::now());
-        let result = witness.files.write_file(index, file.encode(), write_time).await;
-        *writer.write_start_time.lock() = None;
-        *writer.stored_time.lock() = result.is_ok().then_some(Timestamp(file.write_time));
-        if let (false, Err(error)) = (writer.has_failed.swap(result.is_err(), SeqCst), result) {
+        let time = Timestamp(file.write_time);
+        *writer.pending_write.lock() = Some((Instant::now(), time));
+        let result =
+            witness.files.write_file(index, file.encode(), &writer.thread, write_time).await;
+        *writer.pending_write.lock() = None;
+        *writer.stored_time.lock() = result.is_ok().then_some(time);
+        let mut failure_time = writer.failure_time.lock();
+        if let (None, Err(error)) = (*failure_time, &result) {
             tracing::warn!(files = ?witness.files, %error, "cannot write the sentinel file");
         }
+        *failure_time = result.err().map(|_| failure_time.unwrap_or(time));
+    }
+
+    /// While this node cannot write its files, they satisfy copies that lack its later commits. Unless a
+    /// controller lists it as no witness, the record therefore gets a write time that they have not reached.
+    async fn record_file_fault(&self, has_controller: bool) {
+        let Some(Witness { id, writers, .. }) = &self.witness else { return };
+        let Some(fault_time) = writers.iter().filter_map(FileWriter::find_fault_time).max() else {
+            return;
+        };
+        let file_time = Some(Timestamp(fault_time.0 + 1));
+        let edit = |record: &mut WitnessRecord| match record
+            .witnesses
+            .iter_mut()
+            .find(|it| it.id == *id)
+        {
+            Some(listed) if has_controller && listed.file_time.is_none() => {}
+            Some(listed) => listed.file_time = listed.file_time.max(file_time),
+            None => {
+                record.witnesses.push(ListedWitness { id: id.clone(), file_time, process: None })
+            }
+        };
+        // After a failure, the next poll repeats it.
+        _ = WitnessRecord::update(&self.bucket, &self.environment, edit).await;
     }
 
     /// Replaces the sentinel in a third-party store once a second, and vetoes a copy that lacks it.
@@ -115,6 +142,7 @@ impl StoreIdentity {
             let heartbeat_count = self.accepted_heartbeat_count.load(SeqCst);
             sleep(POLL_INTERVAL).await;
             let has_controller = self.accepted_heartbeat_count.load(SeqCst) != heartbeat_count;
+            self.record_file_fault(has_controller).await;
             if has_controller && poll_time.elapsed() < IDLE_POLL_INTERVAL {
                 continue;
             }

@@ -51,7 +51,10 @@ pub(crate) async fn check_quorum(
         causes.push("commits may have continued without the log servers".to_owned());
     }
     if causes.is_empty() {
-        causes.push("it lists no witnesses, like a store of an earlier release".to_owned());
+        causes.push(match record.witnesses.is_empty() {
+            true => "it lists no witnesses, like a store of an earlier release".to_owned(),
+            false => "no listed node could write its sentinel file".to_owned(),
+        });
     }
     Err(causes.join(", "))
 }

@@ -4,9 +4,9 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread,
 };
 
@@ -117,12 +117,13 @@ impl SentinelFiles {
         result.ok()
     }
 
-    /// Writes on a thread of its own, so that a stuck disk blocks no runtime. That thread holds `guard`,
-    /// because it outlives a cancelled call.
+    /// Writes on `file_thread`, so that a stuck disk blocks no runtime. That thread holds `guard`, because
+    /// it outlives a cancelled call.
     pub(crate) async fn write_file(
         &self,
         store_index: usize,
         content: Bytes,
+        file_thread: &FileThread,
         guard: impl Send + 'static,
     ) -> io::Result<()> {
         let path = match self {
@@ -137,11 +138,10 @@ impl SentinelFiles {
             }
         };
         let (sender, receiver) = oneshot::channel();
-        let builder = thread::Builder::new().name("sentinel-file".into());
-        builder.spawn(move || {
-            _ = sender.send(overwrite_file(&path, &content));
+        file_thread.submit_write(Box::new(move |open_file| {
+            _ = sender.send(overwrite_file(open_file, &path, &content));
             drop(guard);
-        })?;
+        }))?;
         receiver.await.map_err(io::Error::other)?
     }
 }
@@ -150,13 +150,47 @@ fn get_path(directory: &Path, store_index: usize) -> PathBuf {
     directory.join(format!("store-sentinel-{store_index}"))
 }
 
-fn overwrite_file(path: &Path, content: &[u8]) -> io::Result<()> {
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+type FileWrite = Box<dyn FnOnce(&mut Option<File>) + Send>;
+
+/// The thread and the descriptor of one file. Both last from the first write on, so that a later shortage
+/// of either does not cost the node its standing as a witness.
+#[derive(Default)]
+pub(crate) struct FileThread(Mutex<Option<mpsc::Sender<FileWrite>>>);
+
+impl FileThread {
+    fn submit_write(&self, write: FileWrite) -> io::Result<()> {
+        let mut current_sender = self.0.lock();
+        let sender = match current_sender.take() {
+            Some(sender) => sender,
+            None => {
+                let (sender, writes) = mpsc::channel::<FileWrite>();
+                thread::Builder::new().name("sentinel-file".into()).spawn(move || {
+                    let mut open_file = None;
+                    writes.iter().for_each(|write| write(&mut open_file));
+                })?;
+                sender
+            }
+        };
+        sender.send(write).map_err(|error| io::Error::other(error.to_string()))?;
+        *current_sender = Some(sender);
+        Ok(())
+    }
+}
+
+/// `open_file` is replaced after a failure, and once `path` no longer names it.
+fn overwrite_file(open_file: &mut Option<File>, path: &Path, content: &[u8]) -> io::Result<()> {
+    let get_id = |metadata: io::Result<fs::Metadata>| metadata.ok().map(|it| (it.dev(), it.ino()));
+    let file = match open_file.take() {
+        Some(file) if get_id(file.metadata()) == get_id(fs::metadata(path)) => file,
+        _ => File::options().write(true).create(true).truncate(false).open(path)?,
+    };
     let previous_length = file.metadata()?.len();
     file.write_all_at(content, 0)?;
     if previous_length != content.len() as u64 {
         file.set_len(content.len() as u64)?;
         File::open(path.with_file_name("."))?.sync_all()?;
     }
-    file.sync_data()
+    file.sync_data()?;
+    *open_file = Some(file);
+    Ok(())
 }

@@ -48,7 +48,7 @@ impl Verdict {
             Self::Confirms => "confirms it",
             Self::Vetoes => "vetoes it",
             Self::NoFile => "has no sentinel file",
-            Self::OutdatedFile => "has an outdated data directory",
+            Self::OutdatedFile => "has an outdated data directory, or could not write to it",
             Self::OtherLocation => "last ran with other s3_endpoints or bucket names",
             Self::Inconclusive => "has a sentinel file from another store",
         }

@@ -87,11 +87,12 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
         node.start().await.unwrap();
         commit_and_verify(&cluster, &mut last_lsn).await;
     };
-    let nodes = [Role::Server, Role::Controller, Role::LogServer, Role::ObjectServer];
+    let nodes = [Role::ObjectServer, Role::Server, Role::Controller, Role::LogServer];
     let nodes: Vec<_> =
         nodes.into_iter().flat_map(|role| cluster.processes.list_nodes(role)).collect();
     for (executable, is_crash) in [(EXECUTABLE, false), (previous, true)] {
-        for node in &nodes {
+        // A rollback ends with the object server.
+        for node in nodes.iter().cycle().skip(usize::from(is_crash)).take(nodes.len()) {
             restart_node(node, executable, is_crash).await;
         }
     }
