@@ -83,9 +83,13 @@ impl Database {
             let request = ServerRequest::CountChangedPages { lsns };
             page_counts.extend(
                 match self.call_server(request, self.get_config().request_timeout).await {
-                    // The latter is the answer of a server of release 0.3.0.
+                    // A database token's limit on the size of a message precedes its authorization. The
+                    // last is the answer of a server of release 0.3.0.
                     Err(ApiError {
-                        code: ErrorCode::PermissionDenied | ErrorCode::InvalidArgument,
+                        code:
+                            ErrorCode::PermissionDenied
+                            | ErrorCode::TooLarge
+                            | ErrorCode::InvalidArgument,
                         ..
                     }) => {
                         vec![None; commits.len()]
