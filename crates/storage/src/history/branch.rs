@@ -71,8 +71,17 @@ pub(crate) struct ReferenceSearchSchedule {
     earliest_time: Mutex<Option<Instant>>,
     /// A search is due even without an object to delete, so that the ids of purged branches do not accumulate.
     has_new_branch: AtomicBool,
-    /// When the limit on branches last caused a search.
-    limit_search_time: Mutex<Option<Instant>>,
+    limit_searches: Mutex<LimitSearches>,
+}
+
+/// The searches that the limit on branches causes. One search decides for all branches that precede it.
+#[derive(Default)]
+struct LimitSearches {
+    last_start_time: Option<Instant>,
+    /// The branches that the limit has refused since that start.
+    waiting_ids: BTreeSet<DatabaseId>,
+    /// Those that it had refused before the start of the last finished search.
+    decided_ids: BTreeSet<DatabaseId>,
 }
 
 impl ReferenceSearchSchedule {
@@ -192,24 +201,30 @@ impl Branches {
             Err(error) if error.code == ErrorCode::TooLarge => error,
             outcome => return outcome,
         };
-        {
-            let mut search_time = self.reference_searches.limit_search_time.lock();
-            if search_time.is_some_and(|time| time.elapsed() < self.store.config.orphan_sweep_delay)
-            {
+        let ids = {
+            let mut searches = self.reference_searches.limit_searches.lock();
+            if searches.decided_ids.contains(&branch_id) {
+                return Err(refusal);
+            }
+            searches.waiting_ids.insert(branch_id);
+            let interval = self.store.config.orphan_sweep_delay;
+            if searches.last_start_time.is_some_and(|time| time.elapsed() < interval) {
                 return Err(ApiError::throttled(refusal.message));
             }
-            *search_time = Some(Instant::now());
-        }
+            searches.last_start_time = Some(Instant::now());
+            std::mem::take(&mut searches.waiting_ids)
+        };
         let branches = self.clone();
-        let search = async move { branches.find_branch_references().await };
-        match self
-            .tasks
-            .run_task(&self.tasks.scopes.maintenance, Priority::Compaction, "branch", search)
-            .await
-        {
-            Err(error) if error.is_retryable() => Err(error),
-            _ => self.store_branch_id(branch_id).await,
-        }
+        let search = async move {
+            match branches.find_branch_references().await {
+                Err(error) if error.is_retryable() => return Err(error),
+                _ => branches.reference_searches.limit_searches.lock().decided_ids = ids,
+            }
+            Ok(())
+        };
+        let scope = &self.tasks.scopes.maintenance;
+        self.tasks.run_task(scope, Priority::Compaction, "branch", search).await?;
+        self.store_branch_id(branch_id).await
     }
 
     async fn store_branch_id(self: &Arc<Self>, branch_id: DatabaseId) -> Result<()> {
