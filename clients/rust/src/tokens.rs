@@ -17,6 +17,7 @@ use pagestore_protocol::{
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, Lsn};
 use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 
 use crate::Client;
 
@@ -105,7 +106,8 @@ impl Client {
         let Some(token) = self.call_controller::<Option<PrefixTokenInfo>>(request).await? else {
             return Ok(());
         };
-        let mut databases = client.list_all_databases(false).await?;
+        // A recovery can turn a published database back into an import.
+        let mut databases = client.list_all_databases(true).await?;
         // A recovery gives this name to a database whose own, which may have been covered, is lost.
         let has_lost_name =
             |info: &DatabaseInfo| info.name.as_str() == format!("recovered-{}", info.id);
@@ -113,15 +115,18 @@ impl Client {
             token.rights.access.is_some() && (token.covers_name(&info.name) || has_lost_name(info))
         });
         // One unavailable database must not keep the tokens of the others valid.
-        let revocations = stream::iter(databases).map(|info| client.revoke_tokens(info.id));
+        let revocations =
+            stream::iter(databases).map(|info| client.start_revocation(info.id.into()));
+        let mut end_time = Instant::now();
         for result in
             revocations.buffer_unordered(MAX_CONCURRENT_REVOCATIONS).collect::<Vec<_>>().await
         {
             match result {
                 Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
-                result => result?,
+                result => end_time = end_time.max(result?),
             }
         }
+        sleep_until(end_time).await;
         client
             .call_controller(ControllerRequest::PrefixToken(PrefixTokenRequest::Remove { id }))
             .await
@@ -166,6 +171,12 @@ impl Client {
         &self,
         database: impl Into<DatabaseSelector>,
     ) -> Result<(), ApiError> {
+        sleep_until(self.start_revocation(database.into()).await?).await;
+        Ok(())
+    }
+
+    /// Returns the time from which on the source of a move serves none of the revoked tokens either.
+    async fn start_revocation(&self, database: DatabaseSelector) -> Result<Instant, ApiError> {
         let info = self.get_database(database).await?;
         let (database_id, next_generation) = (info.id, info.token_generation.saturating_add(1));
         let database = self.open_database_from_info(info);
@@ -181,8 +192,8 @@ impl Client {
             // The controller ignores a repeated call, whose first attempt may not have reached the owner.
             token_generation = self.get_catalog_entry(database_id).await?.token_generation;
         }
-        database
-            .call_server(ServerRequest::RevokeTokens { token_generation }, config.request_timeout)
-            .await
+        let request = ServerRequest::RevokeTokens { token_generation, defers_wait: true };
+        let delay_ms: Option<u64> = database.call_server(request, config.request_timeout).await?;
+        Ok(Instant::now() + Duration::from_millis(delay_ms.unwrap_or(0)))
     }
 }

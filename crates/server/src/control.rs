@@ -241,7 +241,7 @@ async fn execute_request(
             }
             Ok(Response::encode_json(&usages))
         }
-        ServerRequest::RevokeTokens { token_generation } => {
+        ServerRequest::RevokeTokens { token_generation, defers_wait } => {
             if token_generation > MAX_TOKEN_GENERATION {
                 return Err(ApiError::invalid_argument(format!(
                     "token_generation is {token_generation}; the limit is {MAX_TOKEN_GENERATION}"
@@ -255,7 +255,12 @@ async fn execute_request(
             attachment.revocations.finish_revocation(token_generation).await?;
             server.reservations.end_revoked_reservation(database_id, token_generation);
             attachment.feed.wait_for_followers().await;
-            attachment.wait_for_earlier_read_periods().await;
+            let delay = attachment.compute_earlier_read_period();
+            if defers_wait {
+                return encode_result(Ok(delay.as_micros().div_ceil(1000) as u64));
+            } else if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
             encode_result(Ok(()))
         }
         ServerRequest::AnnounceRewind { .. } => encode_result(get_attachment().await.map(drop)),

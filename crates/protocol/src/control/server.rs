@@ -83,8 +83,12 @@ pub enum ServerRequest {
         database_ids: Vec<DatabaseId>,
     },
     /// Refuses the tokens of generations below `token_generation` from now on, and ends what they began.
+    /// Result: null, or with `defers_wait` the milliseconds for which a former owner may still serve them.
     RevokeTokens {
         token_generation: u64,
+        /// The caller waits for that time, so that one wait serves many databases.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        defers_wait: bool,
     },
     /// Result: `CommitInfo`.
     FindVersion {

@@ -49,7 +49,7 @@ fn list_requests(id: DatabaseId) -> Vec<(Request, Option<Access>)> {
         ServerRequest::Compact,
         ServerRequest::Evict,
         ServerRequest::SetRetention { retention_s: Some(0) },
-        ServerRequest::RevokeTokens { token_generation: 1 },
+        ServerRequest::RevokeTokens { token_generation: 1, defers_wait: false },
         ServerRequest::Describe { may_lag: true },
         create_failpoint_request(FailpointCommand::Release),
     ];
@@ -214,8 +214,9 @@ fn create_change_query(id: DatabaseId, after_lsn: Lsn) -> Request {
 async fn revocation_ends_waits_and_outlasts_the_attachment() {
     let node = TestServer::start_simulated(|_| {}).await;
     let (id, other_id) = (node.create_database(1).await, node.create_database(1).await);
-    let create_revocation =
-        |token_generation| create_control(id, ServerRequest::RevokeTokens { token_generation });
+    let create_revocation = |token_generation| {
+        create_control(id, ServerRequest::RevokeTokens { token_generation, defers_wait: false })
+    };
     let mut administrator = node.connect().await;
 
     let mut client = connect_with_claims(&node, id, 1, Lsn::ZERO).await;

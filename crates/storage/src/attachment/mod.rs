@@ -199,11 +199,12 @@ impl Attachment {
         self.manifest.usage.compute_usage(&self.manifest.peek_committed().stored.manifest)
     }
 
-    /// Returns once the source of a move, which knows no later revocation, serves no more reads. Its
+    /// Returns for how long the source of a move, which knows no later revocation, may serve reads. Its
     /// read period began before this attachment.
-    pub async fn wait_for_earlier_read_periods(&self) {
-        if self.get_generation() > Generation::ZERO.next() {
-            sleep_until(self.get_start_time() + MAX_READ_PERIOD).await;
+    pub fn compute_earlier_read_period(&self) -> std::time::Duration {
+        match self.get_generation() > Generation::ZERO.next() {
+            true => MAX_READ_PERIOD.saturating_sub(self.get_start_time().elapsed()),
+            false => std::time::Duration::ZERO,
         }
     }
 }
