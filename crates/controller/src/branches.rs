@@ -63,7 +63,7 @@ impl Leader {
                 ))
             })?;
             state.ensure_not_undeleting(record.id)?;
-            let now = self.environment.get_wall_time();
+            let now = self.environment.get_cluster_time().earliest;
             state.ensure_same_prefix_tokens(&name, new_name.as_ref().unwrap_or(&name), now)?;
             let operation = Operation::Undelete { deleted_id: record.id };
             Ok(CreationPlan { operation, page_size: record.page_size, preferred_server: None })

@@ -277,7 +277,12 @@ impl Leader {
         }
         let info = self.catalog.transact(|transaction| {
             if let Some(new_name) = &update.name {
-                check_rename(transaction, selector, new_name, self.environment.get_wall_time())?;
+                check_rename(
+                    transaction,
+                    selector,
+                    new_name,
+                    self.environment.get_cluster_time().earliest,
+                )?;
             }
             let record = transaction.select_database(selector)?;
             record.ensure_not_being_deleted()?;

@@ -39,7 +39,8 @@ impl PrefixTokens<'_> {
         request: PrefixTokenRequest,
         fence: &Fence,
     ) -> Result<Response, ApiError> {
-        let now = self.leader.environment.get_wall_time();
+        // One clock that is ahead must not remove a record, which is all that a revocation has.
+        let now = self.leader.environment.get_cluster_time().earliest;
         let (mut issued_token, mut removed_ids) = (None, Vec::new());
         let transaction = self.leader.catalog.transact(|state| {
             let (live, expired): (Vec<_>, Vec<_>) =
@@ -49,7 +50,8 @@ impl PrefixTokens<'_> {
             let find_token = |id| live.iter().find(|token| token.id == id).cloned();
             Ok(match request {
                 PrefixTokenRequest::Issue { id, prefix, rights, ttl_s } => {
-                    let expires_at = compute_expiration_time(now, ttl_s)?;
+                    let expires_at =
+                        compute_expiration_time(self.leader.environment.get_wall_time(), ttl_s)?;
                     let new =
                         PrefixTokenInfo { id, prefix, rights, expires_at, is_revoking: false };
                     let info = find_token(id).unwrap_or_else(|| new.clone());
@@ -104,7 +106,7 @@ impl PrefixTokens<'_> {
     ) -> Result<Response, ApiError> {
         self.leader.term.check_lease().await?;
         let (state, now) =
-            (self.leader.catalog.get_state(), self.leader.environment.get_wall_time());
+            (self.leader.catalog.get_state(), self.leader.environment.get_cluster_time().earliest);
         let find_token =
             |id| state.prefix_tokens.get(&id).filter(|it| it.expires_at > now).cloned();
         match request {

@@ -59,7 +59,12 @@ impl Leader {
                 record.ensure_not_being_deleted()?;
                 return Ok((record.clone(), None));
             }
-            let record = check_rename(state, selector, new_name, self.environment.get_wall_time())?;
+            let record = check_rename(
+                state,
+                selector,
+                new_name,
+                self.environment.get_cluster_time().earliest,
+            )?;
             state.ensure_no_reservation(|id, name| match (id == record.id, name == new_name) {
                 // A retry resumes the update.
                 (true, true) => !has_reservation || renames.is_reservation_in_use(id),
@@ -95,8 +100,12 @@ impl Leader {
         self.term.reach_failpoint("rename.before_catalog", id).await?;
 
         let rename = self.catalog.transact(|transaction| {
-            let check =
-                check_rename(transaction, &id.into(), new_name, self.environment.get_wall_time());
+            let check = check_rename(
+                transaction,
+                &id.into(),
+                new_name,
+                self.environment.get_cluster_time().earliest,
+            );
             if let (Err(_), Some(name_version)) = (&check, name_version) {
                 // Clients trust a cached name only if its lookup had the owner's version.
                 transaction.raise_name_version(id, name_version);

@@ -323,7 +323,7 @@ impl CatalogState {
         }
     }
 
-    /// Fails if an unexpired prefix token covers only one of the two names.
+    /// Fails if an unexpired prefix token covers only one of the two names. `now` must not be ahead.
     pub fn ensure_same_prefix_tokens(
         &self,
         name: &DatabaseName,
