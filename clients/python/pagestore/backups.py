@@ -39,6 +39,8 @@ class BackupReport:
     failures: dict[str, str]
     """The error of each other database, by name."""
     transferred_bytes: int
+    already_restored_names: list[str]
+    """The databases in `lsns` that an earlier restore had published. They may have changed since."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -191,4 +193,5 @@ def _parse_report(value: dict[str, Any], check: bool) -> BackupReport:
         {database["name"]: database["lsn"] for database in value["databases"]},
         {failure["name"]: failure["message"] for failure in failures},
         value["transferred_bytes"],
+        value.get("already_restored_names", []),
     )

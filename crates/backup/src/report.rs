@@ -19,6 +19,9 @@ pub struct BackupReport {
     pub failures: Vec<DatabaseFailure>,
     /// The databases for which the operation has succeeded, in name order.
     pub databases: Vec<BackedUpDatabase>,
+    /// Those of `databases` that a restore has left unchanged, because an earlier call had published them.
+    /// They may have changed since. In name order.
+    pub already_restored_names: Vec<DatabaseName>,
 }
 
 impl BackupReport {
@@ -30,7 +33,14 @@ impl BackupReport {
     ) -> Self {
         databases.sort_by(|left, right| left.name.cmp(&right.name));
         failures.sort_by(|left, right| left.name.cmp(&right.name));
-        Self { backup, transferred_bytes, reused_bytes, failures, databases }
+        Self {
+            backup,
+            transferred_bytes,
+            reused_bytes,
+            failures,
+            databases,
+            already_restored_names: Vec::new(),
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use pagestore_types::{ApiError, DatabaseId, DatabaseName};
 
 use crate::{
     catalog::{CatalogState, Change, Operation, Transaction},
+    cleanup::purge_finished_origins,
     leader::Leader,
     operations::wait_until_idle,
     setting::Setting,
@@ -179,6 +180,11 @@ impl Leader {
             self.bucket.probe_versioning(&self.term.environment).await?;
         }
         self.ensure_erasable(id)?;
+        if tombstone.origin_id.is_some()
+            && let Err(error) = purge_finished_origins(&self.term).await
+        {
+            tracing::warn!(%error, "cannot check the shared layers of a restore");
+        }
         let mut ids = tombstone.branch_ids.clone();
         ids.extend(self.find_descendants(tombstone).await.map_err(|error| {
             let message = format!(

@@ -44,3 +44,6 @@ pub const FOLLOWER_LEASE_DURATION: std::time::Duration = std::time::Duration::fr
 /// The entries of inherited logs are flushed after about this long. A sealed log is trimmed whole, so it
 /// keeps the expired data of all its databases until then. Earlier flushes would slow the failover.
 pub const INHERITED_FLUSH_DELAY: std::time::Duration = std::time::Duration::from_secs(15);
+
+/// Starts the name of the import that holds the shared layers of a family during its restore.
+pub const ORIGIN_NAME_PREFIX: &str = "shared-layers-";

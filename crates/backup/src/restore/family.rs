@@ -24,7 +24,13 @@ const LAYER_LIST_LENGTH: usize = 256;
 /// It follows a failure, which may be an outage of the controller.
 const PUBLICATION_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
-type Outcome = (DatabaseName, Result<BackedUpDatabase, ApiError>);
+type Outcome = (DatabaseName, Result<RestoredDatabase, ApiError>);
+
+pub(super) struct RestoredDatabase {
+    pub database: BackedUpDatabase,
+    /// An earlier call had published it.
+    pub was_published: bool,
+}
 
 struct Member {
     entry: DatabaseEntry,
@@ -51,21 +57,24 @@ impl Restorer {
         while let Some((result, entry)) = targets.next().await {
             match result {
                 Ok(target) => {
-                    restored_databases
-                        .push(BackedUpDatabase { id: target.id, ..entry.database.clone() });
+                    restored_databases.push(RestoredDatabase {
+                        database: BackedUpDatabase { id: target.id, ..entry.database.clone() },
+                        was_published: target.state != DatabaseState::Importing,
+                    });
                     members.push(Member { entry, target });
                 }
                 Err(error) => outcomes.push((entry.database.name, Err(error))),
             }
         }
         let errors = self.restore_members(members, shared_files).await;
-        for database in restored_databases {
+        for restored in restored_databases {
+            let database = &restored.database;
             let mut error = errors.as_ref().map_or_else(Some, |errors| errors.get(&database.id));
             // A concurrent call may have finished it, and purged the origin that this one was using.
             if error.is_some() && self.is_published(database.id).await {
                 error = None;
             }
-            outcomes.push((database.name.clone(), error.cloned().map_or(Ok(database), Err)));
+            outcomes.push((database.name.clone(), error.cloned().map_or(Ok(restored), Err)));
         }
         outcomes
     }

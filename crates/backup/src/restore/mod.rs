@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use futures::StreamExt;
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, envelope::FormatLevel};
 
-use self::target::Restorer;
+use self::{family::RestoredDatabase, target::Restorer};
 use crate::{
     BackupId, BackupReport, BackupStore, Cluster, DatabaseFailure, Job, index::DatabaseEntry,
     report::OutageDetector,
@@ -66,6 +66,7 @@ impl BackupStore {
             restorer.clone().restore_family(family)
         });
         let (mut databases, mut failures) = (Vec::new(), index.failures);
+        let mut already_restored_names = Vec::new();
         let mut outage_detector = OutageDetector::new(job);
         while let Some(outcomes) = results.next().await {
             let error = outcomes.iter().find_map(|(_, result)| result.as_ref().err());
@@ -73,7 +74,10 @@ impl BackupStore {
             job.update_progress(|progress| progress.finished_database_count += outcomes.len());
             for (name, result) in outcomes {
                 match result {
-                    Ok(database) => databases.push(database),
+                    Ok(RestoredDatabase { database, was_published }) => {
+                        already_restored_names.extend(was_published.then_some(name));
+                        databases.push(database);
+                    }
                     Err(error) => failures.push(DatabaseFailure::new(name, &error)),
                 }
             }
@@ -83,7 +87,9 @@ impl BackupStore {
             true => Err(error),
             false => Ok(()),
         })?;
-        Ok(BackupReport::new(backup, databases, failures, job.get_progress()))
+        already_restored_names.sort();
+        let report = BackupReport::new(backup, databases, failures, job.get_progress());
+        Ok(BackupReport { already_restored_names, ..report })
     }
 }
 

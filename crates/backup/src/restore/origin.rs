@@ -4,18 +4,17 @@
 //! - The name of an origin depends on the new ids of its members and on the shared files, so every
 //!   call that uses it has the same members, and gives each file the same name.
 //! - Its `branch_ids` are either empty or all of those members.
-//! - A restore purges it only once none of them is an unfinished import.
+//! - A restore, or else the controller, purges it only once none of them is an unfinished import.
 
 use std::{collections::BTreeSet, sync::Arc};
 
 use futures::TryStreamExt;
 use pagestore_client::{DatabaseInfo, DatabaseState};
-use pagestore_manifest::read_existing_manifest;
+use pagestore_manifest::{ORIGIN_NAME_PREFIX, read_existing_manifest};
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, PageSize};
 
 use super::target::{FileSet, Restorer};
 
-const NAME_PREFIX: &str = "shared-layers-";
 const MAX_PURGE_RETRY_COUNT: usize = 8;
 
 impl Restorer {
@@ -29,7 +28,7 @@ impl Restorer {
         let ids = member_ids.iter().map(DatabaseId::to_string);
         let identity = Vec::from_iter(ids.chain(shared_files.keys().cloned()));
         let hash = blake3::hash(identity.join(" ").as_bytes()).to_hex();
-        let name = format!("{NAME_PREFIX}{hash:.16}").parse().expect("the name is valid");
+        let name = format!("{ORIGIN_NAME_PREFIX}{hash:.16}").parse().expect("the name is valid");
         let origin = self.create_target(&name, "shared layers", page_size, None).await?;
         self.update_manifest(&origin, |manifest| manifest.branch_ids.extend(member_ids)).await?;
         Ok(origin.id)
@@ -39,7 +38,7 @@ impl Restorer {
     pub async fn purge_finished_origins(self: &Arc<Self>) -> Result<(), ApiError> {
         let mut origins = Vec::new();
         for info in self.list_imports().await? {
-            if info.name.as_str().starts_with(NAME_PREFIX) {
+            if info.name.as_str().starts_with(ORIGIN_NAME_PREFIX) {
                 let stored = read_existing_manifest(&self.cluster.bucket, info.id).await?;
                 origins.push((info.id, stored.manifest.branch_ids));
             }

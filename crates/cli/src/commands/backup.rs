@@ -218,13 +218,21 @@ fn format_progress(progress: Progress) -> String {
 }
 
 fn format_summary(action: &str, report: &BackupReport) -> String {
-    let databases = match &report.databases[..] {
+    let unchanged_names = &report.already_restored_names;
+    let mut databases = Vec::from_iter(&report.databases);
+    databases.retain(|database| unchanged_names.binary_search(&database.name).is_err());
+    let databases = match &databases[..] {
         [database] => format!("{} at LSN {}", database.name, database.lsn),
         databases => format!("{} databases", databases.len()),
     };
     let [transferred, reused] = [report.transferred_bytes, report.reused_bytes].map(format_bytes);
     let (id, failures) = (&report.backup.id, format_failures(report));
-    format!("{action} {databases} (backup {id}): {transferred} read, {reused} reused.{failures}")
+    let unchanged = String::from_iter(unchanged_names.iter().map(|name| {
+        format!("\n{name} was already restored, and may have changed since; nothing was changed.")
+    }));
+    format!(
+        "{action} {databases} (backup {id}): {transferred} read, {reused} reused.{unchanged}{failures}"
+    )
 }
 
 fn format_deletion(report: &DeletionReport) -> String {

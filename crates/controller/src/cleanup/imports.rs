@@ -68,6 +68,9 @@ impl ImportCleaner {
                     Err(error) => tracing::warn!(%id, %error, "cannot check an unfinished import"),
                 }
             }
+            if let Err(error) = super::purge_finished_origins(&self.term).await {
+                tracing::warn!(%error, "cannot check the shared layers of a restore");
+            }
             sleep(SCAN_INTERVAL).await;
         }
     }

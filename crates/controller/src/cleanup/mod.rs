@@ -3,12 +3,13 @@
 mod imports;
 mod logs;
 mod manifest_copies;
+mod origins;
 mod orphans;
 mod purges;
 mod retention;
 mod shared_layers;
 
 pub(crate) use self::{
-    imports::ImportCleaner, logs::LogCleaner, orphans::OrphanScanner, purges::Purger,
-    retention::RetentionScanner,
+    imports::ImportCleaner, logs::LogCleaner, origins::purge_finished_origins,
+    orphans::OrphanScanner, purges::Purger, retention::RetentionScanner,
 };
