@@ -52,10 +52,22 @@ impl PrefixTokens<'_> {
                 PrefixTokenRequest::Issue { id, prefix, rights, ttl_s } => {
                     let expires_at =
                         compute_expiration_time(self.leader.environment.get_wall_time(), ttl_s)?;
-                    let new =
-                        PrefixTokenInfo { id, prefix, rights, expires_at, is_revoking: false };
+                    let new = PrefixTokenInfo {
+                        id,
+                        prefix,
+                        rights,
+                        expires_at,
+                        is_revoking: false,
+                        signing_key_id: Some(self.authenticator.get_signing_key_id()),
+                    };
                     let info = find_token(id).unwrap_or_else(|| new.clone());
-                    if info != (PrefixTokenInfo { expires_at: info.expires_at, ..new }) {
+                    if info
+                        != (PrefixTokenInfo {
+                            expires_at: info.expires_at,
+                            signing_key_id: info.signing_key_id,
+                            ..new
+                        })
+                    {
                         return Err(ApiError::already_exists(format!("token id {id} is in use")));
                     }
                     check_issuance(state, rights)?;
@@ -64,7 +76,14 @@ impl PrefixTokens<'_> {
                     issued_token = Some(info.clone());
                     self.encode_issued_token(info)
                 }
-                PrefixTokenRequest::List => Response::encode_json(&live),
+                PrefixTokenRequest::List => {
+                    let mut tokens = live;
+                    for token in &mut tokens {
+                        token.is_revoking |=
+                            self.authenticator.is_key_removed(token.signing_key_id);
+                    }
+                    Response::encode_json(&tokens)
+                }
                 PrefixTokenRequest::Revoke { id } => {
                     let info = find_token(id).ok_or_else(|| create_unknown_token_error(id))?;
                     fence.try_record_change(Setting::PrefixToken(id));

@@ -148,6 +148,7 @@ impl Startup {
             cluster_id,
             was_confirmed,
             reason,
+            has_veto: record.veto.is_some(),
             last_use_time,
             age_s,
             state_id: self.process_id,

@@ -3,6 +3,8 @@
 //! A cluster has one secret: its list of admin tokens. Each admin token is also the source of a
 //! key that signs database tokens, so one rotation replaces both. The first entry is the one that
 //! a node presents and signs with; all entries are accepted. The list can be replaced at any time.
+//!
+//! The keys also depend on the cluster's *salt*, whose change ends all signed tokens. It starts empty.
 
 use std::{fmt, path::Path, sync::Arc};
 
@@ -46,6 +48,9 @@ struct Key {
     admin_token_hash: Hash,
     signing_key: [u8; blake3::KEY_LEN],
     removal: CancellationToken,
+    /// Cancelled with `removal`, and when `signing_key` is replaced.
+    signing_key_removal: CancellationToken,
+    salt: Vec<u8>,
 }
 
 impl Key {
@@ -60,14 +65,29 @@ impl Key {
                 bytes.len()
             )));
         }
-        let [a, b, c, d, ..] = blake3::derive_key(KEY_ID_CONTEXT, bytes);
-        Ok(Self {
+        Ok(Self::derive_keys(admin_token.into(), CancellationToken::new(), &[]))
+    }
+
+    fn derive_keys(admin_token: Secret, removal: CancellationToken, salt: &[u8]) -> Self {
+        let bytes = admin_token.expose().as_bytes();
+        let material = [bytes, salt].concat();
+        let [a, b, c, d, ..] = blake3::derive_key(KEY_ID_CONTEXT, &material);
+        Self {
             id: u32::from_le_bytes([a, b, c, d]),
-            admin_token: admin_token.into(),
             admin_token_hash: blake3::hash(bytes),
-            signing_key: blake3::derive_key(SIGNING_KEY_CONTEXT, bytes),
-            removal: CancellationToken::new(),
-        })
+            admin_token,
+            signing_key: blake3::derive_key(SIGNING_KEY_CONTEXT, &material),
+            signing_key_removal: removal.child_token(),
+            removal,
+            salt: salt.to_vec(),
+        }
+    }
+
+    fn set_salt(&mut self, salt: &[u8]) {
+        if self.salt != salt {
+            self.signing_key_removal.cancel();
+            *self = Self::derive_keys(self.admin_token.clone(), self.removal.clone(), salt);
+        }
     }
 
     fn sign_claims(&self, claims: &str) -> Hash {
@@ -140,8 +160,9 @@ impl Authenticator {
 
     /// Replaces the admin tokens of all clones by those in a file. An error changes nothing.
     pub fn reload(&self, path: &Path) -> Result<(), ApiError> {
-        let new_keys = read_keys(path)?;
+        let mut new_keys = read_keys(path)?;
         let mut keys = self.keys.write();
+        new_keys.iter_mut().for_each(|key| key.set_salt(&keys[0].salt));
         for old_key in std::mem::replace(&mut *keys, new_keys).into_iter().rev() {
             match keys.iter_mut().find(|key| key.admin_token_hash == old_key.admin_token_hash) {
                 Some(key) => *key = old_key,
@@ -150,6 +171,18 @@ impl Authenticator {
         }
         self.admin_token.set_secret(keys[0].admin_token.clone());
         Ok(())
+    }
+
+    /// Replaces the salt of all clones. Tokens that were signed with another one end, with their connections.
+    pub fn set_salt(&self, salt: &[u8]) {
+        self.keys.write().iter_mut().for_each(|key| key.set_salt(salt));
+    }
+
+    /// Returns whether tokens that the key `signing_key_id` has signed are refused. Release 0.4.0 records
+    /// no id, and has no salt.
+    pub fn is_key_removed(&self, signing_key_id: Option<u32>) -> bool {
+        let keys = self.keys.read();
+        signing_key_id.map_or(!keys[0].salt.is_empty(), |id| keys.iter().all(|key| key.id != id))
     }
 
     #[must_use]
@@ -195,7 +228,11 @@ impl Authenticator {
 
     /// Returns a signal of the removal of the key `signing_key_id`, or `None` if that is not accepted.
     pub fn find_key_removal(&self, signing_key_id: u32) -> Option<CancellationToken> {
-        self.keys.read().iter().find(|key| key.id == signing_key_id).map(|key| key.removal.clone())
+        self.keys
+            .read()
+            .iter()
+            .find(|key| key.id == signing_key_id)
+            .map(|key| key.signing_key_removal.clone())
     }
 
     pub fn issue_token(&self, grant: DatabaseGrant) -> Secret {
@@ -237,7 +274,10 @@ impl Authenticator {
         principal.authorize(Permission::Authenticated, environment)?;
         Ok(Authentication {
             principal,
-            key_removal: key.removal.clone(),
+            key_removal: match principal {
+                Principal::Admin => key.removal.clone(),
+                _ => key.signing_key_removal.clone(),
+            },
             has_process_id: false,
             is_follower_link: false,
         })

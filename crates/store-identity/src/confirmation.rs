@@ -34,6 +34,7 @@ use crate::{
     record::{Veto, WitnessId, WitnessRecord},
     statement::{Waiter, put_in_all_stores},
     store_check::CheckedStore,
+    token_salt::{extend_salt_if_vetoed, read_salt},
     verdict::{Testimony, Verdict, VerdictSummary},
 };
 
@@ -126,6 +127,7 @@ impl StoreIdentity {
 
     /// Confirms the store on an operator's word, whatever it lacks.
     pub async fn accept_store(&self) -> Result<(), ApiError> {
+        extend_salt_if_vetoed(&self.bucket.create_handle(None)).await?;
         let accept = |record: &mut WitnessRecord| {
             record.accept_losses(self.environment.get_wall_time());
             true
@@ -370,7 +372,12 @@ impl Confirmation<'_> {
         let rejoin = async {
             Ok::<_, ConfirmationError>(rejoin_cluster(bucket, environment, self.cluster_id).await?)
         };
-        Ok(try_join!(rejoin, async { Ok(WitnessRecord::read(bucket).await?) })?.1)
+        let (_, record) = try_join!(rejoin, async { Ok(WitnessRecord::read(bucket).await?) })?;
+        // The salt is stored before an acceptance, so it is read after the record.
+        let salt = read_salt(bucket).await?;
+        self.authenticator.set_salt(salt.as_bytes());
+        *self.identity.token_salt.lock() = salt;
+        Ok(record)
     }
 
     /// Returns `error` if it is a rejected write of a first start. Otherwise reports it as the wait reason.

@@ -26,6 +26,7 @@ mod sentinel;
 mod sentinel_file;
 mod statement;
 mod store_check;
+mod token_salt;
 mod verdict;
 
 pub use cluster::{

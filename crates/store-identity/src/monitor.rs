@@ -17,6 +17,7 @@ use crate::{
     sentinel_file::SentinelFile,
     statement::Responder,
     store_check::CheckedStore,
+    token_salt::read_salt,
 };
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -150,6 +151,14 @@ impl StoreIdentity {
             let Ok(record) = WitnessRecord::read(&self.bucket).await else { continue };
             if let Some(veto) = record.get_binding_veto() {
                 return veto.clone();
+            }
+            let lineage = *self.lineage.lock();
+            if lineage.is_superseded_by(&record.lineage) {
+                let Ok(salt) = read_salt(&self.bucket).await else { continue };
+                if salt != *self.token_salt.lock() {
+                    let reason = "an operator has overruled that, which ends all tokens".to_owned();
+                    return Veto { node: None, reason, lineage, file_time: None };
+                }
             }
             if record.lineage.get_run_id().is_some() {
                 *self.lineage.lock() = record.lineage;

@@ -46,11 +46,19 @@ pub async fn accept_store(options: AcceptStoreOptions) -> Result<()> {
         ),
         None => "Its age is unknown.".to_owned(),
     };
+    let tokens = match description.has_veto {
+        true => {
+            "It may lack revocations, so the acceptance revokes all database tokens and prefix tokens. Issue new ones."
+        }
+        false => {
+            "No node has vetoed it, so it is unknown whether it lacks a revocation. If it is an older copy, rotate the admin token, which revokes all other tokens."
+        }
+    };
     if !description.was_confirmed && options.confirmation.is_required() {
         let reason = description.reason.as_deref().unwrap_or("no node has confirmed it yet");
         ask_for_confirmation(
             &format!(
-                "The store is not confirmed: {reason}.\n{age} Commits that it lacks will be lost."
+                "The store is not confirmed: {reason}.\n{age} Commits that it lacks will be lost.\n{tokens}"
             ),
             "accept",
         )?;
@@ -58,6 +66,8 @@ pub async fn accept_store(options: AcceptStoreOptions) -> Result<()> {
     client.accept_store(&description).await?;
     options.output.print(&description, |description| match description.was_confirmed {
         true => format!("The store is already confirmed. {age}"),
-        false => format!("Accepted the store of cluster {}. {age}", description.cluster_id),
+        false => {
+            format!("Accepted the store of cluster {}. {age}\n{tokens}", description.cluster_id)
+        }
     })
 }

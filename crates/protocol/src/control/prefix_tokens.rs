@@ -35,8 +35,12 @@ pub struct PrefixTokenInfo {
     pub prefix: DatabaseName,
     pub rights: PrefixRights,
     pub expires_at: Timestamp,
-    /// A revocation has begun, and has not finished.
+    /// A revocation has begun, and has not finished. A listing also sets it once the signing key is removed,
+    /// because the database tokens that were obtained under a later key are still valid.
     pub is_revoking: bool,
+    /// `None` if release 0.4.0 has stored the record.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub signing_key_id: Option<u32>,
 }
 
 impl PrefixTokenInfo {

@@ -17,6 +17,9 @@ pub struct StoreAcceptance {
     pub was_confirmed: bool,
     /// Why the store was not confirmed, if that is known.
     pub reason: Option<String>,
+    /// A node has vetoed the store, so its acceptance ends all database tokens and prefix tokens.
+    #[serde(default)]
+    pub has_veto: bool,
     /// When a controller last ran on the store, to within 5 s. Releases up to 0.3.0 do not record it.
     pub last_use_time: Option<Timestamp>,
     /// The time since `last_use_time`.
