@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use pagestore_manifest::{Manifest, Ownership, read_existing_manifest, replace_manifest};
+use pagestore_manifest::{
+    Manifest, Ownership, RESTORED_GENERATION, read_existing_manifest, replace_manifest,
+};
 use pagestore_protocol::{
     Fence, Principal, Tenant,
     control::{
@@ -275,6 +277,9 @@ impl Leader {
             }
             _ => {}
         }
+        if update.if_restored {
+            self.ensure_restored(selector).await?;
+        }
         let info = self.catalog.transact(|transaction| {
             if let Some(new_name) = &update.name {
                 check_rename(
@@ -294,6 +299,24 @@ impl Leader {
             Ok(describe_database(transaction, &transaction.databases[&id]))
         });
         Ok(UpdatedDatabase { info: info.await?, status: None })
+    }
+
+    /// A restore that writes to a replica or a copy of the bucket finds its own writes there.
+    async fn ensure_restored(&self, selector: &DatabaseSelector) -> Result<(), ApiError> {
+        let Ok(record) = self.catalog.get_state().select_database(selector).cloned() else {
+            return Ok(());
+        };
+        if record.is_importing
+            && !record.is_being_deleted()
+            && self.term.read_manifest(record.id).await?.generation < RESTORED_GENERATION
+        {
+            return Err(ApiError::permission_denied(format!(
+                "the bucket is not that of the cluster, which lacks the restored manifest of database \
+                 {}; check s3_endpoints and s3_bucket",
+                record.name
+            )));
+        }
+        Ok(())
     }
 }
 

@@ -244,7 +244,13 @@ impl Node {
                 encode_result(leader.servers.activate_server(&server, fence).await)
             }
             RemoveServer { server } => {
-                encode_result(leader.servers.remove_server(&server, call_digest, fence).await)
+                leader.servers.remove_server(&server, call_digest, fence).await?;
+                // A retry can follow the registration of another process with this id.
+                if leader.catalog.get_state().get_server(&server).is_err() {
+                    let id = WitnessId::Server(server);
+                    leader.witnesses.wait_until_unlisted(&id, &leader.bucket).await?;
+                }
+                encode_result(Ok(()))
             }
             GetCluster => encode_result(Ok(leader.servers.describe_cluster())),
             SetRebalancePaused { is_paused } => {

@@ -182,6 +182,9 @@ async fn execute_request(
         ServerRequest::CreateBranch { branch_id, version, server } => encode_result(
             get_attachment().await?.branches.create_branch(branch_id, version, server).await,
         ),
+        ServerRequest::AddBranchId { branch_id } => {
+            encode_result(get_attachment().await?.branches.add_branch_id(branch_id).await)
+        }
         ServerRequest::RaiseNameVersion { name_version } => {
             encode_result(get_attachment().await?.settings.raise_name_version(name_version).await)
         }

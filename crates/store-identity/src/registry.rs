@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use pagestore_bucket::{Bucket, BucketError};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
@@ -46,6 +47,26 @@ impl WitnessRegistry {
         if !is_unchanged || witnesses.len() != previous_count {
             self.change_signal.notify_one();
         }
+    }
+
+    /// Waits until the stored record lacks `id`, a node that has stopped, so that no start waits for it.
+    /// Without another running page server it stays listed, and this returns at once.
+    pub async fn wait_until_unlisted(
+        &self,
+        id: &WitnessId,
+        bucket: &Bucket,
+    ) -> Result<(), BucketError> {
+        let has_other_server = || {
+            self.witnesses.lock().values().any(|(witness, time)| {
+                witness.id != *id && witness.process.is_some() && time.elapsed() < MAX_SILENCE
+            })
+        };
+        while has_other_server()
+            && WitnessRecord::read(bucket).await?.witnesses.iter().any(|it| it.id == *id)
+        {
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(())
     }
 
     /// Keeps the witness record current. It never returns. `has_lease` is checked between the read and

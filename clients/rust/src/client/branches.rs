@@ -1,9 +1,20 @@
 //! Creates copy-on-write branches.
 
-use pagestore_protocol::control::{ControllerRequest, DatabaseInfo, DatabaseSelector};
-use pagestore_types::{ApiError, DatabaseName, ErrorCode, VersionQuery};
+use pagestore_protocol::control::{
+    ControllerRequest, DatabaseInfo, DatabaseSelector, ServerRequest,
+};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, VersionQuery};
 
 use super::Client;
+use crate::Database;
+
+impl Database {
+    /// Records that the existing database `branch_id` has this one's data, so that a purge names it.
+    pub async fn add_branch_id(&self, branch_id: DatabaseId) -> Result<(), ApiError> {
+        let request = ServerRequest::AddBranchId { branch_id };
+        self.call_server(request, self.get_config().request_timeout).await
+    }
+}
 
 impl Client {
     /// Creates the database `name` from the last commit of `parent` at or before `version`, or else from

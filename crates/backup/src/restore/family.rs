@@ -3,7 +3,7 @@
 //! The shared layers go to a temporary *origin* database, of which all members become branches. Once
 //! it is purged, the cluster deletes each of its layers with the last reference, as for any parent.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, iter::successors, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt};
 use pagestore_client::{DatabaseInfo, DatabaseState, DatabaseUpdate, RestoredSettings};
@@ -131,6 +131,7 @@ impl Restorer {
     ) -> Result<BTreeMap<DatabaseId, ApiError>, ApiError> {
         let new_ids = members.iter().map(|member| (member.entry.database.id, member.target.id));
         let mut family = Family { new_ids: new_ids.collect(), ..Family::default() };
+        let published_ancestors = list_published_ancestors(&members);
         members.retain(|member| member.target.state == DatabaseState::Importing);
         // The origin also lets the purge of a member find its branches.
         let needs_origin = !shared_files.is_empty() || family.new_ids.len() > 1;
@@ -146,6 +147,17 @@ impl Restorer {
                 .await?;
             family.origin_id = Some(origin_id);
             family.shared_layers = self.upload_layers(origin_id, shared_files, |_, _| true).await?;
+        }
+        for (ancestor, branch_ids) in published_ancestors.into_values() {
+            // The origin of a member that was restored separately does not lead to these branches.
+            if self.read_live_manifest(ancestor.id).await?.manifest.origin_id != family.origin_id {
+                let database = self.cluster.client.open_database_from_info(ancestor);
+                let add_id = |id| {
+                    let database = database.clone();
+                    async move { database.add_branch_id(id).await }
+                };
+                self.job.run_tasks(branch_ids, add_id).try_collect::<()>().await?;
+            }
         }
         let family = Arc::new(family);
         let mut results = self.job.run_tasks(members, |member| {
@@ -194,7 +206,12 @@ impl Restorer {
             )));
         }
         let is_protected = Some(entry.database.is_protected);
-        let update = DatabaseUpdate { publish: true, is_protected, ..DatabaseUpdate::default() };
+        let update = DatabaseUpdate {
+            publish: true,
+            if_restored: true,
+            is_protected,
+            ..DatabaseUpdate::default()
+        };
         self.cluster.client.update_database(target.id, update).await.map(drop)
     }
 
@@ -298,6 +315,28 @@ impl Restorer {
         manifest.settings.limits = limits;
         manifest
     }
+}
+
+/// Returns each published member with the other members that descend from it, by its new id.
+fn list_published_ancestors(
+    members: &[Member],
+) -> BTreeMap<DatabaseId, (DatabaseInfo, Vec<DatabaseId>)> {
+    let is_importing = |member: &&Member| member.target.state == DatabaseState::Importing;
+    let mut ancestors = BTreeMap::new();
+    if members.iter().all(|it| is_importing(&it)) || !members.iter().any(|it| is_importing(&it)) {
+        return ancestors;
+    }
+    let by_id = BTreeMap::from_iter(members.iter().map(|it| (it.entry.database.id, it)));
+    let get_parent =
+        |member: &&Member| by_id.get(&member.entry.manifest.branch_point?.parent_id).copied();
+    for member in members {
+        let mut chain = successors(get_parent(&member), get_parent).take(members.len());
+        if let Some(Member { target, .. }) = chain.find(|it| !is_importing(it)) {
+            let entry = ancestors.entry(target.id).or_insert_with(|| (target.clone(), Vec::new()));
+            entry.1.push(member.target.id);
+        }
+    }
+    ancestors
 }
 
 /// Returns `restored` with the changes that calls have made to the empty `import`.

@@ -261,6 +261,9 @@ pub struct DatabaseUpdate {
     pub is_pinned: Option<bool>,
     /// Makes an importing database visible. It implies `if_importing`.
     pub publish: bool,
+    /// Refuses the update of an import whose manifest no restore has replaced in the controller's store.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub if_restored: bool,
     /// Identifies a rename. Once it has taken effect, the same `request_id` and `name` select the
     /// renamed database, and change nothing.
     pub request_id: Option<u64>,

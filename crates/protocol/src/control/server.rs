@@ -82,6 +82,10 @@ pub enum ServerRequest {
     ListUsage {
         database_ids: Vec<DatabaseId>,
     },
+    /// Records that an existing database has this one's data, so that a purge names it.
+    AddBranchId {
+        branch_id: DatabaseId,
+    },
     /// Refuses the tokens of generations below `token_generation` from now on, and ends what they began.
     /// Result: null, or with `defers_wait` the milliseconds for which a former owner may still serve them.
     RevokeTokens {
@@ -319,6 +323,7 @@ impl ServerRequest {
             Self::SetRetention { .. } | Self::SetRetentionIf { .. } => "set_retention",
             Self::UpdateLimits { .. } => "update_limits",
             Self::ListUsage { .. } => "list_usage",
+            Self::AddBranchId { .. } => "add_branch_id",
             Self::RevokeTokens { .. } => "revoke_tokens",
             Self::FindVersion { .. } => "find_version",
             Self::ListFollowers => "list_followers",

@@ -196,7 +196,7 @@ impl Branches {
     }
 
     /// The limit counts the ids of purged branches until a search has removed them.
-    async fn add_branch_id(self: &Arc<Self>, branch_id: DatabaseId) -> Result<()> {
+    pub async fn add_branch_id(self: &Arc<Self>, branch_id: DatabaseId) -> Result<()> {
         let refusal = match self.store_branch_id(branch_id).await {
             Err(error) if error.code == ErrorCode::TooLarge => error,
             outcome => return outcome,
