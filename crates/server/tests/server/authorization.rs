@@ -284,7 +284,8 @@ async fn a_full_server_gives_another_tenant_its_share_of_the_connections() {
         let grant = DatabaseGrant::new(DatabaseId(index), Access::Read, expires_at);
         let token = create_authenticator().issue_token(grant);
         let mut client = node.connect_with_token(token.expose()).await.ok()?;
-        client.call(Request::Ping).await.ok().map(|_| client)
+        let refusal = client.receive(pagestore_protocol::RequestId::CONNECTION);
+        tokio::time::timeout(Duration::from_millis(10), refusal).await.err().map(|_| client)
     };
     let mut clients = Vec::new();
     // 28 connections are not reserved. Without a larger share to reduce, only an expiry frees one.

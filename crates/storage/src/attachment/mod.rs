@@ -18,7 +18,6 @@ use std::sync::{Arc, OnceLock, Weak, atomic::Ordering};
 use pagestore_layer_store::LayerStore;
 use pagestore_manifest::MAX_READ_PERIOD;
 use pagestore_types::{DatabaseId, Generation, OwnUsage, PageSize};
-use tokio::time::sleep_until;
 
 use self::shutdown::Shutdown;
 use crate::{
