@@ -62,8 +62,8 @@ async fn the_name_locks_of_a_token_are_limited_and_end_with_it() {
         let request = ControllerRequest::LockName { name, holder_id: 1, duration_ms };
         get_error_code(connection.call_controller::<Value>(request, TTL).await)
     };
-    for duration_ms in [1000, 60_000] {
-        sleep(Duration::from_secs(3)).await;
+    for duration_ms in [30_000, 60_000] {
+        sleep(Duration::from_secs(32)).await;
         for index in 0..4096 {
             assert_eq!(lock_name(index + usize::from(duration_ms), duration_ms).await, None);
         }

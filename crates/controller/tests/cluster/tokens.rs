@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagestore_client::{Access, CreateOptions, ErrorCode, IssuedPrefixToken, PrefixRights};
+use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_protocol::control::ControllerRequest;
 use pagestore_types::{CommitInfo, Lsn};
 use tokio::time::{Instant, sleep};
@@ -66,6 +67,11 @@ async fn a_controller_whose_clock_is_ahead_keeps_a_prefix_token() {
     let cluster = Cluster::start(1).await;
     let id = cluster.create_counter("orders", 0).await.id;
     let issued = issue_prefix_token(&cluster, 600).await;
+    // The store in memory sends no `Date`.
+    let environment = cluster.get_controller_environment();
+    let (time, uncertainty) = (environment.get_wall_time(), Duration::from_secs(2));
+    let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty };
+    environment.record_clock_reading(ClockSource::ObjectStore, reading);
     cluster.network.shift_wall_clock(CONTROLLER, 720_000);
     cluster.client.list_prefix_tokens().await.unwrap();
     let rename = cluster.client.rename_database(id, parse_name("archive")).await;
