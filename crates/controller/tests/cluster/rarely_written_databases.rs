@@ -89,6 +89,8 @@ async fn a_database_takes_at_most_three_puts_per_two_minutes() {
     }
     let max_put_count = fixture.counters.len() as u32 * MINUTE_COUNT * 3 / 2;
     assert!(database_put_count <= max_put_count, "{put_counts:?}");
+    let log_put_count = put_counts.values().sum::<u32>() - database_put_count;
+    assert!(log_put_count <= 2 * 60 * MINUTE_COUNT, "{put_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -99,6 +101,7 @@ async fn the_survivor_of_a_failover_flushes_every_inherited_commit_within_20_s()
     let start_time = Instant::now();
     verify_all(&mut fixture.counters).await;
     println!("the pause was {:?}", start_time.elapsed());
+    assert!(start_time.elapsed() < Duration::from_secs(2));
     sleep(Duration::from_secs(20)).await;
     assert!(fixture.list_flushed_lsns().await.iter().all(|&lsn| lsn >= Lsn(4)));
 }
