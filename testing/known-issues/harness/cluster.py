@@ -156,9 +156,9 @@ class Cluster:
         assert values, f"{node_id} has no metric {name}"
         return sum(map(float, values))
 
-    def run_command(self, *arguments, token=None, timeout_s=SETUP_TIMEOUT_S):
+    def run_command(self, *arguments, variables=(), timeout_s=SETUP_TIMEOUT_S):
         command = [EXECUTABLE, *map(str, arguments), f"--timeout={timeout_s}s"]
-        environment = {"PAGESTORE_URL": self.url, "PAGESTORE_TOKEN": token or self.token}
+        environment = {"PAGESTORE_URL": self.url, "PAGESTORE_TOKEN": self.token, **dict(variables)}
         options = {"cwd": self.directory, "env": environment, "stdin": subprocess.DEVNULL}
         return subprocess.run(command, capture_output=True, text=True, **options)
 

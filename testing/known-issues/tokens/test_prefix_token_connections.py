@@ -2,7 +2,7 @@ from pathlib import Path
 
 from harness import expect_failure
 
-CALL_COUNT = 300
+DATABASE_COUNT, ROUND_COUNT = 100, 5
 
 
 def count_opened_connections():
@@ -12,14 +12,16 @@ def count_opened_connections():
 
 
 @expect_failure("the nodes have opened a connection for most calls")
-def test_http_calls_with_a_prefix_token_share_the_connections_of_the_controller(cluster):
+def test_http_calls_with_a_prefix_token_on_many_databases_reuse_connections(cluster):
     """Each closed connection keeps an ephemeral port of the controller for a minute."""
     cluster.start_cluster()
-    cluster.create_database("tenant-1").commit_content(b"content")
+    names = [f"tenant-{index}" for index in range(DATABASE_COUNT)]
+    for name in names:
+        cluster.create_database(name).commit_content(b"content")
     token = cluster.issue_prefix_token("tenant-", "read")["token"]
-    initial_count = count_opened_connections()
-    for _ in range(CALL_COUNT):
-        cluster.call("GET", "/v1/databases/tenant-1/pages/0?lsn=1", token=token)
+    initial_count, call_count = count_opened_connections(), DATABASE_COUNT * ROUND_COUNT
+    for name in names * ROUND_COUNT:
+        cluster.call("GET", f"/v1/databases/{name}/pages/0?lsn=1", token=token)
     # The test itself opens one connection per call.
-    opened_count = count_opened_connections() - initial_count - CALL_COUNT
-    assert opened_count < CALL_COUNT / 2, "the nodes have opened a connection for most calls"
+    opened_count = count_opened_connections() - initial_count - call_count
+    assert opened_count < call_count / 2, "the nodes have opened a connection for most calls"
