@@ -16,7 +16,25 @@ statementPrototype.iterate = function (...values) {
   return this.readonly ? iterateRows.apply(this, values) : this.all(...values).values();
 };
 
-// Its backup() resolves without a copy if the destination is locked.
+// An I/O error rolls a transaction back. If its function catches that, later statements must not commit.
+const { transaction: createTransaction } = Database.prototype;
+Database.prototype.transaction = function (body) {
+  const connection = this;
+  return createTransaction.call(this, function (...values) {
+    connection.depth = (connection.depth ?? 0) + 1;
+    try { return body.apply(this, values); } finally { connection.depth -= 1; }
+  });
+};
+for (const [prototype, name] of [[statementPrototype, "run"], [statementPrototype, "all"], [Database.prototype, "exec"]]) {
+  const method = prototype[name];
+  prototype[name] = function (...values) {
+    const { depth, inTransaction } = this.database ?? this;
+    if (depth && !inTransaction) throw new Database.SqliteError("the transaction is rolled back", "SQLITE_ABORT");
+    return method.apply(this, values);
+  };
+}
+
+// The driver's backup() resolves without a copy if the destination is locked.
 const { backup: runBackup } = Database.prototype;
 Database.prototype.backup = async function (...values) {
   const hasPages = this.pragma(`"${values[1]?.attached ?? "main"}".page_count`, { simple: true }) > 0;

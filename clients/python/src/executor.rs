@@ -8,7 +8,7 @@
 use std::{io, ops::Deref, pin::pin, process, sync::Arc, time::Duration};
 
 use pagestore_client::ApiError;
-use parking_lot::Mutex;
+use pagestore_platform::sync::Mutex;
 use pyo3::{exceptions::PyRuntimeError, prelude::*};
 use tokio::runtime::{Builder, Runtime};
 

@@ -410,3 +410,15 @@ def test_both_connections_that_race_to_create_a_database_can_read_it(
             if "not a database" in str(error):
                 raise UnreadableDatabaseError from error
             raise
+
+
+@pytest.mark.xfail(
+    strict=True, raises=(MemoryError, sqlcipher3.Error), reason="a limit of SQLCipher"
+)
+def test_a_connection_reads_again_after_a_failed_read(name):
+    open_sqlcipher(name, f"{CREATE_ITEMS}; INSERT INTO items VALUES (1, 2)")
+    connection = open_sqlcipher(name, "BEGIN; SELECT * FROM sqlite_schema")
+    connection.execute("PRAGMA pagestore_failpoint = 1")
+    with pytest.raises(sqlcipher3.OperationalError):
+        fetch_rows(connection)
+    assert fetch_rows(connection) == [(1, 2)]

@@ -7,6 +7,7 @@ mod store;
 use std::{fmt, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{
     ControllerLink, Request,
     control::{
@@ -19,7 +20,6 @@ use pagestore_protocol::{
 use pagestore_types::{
     ApiError, DatabaseId, DatabaseName, ErrorCode, PageSize, Secret, ServerAddress, ServerId,
 };
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout_at;
 

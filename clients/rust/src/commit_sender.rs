@@ -10,9 +10,9 @@
 
 use std::{collections::VecDeque, future::poll_fn, sync::Arc, time::Duration};
 
+use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{CommitRequest, Connection, PendingResponse, Request, WriterState};
 use pagestore_types::{ApiError, Commit, ErrorCode, Lsn, Secret, WriterEpoch};
-use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep_until},

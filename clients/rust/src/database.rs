@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{
     CallHeader, ClusterIdentity, CommitRequest, Request, Response, WriterState,
     control::{ReservationReply, ReservationRequest, ServerRequest, WithNameVersion},
@@ -18,7 +19,6 @@ use pagestore_types::{
     ErrorCode, Lsn, PageSize, ReservationOutcome, RetentionCondition, ServerAddress, VersionQuery,
     WriterEpoch, WriterToken, WrittenPages,
 };
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;

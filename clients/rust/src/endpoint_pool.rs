@@ -8,8 +8,8 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use pagestore_platform::sync::Mutex;
 use pagestore_protocol::Endpoint;
-use parking_lot::Mutex;
 
 /// The endpoints that a group of databases shares.
 #[derive(Default)]

@@ -5,9 +5,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use pagestore_platform::sync::Mutex;
 use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector, DatabaseState};
 use pagestore_types::{DatabaseId, DatabaseName, ServerAddress};
-use parking_lot::Mutex;
 
 use crate::followers::{directory::FollowerDirectory, server_activity::ServerActivities};
 

@@ -9,8 +9,8 @@ use std::{
     time::Duration,
 };
 
+use pagestore_platform::sync::Mutex;
 use pagestore_types::{ApiError, ErrorCode};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// The limit settles where the server refuses this many reads for each that it serves.

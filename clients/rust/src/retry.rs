@@ -73,7 +73,7 @@ impl RetryBudget {
 /// server refuses none, the retries double with each round trip.
 pub(crate) struct RetryPacer {
     tokens: Semaphore,
-    last_refusal_time: parking_lot::Mutex<Instant>,
+    last_refusal_time: pagestore_platform::sync::Mutex<Instant>,
     /// Held by the one read that is retried even without a token.
     probe_lock: Mutex<()>,
 }

@@ -18,13 +18,13 @@ use std::{
 };
 
 use futures::FutureExt;
+use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{
     Connection, ControllerLink, Endpoint, Request, Response,
     control::{ControllerRequest, DatabaseInfo},
     is_silence_error,
 };
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, ProcessId, Secret, ServerAddress};
-use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until, timeout_at},

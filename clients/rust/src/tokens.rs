@@ -7,6 +7,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
+use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{
     Access, ControllerLink, ExchangedToken, compute_call_digest,
     control::{
@@ -16,7 +17,6 @@ use pagestore_protocol::{
     is_prefix_token,
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, Lsn};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Client;

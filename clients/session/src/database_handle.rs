@@ -19,7 +19,7 @@ use std::{
 use pagestore_client::{
     ChangeQuery, ChangeSet, Database, DatabaseStatus, ErrorCode, Lsn, VersionQuery, WriterEpoch,
 };
-use parking_lot::Mutex;
+use pagestore_platform::sync::Mutex;
 
 use crate::{
     error::{Error, Result},

@@ -15,11 +15,13 @@
 use std::{
     io,
     mem::MaybeUninit,
-    ptr, thread,
+    ptr,
+    sync::{Condvar, PoisonError},
+    thread,
     time::{Duration, Instant},
 };
 
-use parking_lot::{Condvar, Mutex};
+use pagestore_platform::sync::Mutex;
 use tokio::{
     runtime::{Builder, Handle},
     sync::Notify,
@@ -115,7 +117,8 @@ impl EventLoop {
     fn wait_until_undriven(&self) {
         let mut state = self.state.lock();
         while state.background_work_count == 0 {
-            self.work_signal.wait_for(&mut state, STANDBY_INTERVAL);
+            let wait = self.work_signal.wait_timeout(state, STANDBY_INTERVAL);
+            (state, _) = wait.unwrap_or_else(PoisonError::into_inner);
             if !std::mem::take(&mut state.was_driven) && state.waiting_thread_count == 0 {
                 return;
             }

@@ -17,7 +17,7 @@ use pagestore_client::{
     ApiError, Client, CreateOptions, Database, DatabaseId, DatabaseInfo, DatabaseName,
     DatabaseStatus, ErrorCode, PageSize, SavedRoute,
 };
-use parking_lot::Mutex;
+use pagestore_platform::sync::Mutex;
 use quick_cache::sync::Cache;
 
 use crate::{

@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagestore_client::{ApiError, Database, ErrorCode, Lsn, select_renewal_delay};
 use pagestore_platform::Environment;
-use parking_lot::Mutex;
+use pagestore_platform::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::runtime::Runtime;

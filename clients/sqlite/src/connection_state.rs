@@ -14,8 +14,8 @@ use std::{
     },
 };
 
+use pagestore_platform::sync::Mutex;
 use pagestore_session::Credentials;
-use parking_lot::Mutex;
 
 use crate::{
     error::{Error, Result},

@@ -10,8 +10,9 @@
 use std::time::Duration;
 
 use pagestore_types::Timestamp;
-use parking_lot::RwLock;
 use tokio::time::Instant;
+
+use crate::sync::RwLock;
 
 /// A less precise reading would agree with a local clock that is wrong by that much. The `Date` of the
 /// object store alone has an uncertainty of 2 s.

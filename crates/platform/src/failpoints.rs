@@ -8,15 +8,16 @@
 use std::{
     fmt,
     sync::{
-        Arc,
+        Arc, Condvar,
         atomic::{AtomicBool, AtomicI64, Ordering},
     },
 };
 
 use pagestore_types::DatabaseId;
-use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+
+use crate::sync::Mutex;
 
 /// What a caller does when it reaches an armed failpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,10 +148,12 @@ impl Failpoints {
                 }
             }
             FailpointAction::Block => {
-                let mut lock = failpoint.release_mutex.lock();
-                failpoint
-                    .release_signal
-                    .wait_while(&mut lock, |()| !*failpoint.is_released.borrow());
+                let lock = failpoint.release_mutex.lock();
+                drop(
+                    failpoint
+                        .release_signal
+                        .wait_while(lock, |()| !*failpoint.is_released.borrow()),
+                );
             }
         }
         Ok(())

@@ -18,6 +18,7 @@ mod process;
 mod reactors;
 mod runtimes;
 mod simulated;
+pub mod sync;
 mod thread_priority;
 mod write_fault;
 

@@ -11,8 +11,8 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_platform::Environment;
+use pagestore_platform::sync::Mutex;
 use pagestore_types::{ApiError, Timestamp, VersionQuery};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 

@@ -14,8 +14,8 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use pagestore_platform::Environment;
+use pagestore_platform::sync::Mutex;
 use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 

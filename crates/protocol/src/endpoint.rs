@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use pagestore_platform::Environment;
+use pagestore_platform::sync::Mutex;
 use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
-use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use crate::{Authenticator, Connection, SharedSecret};

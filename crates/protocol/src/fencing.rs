@@ -16,8 +16,8 @@ use std::{
     },
 };
 
+use pagestore_platform::sync::Mutex;
 use pagestore_types::ApiError;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{CallHeader, Response};

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use pagestore_platform::sync::Mutex;
 use pagestore_types::Secret;
-use parking_lot::Mutex;
 
 /// Clones share the value.
 #[derive(Clone, Debug)]

@@ -7,8 +7,8 @@
 
 use std::sync::Arc;
 
+use pagestore_platform::sync::Mutex;
 use pagestore_types::compute_checksum;
-use parking_lot::Mutex;
 
 /// Keeps `Welcome` within the size of a handshake frame.
 const MAX_PRESENTED_COUNT: usize = 128;

@@ -5,8 +5,8 @@ use std::{
     sync::Arc,
 };
 
+use pagestore_platform::sync::Mutex;
 use pagestore_types::ApiError;
-use parking_lot::Mutex;
 
 use crate::Tenant;
 

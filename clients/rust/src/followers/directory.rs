@@ -5,8 +5,8 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pagestore_platform::sync::Mutex;
 use pagestore_types::{FollowerList, ProcessId, Receipt};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// A database is read for this long before the client asks for its followers. It is also the delay after

@@ -9,9 +9,9 @@ use std::{
 };
 
 use futures::FutureExt;
+use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{Connection, ControllerLink, Endpoint, PendingResponse, Request};
 use pagestore_types::{ApiError, FollowerInfo, FollowerState};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::{directory::Listing, server_activity::ServerActivity};

@@ -5,7 +5,7 @@ use std::{
     ptr,
 };
 
-use parking_lot::Mutex;
+use pagestore_platform::sync::Mutex;
 
 use super::{
     Connection, ffi,

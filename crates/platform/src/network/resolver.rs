@@ -12,11 +12,12 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::Mutex;
 use tokio::{
     sync::watch,
     time::{Instant, timeout_at},
 };
+
+use crate::sync::Mutex;
 
 /// How long after the start of a lookup its callers take the previous result. It is well below
 /// every connection timeout.

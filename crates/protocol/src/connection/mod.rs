@@ -20,8 +20,8 @@ use std::{
 };
 
 use pagestore_platform::Environment;
+use pagestore_platform::sync::Mutex;
 use pagestore_types::{ApiError, DatabaseId, ProcessId, Secret};
-use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 

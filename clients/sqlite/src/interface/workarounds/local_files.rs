@@ -16,7 +16,7 @@ use std::{
     sync::Weak,
 };
 
-use parking_lot::Mutex;
+use pagestore_platform::sync::Mutex;
 
 use crate::{
     error::{Error, Result},

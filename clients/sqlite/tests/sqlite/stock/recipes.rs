@@ -132,3 +132,21 @@ fn node_rejects_a_backup_into_a_locked_database() {
     let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\nSQLITE_BUSY\n2\n");
 }
+
+#[test]
+#[cfg(debug_assertions)]
+#[ignore = "requires Node.js and better-sqlite3"]
+fn node_stores_nothing_of_a_transaction_that_catches_a_read_error() {
+    let cluster = TestCluster::start(1);
+    let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()
+        + "const run = database.transaction(() => {
+             database.exec('PRAGMA pagestore_failpoint = 1');
+             try { database.exec('DELETE FROM notes'); } catch (error) { console.log(error.code); }
+             database.prepare('INSERT INTO notes VALUES (2)').run();
+           });
+           try { run(); } catch (error) { console.log(error.code); }
+           console.log(database.prepare('SELECT text FROM notes').pluck().all().join());";
+    let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
+    let expected_output = "1 notes\nSQLITE_IOERR_READ\nSQLITE_ABORT\nhello\n";
+    assert_eq!(String::from_utf8_lossy(&output.stdout), expected_output);
+}
