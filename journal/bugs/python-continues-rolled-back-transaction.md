@@ -9,8 +9,10 @@ A third `commit()` succeeded without storing anything.
 
 **Fix.** `pagestore.sqlite.Connection` remembers an error that has ended its transaction, and refuses statements and `commit` until the application ends it. Its `commit` rolls a fenced transaction back. After a failed commit only `commit` is refused, or the pool's connection would be unusable.
 
+better-sqlite3's `transaction()` had the same gap, which its recipe closes. The VFS cannot: it sees no `ROLLBACK` of a transaction that has ended, and could not tell the rest of that transaction from later statements.
+
 `SQLITE_BUSY_SNAPSHOT` from the VFS would make SQLite roll back for every driver. It was rejected, because a plain `sqlite3` loop that repeats `commit()` after "database is locked" would then succeed without storing; it now gets `SQLITE_IOERR_LOCK`.
 
 **Cost.** One more Python call for each statement and fetch (not timed). A program that repeats an implicit transaction after an I/O error must call `rollback` first.
 
-**Test.** `test_rollbacks.py`.
+**Tests.** `test_rollbacks.py`, `recipes::node_stores_nothing_of_a_transaction_that_catches_a_read_error`.

@@ -11,3 +11,6 @@ Found by the testers of the connectors and of public reports, both models. The l
 A trailer for those files was rejected: stored databases lack it, and a client of 0.4.0 would leave a stale one behind, which would cut the file.
 
 **Tests.** `test_an_integrity_check_reads_the_latest_version_without_its_padding`, `test_a_migration_is_refused`, `test_an_export_has_no_padding_and_can_be_verified_and_imported`.
+
+**Open.** After a failed read, SQLCipher decrypts the buffer whatever the result code, and the failed HMAC disables the connection for good. Only valid ciphertext of that very page would avoid it, and a second `PRAGMA key` is ignored.
+`test_a_connection_reads_again_after_a_failed_read` is expected to fail.

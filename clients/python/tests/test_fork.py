@@ -21,7 +21,8 @@ THREAD_COUNT = 24
     ids=["module", "extension"],
 )
 def test_no_library_has_a_global_table_of_waiting_threads(path):
-    has_table = b"parking_lot_core" in Path(path).read_bytes()
+    # This is the mangled name of the table.
+    has_table = b"parking_lot_core11parking_lot9HASHTABLE" in Path(path).read_bytes()
     assert not has_table
 
 
