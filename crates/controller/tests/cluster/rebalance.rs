@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_protocol::control::{
     ControllerRequest, DatabaseInfo, DatabaseUpdate, RebalanceState,
 };
@@ -172,6 +173,11 @@ async fn a_rebalanced_database_stays_although_the_clock_of_the_controller_was_wr
             let pin = DatabaseUpdate { is_pinned: Some(index != 2), ..DatabaseUpdate::default() };
             cluster.client.update_database(counters[index].id, pin).await.unwrap();
         }
+        // The in-memory store reports no time by itself.
+        let environment = cluster.get_controller_environment();
+        let (time, arrival_time) = (environment.get_wall_time(), Instant::now());
+        let reading = ClockReading { time, arrival_time, uncertainty: Duration::ZERO };
+        environment.record_clock_reading(ClockSource::ObjectStore, reading);
         cluster.network.shift_wall_clock(CONTROLLER, error_ms);
         read_for(&counters[..3], Duration::from_secs(20)).await;
         cluster.assert_served_by(&counters[2], 1).await;
