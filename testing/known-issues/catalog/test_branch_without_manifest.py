@@ -10,10 +10,15 @@ def test_compact_reports_damage_if_a_branch_has_lost_its_manifest_and_all_copies
     branch = cluster.call(
         "POST", "/v1/databases/orders/branches", {"name": "copy", "request_id": 1}
     )
-    with cluster.store.lock:
-        for key in cluster.store.copy_objects():
-            if key.startswith(f"databases/{branch['id']}/"):
+
+    def lose_branch_objects(request):
+        # A copy of the manifest is written in the background.
+        with cluster.store.lock:
+            for key in cluster.store.find_keys(b"", f"databases/{branch['id']}/"):
                 del cluster.store.objects[key]
+            return cluster.store.execute_request(request)
+
+    cluster.store.handle_request = lose_branch_objects
     client.commit_content(b"second")
     outcome = cluster.get_outcome("POST", "/v1/databases/orders/compact", timeout_s=45)
     assert outcome != "unavailable", "compact gets unavailable for 45 s"
