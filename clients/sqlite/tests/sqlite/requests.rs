@@ -255,6 +255,8 @@ fn a_lock_request_that_is_repeated_after_a_history_change_keeps_its_grant() {
     proxy.drops_wait_requests.store(true, SeqCst);
     let transaction = thread::spawn(move || writer.execute_batch("BEGIN IMMEDIATE; ROLLBACK"));
     wait_until("the writer waits", || proxy.take_requests().contains(&"wait"));
+    // If the following takes longer than a request may wait, its resend has no `wait_ms`.
+    proxy.drops_lock_requests.store(true, SeqCst);
     // After a reconnection, the cache discards its history if the server no longer knows its epoch.
     for _ in 0..16 {
         let tasks = [(); 100].map(|()| {
@@ -264,15 +266,28 @@ fn a_lock_request_that_is_repeated_after_a_history_change_keeps_its_grant() {
         tasks.into_iter().for_each(|task| cluster.runtime.block_on(task).unwrap());
         assert!(reserve_commit(Duration::from_secs(60)).is_granted);
     }
-    proxy.take_requests();
-    proxy.drops_wait_requests.store(false, SeqCst);
-    proxy.closes_next_connection.store(true, SeqCst);
-    assert_eq!(query_value::<i64>(&reader, "SELECT value FROM items"), 0);
-    wait_until("the request is resent", || proxy.take_requests().contains(&"wait"));
+    let reconnect = || {
+        proxy.take_requests();
+        proxy.closes_next_connection.store(true, SeqCst);
+        assert_eq!(query_value::<i64>(&reader, "SELECT value FROM items"), 0);
+    };
+    // A slow transaction also takes a hold, in the background.
+    let take_lock_requests = || {
+        let names = proxy.take_requests().into_iter().filter_map(|name| match name {
+            "lock" | "wait" => Some("lock"),
+            _ => (name == "unlock").then_some(name),
+        });
+        Vec::from_iter(names)
+    };
+    reconnect();
+    wait_until("the request is resent", || take_lock_requests().contains(&"lock"));
     reserve_commit(Duration::ZERO);
+    proxy.drops_wait_requests.store(false, SeqCst);
+    proxy.drops_lock_requests.store(false, SeqCst);
+    reconnect();
     transaction.join().unwrap().unwrap();
-    // The repeated request, and the release by `ROLLBACK`.
-    assert_eq!(proxy.take_requests(), ["wait", "unlock"]);
+    // The resend with the former history, the repeated request, and the release by `ROLLBACK`.
+    assert_eq!(take_lock_requests(), ["lock", "lock", "unlock"]);
 }
 
 #[test]
