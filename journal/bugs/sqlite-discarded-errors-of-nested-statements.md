@@ -1,6 +1,6 @@
 # SQLite discarded a failed read, and the transaction ended unnoticed
 
-Found by the testers of the connectors and of related bugs, both models. The test below found three more cases.
+Found by the testers of the connectors and of related bugs, both models. The test below found the further cases in the table.
 
 **Symptom.** After one read timeout, no call failed, and half a transaction was stored, or none of it. It took an R-tree, or `ANALYZE` and a load of the schema (also in `ALTER TABLE`, `ATTACH` and `PRAGMA table_list`).
 
@@ -20,7 +20,7 @@ and the R-tree's `nodeAcquire` repeats a failed blob read. The application then 
 |---|---|---|
 | After a failed lock, an R-tree with auxiliary columns ignored every write and found no row by id, for the life of the connection. | `rtreeSqlInit` overwrites the error of its statistics query, and keeps null statements. A local file has that too. | That query fails with `SQLITE_IOERR_NOMEM`, the one error that it keeps. |
 | `DELETE` from an R-tree committed outside its transaction. | `DELETE` connects the table before it has a statement, so nothing looked nested. | The quoting of internal queries |
-| `ROLLBACK` was interrupted forever. | The interrupt of an integrity check lasts while the R-tree's blob handle is open, which only a rollback closes. | No interrupt beside another statement |
+| `ROLLBACK` was interrupted forever. | An interrupt lasts while the R-tree's blob handle is open, which only a rollback closes. A failed integrity check or `ATTACH` causes none. | No interrupt for those beside another statement |
 
 | Rejected | Reason |
 |---|---|

@@ -8,6 +8,7 @@ the database must have the content that preceded the failed transaction.
 import itertools
 import os
 import random
+import re
 import shutil
 import sqlite3
 from contextlib import closing, suppress
@@ -130,8 +131,8 @@ def run_transaction(connection, statements, base_uri=""):
     results = []
     for sql in statements:
         results.append(fetch_rows(connection, sql.replace("BASE_URI", base_uri)))
-        # Beside the open blob handle of an R-tree, a check can only report the error in a row.
-        if "areas" in str(statements) and "error code=266" in str(results[-1]):
+        # Beside the open blob handle of a virtual table, a check reports the error in a row.
+        if re.search("areas|texts", str(statements)) and "error code=266" in str(results[-1]):
             raise sqlite3.OperationalError(results[-1])
     # The `commit` method of most drivers has this condition.
     if connection.in_transaction:
@@ -249,6 +250,7 @@ def test_a_failure_in_random_sql_is_raised_or_has_no_effect(
         ["PRAGMA writable_schema = ON", "BEGIN IMMEDIATE", "DELETE FROM items"],
         ["UPDATE areas SET min_x = 0 WHERE id = 99"],
         ["BEGIN", "DELETE FROM areas WHERE id = 1", "PRAGMA quick_check(items)"],
+        ["BEGIN", "DELETE FROM areas WHERE id = 1", "ATTACH 'BASE_URI&mode=ro' AS base"],
         ["PRAGMA integrity_check"],
         ["VACUUM"],
     ],

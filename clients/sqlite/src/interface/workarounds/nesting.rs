@@ -40,6 +40,13 @@ impl Connection {
             _ if running_count == 0 => Nesting::None,
             _ if self.has_internal_query() => Nesting::Certain,
             1 => Nesting::None,
+            // It reports the failed lock of its file, and causes no rollback that would end an interrupt.
+            _ if self
+                .list_running_statements()
+                .any(|(sql, _)| starts_with_keyword(sql, "attach")) =>
+            {
+                Nesting::None
+            }
             _ if textless_count > 0 || rowless_count > 1 => Nesting::Certain,
             _ => Nesting::Possible,
         }
