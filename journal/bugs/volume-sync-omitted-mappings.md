@@ -15,6 +15,8 @@
 | A scan of `/proc/ID/maps` for each sync | It takes milliseconds, and misses other PID namespaces. |
 | A writeback that waits for space | `munmap` would hang before the program could delete anything. |
 
+- **Follow-up, found by the random test:** `link` got `ENOENT`. The guard's lookup returned the count after an `unlink` whose reply was pending, and the kernel then decremented it to 0.
+  Replies to the guard have one more link, and are not cached. A concurrent `stat` by another process can still cause that error for 200 ms. Test: `open_file_can_be_linked_again_after_the_removal_of_a_link`.
 - **Cost:** each open is a request. A sync makes one system call per file that is open for reading and writing. A machine-wide `sync` waits for a `fuseblk` volume that has unsent changes, or whose daemon is stopped.
 - **Left:** without `fuseblk`, as in most containers, `sync` and `syncfs` outside the command or under `--no-trace` still do nothing. A failed `syncfs` returns its error only on x86-64, and elsewhere ends the command.
   Kernels before 6.16 end a writeback before the daemon has it. A `statfs` after the writeback covers that, but no such kernel was available for a test.

@@ -20,7 +20,9 @@ use fuser::{
     ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyStatfs,
     ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
 };
-use nix::libc::{O_ACCMODE, O_DIRECT, O_DSYNC, O_RDONLY, O_RDWR, O_WRONLY, PATH_MAX, S_IFDIR};
+use nix::libc::{
+    O_ACCMODE, O_DIRECT, O_DSYNC, O_RDONLY, O_RDWR, O_WRONLY, PATH_MAX, S_IFDIR, S_IFREG,
+};
 
 use super::{
     allocation::allocate_range,
@@ -86,13 +88,19 @@ fn send_content(reply: ReplyData, result: RequestResult<FileContent>) {
 }
 
 /// Returns the cache timeout, the attributes and the generation.
-fn describe_entry(instance: &Instance, (number, inode): Entry) -> (Duration, FileAttr, Generation) {
-    let timeout = limit_cache_timeout(&inode, instance.get_cache_timeout());
-    (
-        timeout,
-        convert_inode(number, &inode),
-        Generation(instance.volume.get_generation(number).into()),
-    )
+fn describe_entry(
+    instance: &Instance,
+    caller: Caller,
+    (number, mut inode): Entry,
+) -> (Duration, FileAttr, Generation) {
+    let mut timeout = limit_cache_timeout(&inode, instance.get_cache_timeout());
+    // After an `unlink`, the kernel decrements the link count of the last reply, which may already include
+    // it, and then refuses to link a file whose count is 0. The guard's requests overlap any call.
+    if caller == Caller::Guard && inode.get_file_type() == S_IFREG {
+        (timeout, inode.link_count) = (Duration::ZERO, inode.link_count.saturating_add(1));
+    }
+    let generation = Generation(instance.volume.get_generation(number).into());
+    (timeout, convert_inode(number, &inode), generation)
 }
 
 fn describe_handle_directory() -> FileAttr {
@@ -220,25 +228,22 @@ impl FuseAdapter {
 
     fn create_attribute_sender(
         &self,
+        request: &Request,
     ) -> impl FnOnce(ReplyAttr, RequestResult<Entry>) + Send + use<> {
-        let instance = self.get_instance().clone();
-        move |reply, result| match result.map(|entry| describe_entry(&instance, entry)) {
+        let (instance, caller) = (self.get_instance().clone(), self.get_caller(request));
+        move |reply, result| match result.map(|entry| describe_entry(&instance, caller, entry)) {
             Ok((timeout, attributes, _)) => reply.attr(&timeout, &attributes),
             Err(errno) => reply.error(convert_errno(errno)),
         }
     }
 
-    /// Unless `is_name_cached`, the kernel repeats the lookup at each use of the name.
     fn create_entry_sender(
         &self,
-        is_name_cached: bool,
+        request: &Request,
     ) -> impl FnOnce(ReplyEntry, RequestResult<Entry>) + Send + use<> {
-        let instance = self.get_instance().clone();
-        move |reply, result| match result.map(|entry| describe_entry(&instance, entry)) {
-            Ok((timeout, attributes, generation)) => {
-                let name_timeout = if is_name_cached { timeout } else { Duration::ZERO };
-                reply.entry_with_ttls(&timeout, &name_timeout, &attributes, generation);
-            }
+        let (instance, caller) = (self.get_instance().clone(), self.get_caller(request));
+        move |reply, result| match result.map(|entry| describe_entry(&instance, caller, entry)) {
+            Ok((timeout, attributes, generation)) => reply.entry(&timeout, &attributes, generation),
             Err(errno) => reply.error(convert_errno(errno)),
         }
     }
@@ -252,17 +257,22 @@ impl FuseAdapter {
         operation: impl Fn(&mut Transaction<'_>, &[u8]) -> Outcome<InodeNumber> + Send + Sync + 'static,
     ) {
         let name = name.to_owned();
-        self.execute_change(request, reply, self.create_entry_sender(true), move |transaction| {
-            let number = operation(transaction, name.as_bytes())?;
-            Ok((number, transaction.reference_inode(number)?))
-        });
+        self.execute_change(
+            request,
+            reply,
+            self.create_entry_sender(request),
+            move |transaction| {
+                let number = operation(transaction, name.as_bytes())?;
+                Ok((number, transaction.reference_inode(number)?))
+            },
+        );
     }
 
-    /// Resolves a name in the guard's directory.
+    /// Resolves a name in the guard's directory. The kernel repeats the lookup at each use of that name.
     fn find_open_file(&self, request: &Request, name: &OsStr, reply: ReplyEntry) {
         let handle = name.to_str().and_then(|it| it.parse().ok()).unwrap_or(UNLISTED_HANDLE);
         let instance = self.get_instance().clone();
-        self.execute(request, reply, self.create_entry_sender(false), move |transaction| {
+        self.execute(request, reply, self.create_entry_sender(request), move |transaction| {
             // While the file is open, its inode is not reclaimed.
             let number = instance.writeback.read_open_files(|it| it.find_inode(handle));
             let number = number.ok_or(nix::errno::Errno::ENOENT)?;
@@ -336,7 +346,7 @@ impl Filesystem for FuseAdapter {
             );
         }
         let name = name.to_owned();
-        self.execute(request, reply, self.create_entry_sender(true), move |transaction| {
+        self.execute(request, reply, self.create_entry_sender(request), move |transaction| {
             Ok(match transaction.find_entry(get_number(parent), name.as_bytes())? {
                 Some(number) => (number, transaction.reference_inode(number)?),
                 None => Entry::default(),
@@ -353,7 +363,7 @@ impl Filesystem for FuseAdapter {
             return reply.attr(&HANDLE_DIRECTORY_TIMEOUT, &describe_handle_directory());
         }
         let number = get_number(inode);
-        self.execute(request, reply, self.create_attribute_sender(), move |transaction| {
+        self.execute(request, reply, self.create_attribute_sender(request), move |transaction| {
             Ok((number, transaction.read_inode(number)?))
         });
     }
@@ -368,9 +378,12 @@ impl Filesystem for FuseAdapter {
         reply: ReplyAttr,
     ) {
         let number = get_number(inode);
-        self.execute_change(request, reply, self.create_attribute_sender(), move |transaction| {
-            Ok((number, change_attributes(transaction, number, &changes)?))
-        });
+        self.execute_change(
+            request,
+            reply,
+            self.create_attribute_sender(request),
+            move |transaction| Ok((number, change_attributes(transaction, number, &changes)?)),
+        );
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
@@ -530,7 +543,7 @@ impl Filesystem for FuseAdapter {
         let send_entry = move |reply: ReplyCreate, result: RequestResult<Entry>| match result {
             Ok(entry) => {
                 let (handle, flags) = register_file(&instance, opener, entry.0, flags);
-                let (timeout, attributes, generation) = describe_entry(&instance, entry);
+                let (timeout, attributes, generation) = describe_entry(&instance, opener.0, entry);
                 reply.created(&timeout, &attributes, generation, handle, flags);
             }
             Err(errno) => reply.error(convert_errno(errno)),

@@ -197,3 +197,22 @@ print(libc.open_by_handle_at(root, handle, os.O_RDONLY), errno.errorcode.get(cty
     let node = ComputeNode::new(&cluster);
     assert_eq!(node.run_script("data", &node.write_program(program)).await, "-1 ESTALE\n");
 }
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn open_file_can_be_linked_again_after_the_removal_of_a_link() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    node.mount_volume("data").await;
+    let (path, alias) = (node.mount_point.join("file"), node.mount_point.join("alias"));
+    fs::write(&path, "").unwrap();
+    for index in 0..300 {
+        fs::hard_link(&path, &alias).unwrap_or_else(|error| panic!("link {index}: {error}"));
+        // The guard looks the file up while the removal waits for its commit.
+        let file = File::options().read(true).write(true).open(&alias).unwrap();
+        fs::remove_file(&alias).unwrap();
+        if index % 10 == 0 {
+            assert_eq!(file.metadata().unwrap().nlink(), 1);
+        }
+    }
+}

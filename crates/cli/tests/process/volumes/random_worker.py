@@ -1,16 +1,32 @@
-"""A process of `random_faults.rs`. Arguments: its name, its seed, its position, the test's directory, and the path of the mount.
+"""A process of `random_faults.rs`.
 
-It writes increasing values to the slots of its file, syncs, and reports to the shared journal, one line per event:
-`write FILE SLOT VALUE` after a write, `begin ID` and `end ID` around a successful sync, and `stale` or `error` for a violation.
+Arguments: its name, its seed, its position, the test's directory, and the path of the mount.
+
+It writes increasing values to the slots of its file, syncs, and reports to the shared journal:
+`write FILE SLOT VALUE` after a write, `begin ID` and `end ID` around a successful sync, and
+`stale` or `error` for a violation.
 """
 
-import ctypes, errno, mmap, os, random, signal, subprocess, sys, threading, time
+import ctypes
+import errno
+import mmap
+import os
+import random
+import signal
+import subprocess
+import sys
+import threading
+import time
+from pathlib import Path
 
 name, seed, position, directory, mount_point = sys.argv[1:6]
 SLOT_COUNT, SLOT_DISTANCE = 12, 50_000
 libc = ctypes.CDLL(None, use_errno=True)
 journal = os.open(f"{directory}/journal", os.O_WRONLY | os.O_APPEND | os.O_CREAT)
-has_marker = lambda marker: os.path.exists(f"{directory}/{marker}")
+
+
+def has_marker(marker):
+    return Path(directory, marker).exists()
 
 
 def report(*words):
@@ -50,7 +66,7 @@ class Worker:
         alias = f"{self.path}.{self.value}"
         os.link(self.path, alias)
         self.file = os.open(alias, os.O_RDWR)
-        os.unlink(alias)
+        Path(alias).unlink()
         os.close(previous_file)
 
     def sync_through_file(self, path, flags, sync):
@@ -61,38 +77,58 @@ class Worker:
             os.close(file)
 
     def sync_volume(self):
-        write_byte = lambda file: os.write(file, b"1")
+        def write_byte(file):
+            os.write(file, b"1")
+
         kinds = [
             lambda: os.fsync(self.file),
             lambda: self.sync_through_file(mount_point, os.O_RDONLY, os.fsync),
             lambda: self.sync_through_file(f"{mount_point}/log", os.O_RDONLY, os.fdatasync),
-            lambda: self.sync_through_file(f"{mount_point}/log", os.O_WRONLY | os.O_DSYNC, write_byte),
-            lambda: self.sync_through_file(f"{mount_point}/log", os.O_WRONLY | os.O_DSYNC | os.O_DIRECT, write_byte),
+            lambda: self.sync_through_file(
+                f"{mount_point}/log", os.O_WRONLY | os.O_DSYNC, write_byte
+            ),
+            lambda: self.sync_through_file(
+                f"{mount_point}/log", os.O_WRONLY | os.O_DSYNC | os.O_DIRECT, write_byte
+            ),
         ]
         if self.view:
             kinds.append(self.view.flush)
-        if has_marker("kernel-syncs") or position != "outside" and has_marker("traced"):
+        if has_marker("kernel-syncs") or (position != "outside" and has_marker("traced")):
             kinds.append(lambda: check_result(libc.syncfs(self.file)))
-            kinds.append(lambda: check_result(subprocess.call(["sync", "-f", self.path], stderr=subprocess.DEVNULL)))
+            kinds.append(
+                lambda: check_result(
+                    subprocess.call(["sync", "-f", self.path], stderr=subprocess.DEVNULL)
+                )
+            )
         sync_id = f"{self.name}-{self.random.getrandbits(64)}"
         report("begin", sync_id)
         self.random.choice(kinds)()
         report("end", sync_id)
 
     def change_free_space(self):
-        path = f"{self.path}.filler"
-        if os.path.exists(path):
-            os.unlink(path)
+        path = Path(f"{self.path}.filler")
+        if path.exists():
+            path.unlink()
         else:
-            self.sync_through_file(path, os.O_WRONLY | os.O_CREAT, lambda file: os.write(file, bytes(1 << 20)))
+            self.sync_through_file(
+                path, os.O_WRONLY | os.O_CREAT, lambda file: os.write(file, bytes(1 << 20))
+            )
 
     def run_operations(self):
-        operations = [self.write_slot] * 12 + [self.sync_volume] * 5 + [self.reopen_file, self.change_free_space]
+        operations = (
+            [self.write_slot] * 12
+            + [self.sync_volume] * 5
+            + [self.reopen_file, self.change_free_space]
+        )
         while True:
             try:
                 self.random.choice(operations)()
             except Exception as error:
-                is_full = isinstance(error, OSError) and error.errno in (errno.ENOSPC, 0) and has_marker("limited")
+                is_full = (
+                    isinstance(error, OSError)
+                    and error.errno in (errno.ENOSPC, 0)
+                    and has_marker("limited")
+                )
                 if has_marker("ending"):
                     return
                 elif not is_full:
@@ -102,9 +138,14 @@ class Worker:
 
 def answer_queries():
     """A process of the command answers from its memory, and any other one from the mount."""
-    path = f"{mount_point}/log"
+    path = Path(mount_point, "log")
     file = os.open(path, os.O_RDONLY)
-    reads = [lambda: os.pread(file, 1, 0), lambda: os.stat(path), lambda: open(path).close(), lambda: os.listdir(mount_point)]
+    reads = [
+        lambda: os.pread(file, 1, 0),
+        path.stat,
+        lambda: path.open().close(),
+        lambda: list(Path(mount_point).iterdir()),
+    ]
     read = random.Random(f"{seed} {name}").choice(reads) if position == "outside" else lambda: None
     while True:
         has_successor = has_marker("successor")
