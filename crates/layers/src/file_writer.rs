@@ -94,6 +94,8 @@ struct OpenChunk {
     last_lsn: Lsn,
     offset: usize,
     image_length: usize,
+    /// The previous chunk was full, and has records of this page at `first_lsn` too.
+    continues_commit: bool,
 }
 
 /// Accepts operations sorted by page, and in log order within a page.
@@ -158,7 +160,10 @@ impl LayerFileWriter {
                 };
                 chunk.page == page && !is_full
             });
+        let mut continues_commit = false;
         if !continues_chunk {
+            continues_commit = image.is_none()
+                && self.open_chunk.as_ref().is_some_and(|it| (it.page, it.last_lsn) == (page, lsn));
             self.end_chunk(Some(page));
         }
         let chunk = self.open_chunk.get_or_insert(OpenChunk {
@@ -167,6 +172,7 @@ impl LayerFileWriter {
             last_lsn: lsn,
             offset: self.content.len(),
             image_length: image.map_or(0, <[u8]>::len),
+            continues_commit,
         });
         if let Some(image) = image {
             self.content.extend_from_slice(image);
@@ -206,7 +212,7 @@ impl LayerFileWriter {
     #[inline]
     fn is_long(&self, chunk: &OpenChunk) -> bool {
         let record_bytes = self.content.len() - chunk.offset - chunk.image_length;
-        record_bytes >= (2 * self.page_size.as_usize()).max(8192)
+        chunk.continues_commit || record_bytes >= (2 * self.page_size.as_usize()).max(8192)
     }
 
     /// Returns the page and the last LSN of the open chunk if it has so many records that the
@@ -215,6 +221,11 @@ impl LayerFileWriter {
     pub fn get_long_chunk(&self) -> Option<(u64, Lsn)> {
         let chunk = self.open_chunk.as_ref().filter(|chunk| self.is_long(chunk))?;
         Some((chunk.page, chunk.last_lsn))
+    }
+
+    /// Returns whether the last commit has filled more than one chunk with records of one page.
+    pub fn has_split_commit(&self) -> bool {
+        self.open_chunk.as_ref().is_some_and(|chunk| chunk.continues_commit)
     }
 
     /// If the open chunk starts with an image, returns its LSN and the replay of the

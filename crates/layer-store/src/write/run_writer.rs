@@ -299,7 +299,8 @@ impl<'a, 'store> RunWriter<'a, 'store> {
     }
 
     /// Follows a long chunk with an image of its page, so that no read replays past it. The image
-    /// is redundant, and is left out if the page cannot be read in time.
+    /// is redundant, and is left out if the page cannot be read in time. A read holds all records since the
+    /// last image, so the image after a commit with several chunks has no time limit unless the job is urgent.
     async fn end_long_chunk(&mut self) {
         let Some((page, lsn)) = self.file.get_long_chunk() else { return };
         let map = self.map;
@@ -316,6 +317,9 @@ impl<'a, 'store> RunWriter<'a, 'store> {
         });
         let image = match replayed {
             Some((_, replay)) => Some(run_replay(replay).await),
+            None if self.file.has_split_commit() && !self.uploader.options.is_urgent => {
+                provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await.ok()
+            }
             None if self.remaining_image_read_time.is_zero() => {
                 provider.resolve_from_memory(|source| map.reconstruct_page(source, page, lsn)).await
             }
