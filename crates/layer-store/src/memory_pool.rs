@@ -17,6 +17,7 @@ const PEAK_DECAY_DIVISOR: u64 = 128;
 /// Without a cache, the read of each page would fetch the index blocks of all its layers again.
 /// It is a sixteenth of the pool of the smallest server.
 const MIN_CACHE_BYTES: u64 = 2 << 20;
+const MIN_SCAN_BYTES: u64 = 8 << 20;
 /// The arena is larger than the pool, since each size class has a slab that is not full.
 const PARTIAL_SLAB_BYTES: u64 = 16 << 20;
 
@@ -42,6 +43,8 @@ pub struct MemoryPool {
     pub replays: Resource,
     /// The records of reads that hold many for one page.
     pub large_reads: Resource,
+    /// What scans have read ahead. Nothing waits for it.
+    pub(crate) scan_windows: Resource,
     /// The state of the attached databases.
     pub attachments: Resource,
     /// Asks housekeeping to flush layers and shrink the cache before its next tick.
@@ -89,6 +92,10 @@ impl MemoryPool {
                 (shared_memory_bytes / 6).max(file_buffer_bytes),
             ),
             large_reads: create_resource("large_read_bytes", shared_memory_bytes / 8),
+            scan_windows: Resource::new(
+                "scan_window_bytes",
+                (shared_memory_bytes / 6).max(MIN_SCAN_BYTES),
+            ),
             log_tail: create_resource("log_tail_bytes", config.get_max_outage_bytes()),
             attachments: create_resource("attachment_bytes", config.max_attachment_bytes),
             stream_merge_count: AtomicU64::new(0),
@@ -188,6 +195,7 @@ impl MemoryPool {
             downloads,
             replays,
             large_reads,
+            scan_windows,
             ..
         } = self;
         [
@@ -199,6 +207,7 @@ impl MemoryPool {
             downloads,
             replays,
             large_reads,
+            scan_windows,
         ]
         .into_iter()
         .map(Resource::get_usage)

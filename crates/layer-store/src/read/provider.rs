@@ -15,7 +15,7 @@ use pagestore_layers::{
 use pagestore_manifest::LayerId;
 use pagestore_scheduler::Permit;
 use pagestore_types::{ApiError, ErrorCode, Lsn};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::scan_window::{ScanOptions, ScanWindow};
 use crate::{
@@ -32,6 +32,8 @@ const MAX_UNCHARGED_PAGE_COUNT: u64 = 8;
 const MIN_COUNTED_PAGE_BYTES: u64 = 8 << 10;
 /// The cache is asked to shrink at once for a larger charge.
 const MAX_UNANNOUNCED_CHARGE_BYTES: u64 = 1 << 20;
+/// A scan that gets no memory for windows of this size reads single blocks.
+const MIN_REDUCED_WINDOW_BYTES: u64 = 4 * 1024;
 const MIN_SCAN_WINDOW_BYTES: u64 = 32 * 1024;
 const MAX_SCAN_WINDOW_BYTES: u64 = 512 * 1024;
 
@@ -410,12 +412,15 @@ async fn fetch_block(
     ))
 }
 
-/// Serves a job that reads layers in page order. It reads ahead, and leaves the pages in the
-/// shared cache as they are.
+/// Serves a job that reads layers in page order. It reads ahead as far as it has a permit, and leaves
+/// the pages in the shared cache as they are.
 pub struct ScanProvider<'a> {
     store: &'a LayerStore,
     priority: Priority,
     window_bytes: u64,
+    /// What all windows together may request in advance.
+    read_ahead_bytes: u64,
+    window_memory: Option<Permit>,
     /// Each with the last page of its layer.
     windows: FxHashMap<LayerId, (u64, ScanWindow)>,
     /// A scan that continues after damage requests such a block only once.
@@ -436,14 +441,65 @@ impl<'a> ScanProvider<'a> {
             store,
             priority,
             window_bytes,
+            read_ahead_bytes: store.config.compaction.target_layer_bytes,
+            window_memory: None,
             windows: FxHashMap::default(),
             corrupt_blocks: HashMap::with_hasher(store.process.page_hash_state.clone()),
         }
     }
 
+    /// Returns a provider for a single page.
+    pub fn without_read_ahead(store: &'a LayerStore, priority: Priority) -> Self {
+        let mut provider = Self::new(store, priority);
+        provider.disable_read_ahead();
+        provider
+    }
+
     /// Makes the scan read only the blocks that it needs.
     pub fn disable_read_ahead(&mut self) {
-        self.window_bytes = 0;
+        (self.window_bytes, self.read_ahead_bytes, self.window_memory) = (0, 0, None);
+        self.windows.clear();
+    }
+
+    fn get_scan_options(&self, window_count: u64) -> ScanOptions {
+        let Self { priority, window_bytes, read_ahead_bytes, .. } = *self;
+        ScanOptions {
+            priority,
+            window_bytes,
+            read_ahead_bytes: read_ahead_bytes / window_count.max(1),
+        }
+    }
+
+    /// Charges the windows that the scan has once it has read `requests`. It halves them until that
+    /// succeeds, because a scan that waited while it holds memory could wait forever.
+    fn reserve_windows(&mut self, requests: &[BlockRequest]) -> ScanOptions {
+        let new_ids = requests.iter().map(|(layer, _)| layer.get_cache_id());
+        let new_ids = FxHashSet::from_iter(new_ids.filter(|id| !self.windows.contains_key(id)));
+        let window_count = (self.windows.len() + new_ids.len()) as u64;
+        let (resource, consumer) =
+            (&self.store.memory.scan_windows, self.store.get_consumer(self.priority));
+        while self.window_bytes >= MIN_REDUCED_WINDOW_BYTES {
+            let options = self.get_scan_options(window_count);
+            let byte_count = window_count * options.compute_window_memory();
+            let memory =
+                self.window_memory.get_or_insert_with(|| resource.force_acquire(consumer, 0));
+            if byte_count <= memory.get_cost() {
+                memory.set_cost(byte_count);
+                return options;
+            }
+            // A cost above the capacity would be granted to the only scan.
+            if byte_count <= resource.get_capacity()
+                && let Some(permit) = resource.try_acquire(consumer, byte_count - memory.get_cost())
+            {
+                memory.merge(permit);
+                return options;
+            }
+            (self.window_bytes, self.read_ahead_bytes) =
+                (self.window_bytes / 2, self.read_ahead_bytes / 2);
+            self.windows.clear();
+        }
+        self.disable_read_ahead();
+        self.get_scan_options(0)
     }
 
     pub(crate) fn drop_window(&mut self, layer: &Layer) {
@@ -469,15 +525,17 @@ impl<'a> ScanProvider<'a> {
         result
     }
 
-    async fn read_window(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Result<Block> {
-        let Self { priority, window_bytes, .. } = *self;
-        let read_ahead_bytes =
-            self.store.config.compaction.target_layer_bytes / self.windows.len().max(1) as u64;
+    async fn read_window(
+        &mut self,
+        (layer, address): &BlockRequest,
+        options: ScanOptions,
+    ) -> Result<Block> {
+        if options.window_bytes == 0 {
+            return ScanWindow::default().read_block(layer, *address, options).await;
+        }
         let (_, window) = (self.windows.entry(layer.get_cache_id()))
             .or_insert_with(|| (layer.descriptor.last_stored_page, ScanWindow::default()));
-        window
-            .read_block(layer, address, ScanOptions { priority, window_bytes, read_ahead_bytes })
-            .await
+        window.read_block(layer, *address, options).await
     }
 }
 
@@ -511,12 +569,13 @@ impl BlockProvider for ScanProvider<'_> {
         }
         self.get_cache_provider().fetch_blocks(requests, pinned).await?;
         chunk_requests.sort_by_key(|(_, address)| address.extent.offset);
-        for (layer, address) in chunk_requests {
-            let block = match self.get_cached(&layer, address) {
+        let options = self.reserve_windows(&chunk_requests);
+        for request @ (layer, address) in &chunk_requests {
+            let block = match self.get_cached(layer, *address) {
                 Some(block) => block,
-                None => self.read_window(&layer, address).await?,
+                None => self.read_window(request, options).await?,
             };
-            pinned.insert_block((BaseKey::for_block(layer.get_cache_id(), address), block));
+            pinned.insert_block((BaseKey::for_block(layer.get_cache_id(), *address), block));
             if !pinned.try_reserve_memory(self.get_cache_provider(), pinned.chunk_bytes) {
                 break;
             }

@@ -31,6 +31,20 @@ pub(super) struct ScanOptions {
     pub read_ahead_bytes: u64,
 }
 
+impl ScanOptions {
+    /// Returns the size and the number of the reads that one window requests in advance.
+    fn plan_pending_reads(&self) -> (u64, u64) {
+        let read_bytes = self.read_ahead_bytes.min(MAX_PENDING_READ_BYTES).max(self.window_bytes);
+        (read_bytes, (self.read_ahead_bytes / read_bytes.max(1)).clamp(1, MAX_PENDING_READ_COUNT))
+    }
+
+    /// Returns the memory of one window, unless a block is larger than it.
+    pub fn compute_window_memory(&self) -> u64 {
+        let (read_bytes, read_count) = self.plan_pending_reads();
+        self.window_bytes + read_bytes * read_count
+    }
+}
+
 impl ScanWindow {
     pub fn find_block(&self, layer: &Layer, address: BlockAddress) -> Option<Block> {
         layer.decode_block(self.offset, &self.content, address).ok()
@@ -93,9 +107,7 @@ impl ScanWindow {
     fn start_reads(&mut self, layer: &Arc<Layer>, options: ScanOptions) -> Result<()> {
         let (store, byte_count, priority) =
             (&layer.store, layer.descriptor.byte_count, options.priority);
-        let read_bytes =
-            options.read_ahead_bytes.min(MAX_PENDING_READ_BYTES).max(options.window_bytes);
-        let read_count = (options.read_ahead_bytes / read_bytes).clamp(1, MAX_PENDING_READ_COUNT);
+        let (read_bytes, read_count) = options.plan_pending_reads();
         while self.pending_reads.len() < read_count as usize
             && self.get_requested_end() < byte_count
         {

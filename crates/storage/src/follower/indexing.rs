@@ -131,8 +131,8 @@ impl Follower {
         if total_bytes > 0 {
             applier.publish_entries();
         }
-        if !long_pages.is_empty() {
-            let task = self.view.clone().replay_long_pages(long_pages);
+        if !long_pages.is_empty() && self.view.queue_long_pages(long_pages) {
+            let task = self.view.clone().replay_long_pages();
             _ = self.store.spawn(&self.store.scope, Priority::Foreground, "replay", task);
         }
         is_complete

@@ -22,6 +22,7 @@ mod tests;
 pub(crate) mod traffic;
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU8, AtomicU64, Ordering},
@@ -65,6 +66,8 @@ pub struct DatabaseView {
     durable_lsn: AtomicU64,
     durable: watch::Sender<DurableState>,
     lsn_waiters: LsnWaiters,
+    /// The pages that are due for a replay. `Some` while a task replays them.
+    long_pages: Mutex<Option<BTreeSet<u64>>>,
     traffic: Traffic,
     pub read_latency: latency::LatencyHistogram,
     pub commit_latency: latency::LatencyHistogram,
@@ -87,6 +90,7 @@ impl DatabaseView {
             map: ArcSwapOption::from_pointee(map),
             map_lock: Mutex::new(()),
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),
+            long_pages: Mutex::default(),
             traffic: Traffic::default(),
             read_latency: Default::default(),
             commit_latency: Default::default(),

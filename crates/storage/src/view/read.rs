@@ -46,23 +46,40 @@ impl DatabaseView {
     pub async fn inspect_page(&self, page: u64, lsn: Lsn) -> Result<Bytes> {
         self.ensure_readable()?;
         let map = self.load_map()?;
-        let mut provider = ScanProvider::new(&self.store, Priority::Foreground);
+        let mut provider = ScanProvider::without_read_ahead(&self.store, Priority::Foreground);
         provider.resolve(|source| map.reconstruct_page(source, page, lsn)).await
     }
 
-    /// Reads `pages` in order to leave their images in the memory layer, so that no client's read
-    /// has to replay a long list of records.
-    pub(crate) async fn replay_long_pages(self: Arc<Self>, pages: Vec<u64>) {
-        let mut provider = ScanProvider::new(&self.store, Priority::Foreground);
-        for page in pages {
-            let Ok((map, commit)) = self.load_map_at_durable_commit() else { return };
-            let replay = provider.resolve(|source| map.reconstruct_page(source, page, commit.lsn));
-            // A client's read of the page reports the error.
-            if replay.await.is_err() {
-                return;
+    /// Returns whether the caller must start [`Self::replay_long_pages`], of which a view has one task.
+    pub(crate) fn queue_long_pages(&self, pages: Vec<u64>) -> bool {
+        let mut long_pages = self.long_pages.lock();
+        let needs_task = long_pages.is_none();
+        long_pages.get_or_insert_default().extend(pages);
+        needs_task
+    }
+
+    /// Reads the queued pages in order to leave their images in the memory layer, so that no client's
+    /// read has to replay a long list of records.
+    pub(crate) async fn replay_long_pages(self: Arc<Self>) {
+        let take_pages = || {
+            let mut long_pages = self.long_pages.lock();
+            long_pages.take_if(|pages| pages.is_empty());
+            long_pages.as_mut().map(std::mem::take)
+        };
+        while let Some(pages) = take_pages() {
+            for page in pages {
+                let Ok((map, commit)) = self.load_map_at_durable_commit() else { return };
+                let mut provider =
+                    ScanProvider::without_read_ahead(&self.store, Priority::Foreground);
+                let replay =
+                    provider.resolve(|source| map.reconstruct_page(source, page, commit.lsn));
+                // A client's read of the page reports the error.
+                if replay.await.is_err() {
+                    break;
+                }
+                self.store.counters.long_page_replays.add(1);
+                tokio::task::yield_now().await;
             }
-            self.store.counters.long_page_replays.add(1);
-            tokio::task::yield_now().await;
         }
     }
 

@@ -33,6 +33,7 @@ mod read_period;
 mod request_memory;
 mod resends;
 mod retention;
+mod scan_memory;
 mod shared_resources;
 mod short_lived_layers;
 mod shutdown_races;

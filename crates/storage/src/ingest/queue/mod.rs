@@ -268,9 +268,9 @@ impl IngestQueue {
         {
             applied.freeze_layer();
             (self.schedule_flush)();
-        } else if !long_pages.is_empty() {
+        } else if !long_pages.is_empty() && self.view.queue_long_pages(long_pages) {
             // In the foreground, because a preempted replay would hold the layer's lock against ingest.
-            let task = self.view.clone().replay_long_pages(long_pages);
+            let task = self.view.clone().replay_long_pages();
             self.tasks.spawn_task(
                 self.view.get_request_scope(),
                 Priority::Foreground,
