@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 #[derive(Debug, Default)]
 pub struct ByteBudget {
     used_bytes: AtomicU64,
+    released_bytes: AtomicU64,
     /// Notified whenever bytes are returned.
     pub released: Notify,
 }
@@ -18,6 +19,11 @@ pub struct ByteBudget {
 impl ByteBudget {
     pub fn get_used_bytes(&self) -> u64 {
         self.used_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Returns the total of all reservations that have been dropped.
+    pub fn get_released_bytes(&self) -> u64 {
+        self.released_bytes.load(Ordering::Relaxed)
     }
 
     pub fn reserve(self: &Arc<Self>, byte_count: u64) -> Reservation {
@@ -56,6 +62,7 @@ impl Drop for Reservation {
     fn drop(&mut self) {
         if self.byte_count > 0 {
             self.budget.used_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+            self.budget.released_bytes.fetch_add(self.byte_count, Ordering::Relaxed);
             self.budget.released.notify_waiters();
         }
     }

@@ -50,6 +50,8 @@ const ROOT_DIRECTORY: &str = "attachments";
 pub(crate) const FILE_BLOCK_BYTES: u64 = 4096;
 /// How long a writer waits for eviction before it does without a local copy.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// An eviction that has not returned its space after this long is repeated.
+const EVICTION_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a shutdown waits for the disk to remove or list its directory.
 const DISPOSAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The victims are estimated from at least this many copies, which gives their rank to about 1%.
@@ -74,6 +76,10 @@ pub struct DiskCache {
     budget: Arc<ByteBudget>,
     /// The layers whose download is queued or in progress.
     pub(crate) pending_downloads: Arc<ByteBudget>,
+    /// Only its holder waits for the release of space, so a release wakes one writer.
+    writer_queue: tokio::sync::Mutex<()>,
+    /// Its start, and the total of released bytes at which it is complete.
+    last_eviction: Mutex<Option<(Instant, u64)>>,
     /// Keyed by the id of the local copy.
     copies: Mutex<BTreeMap<u64, Arc<CopyUsage>>>,
     pub delayed_layers: DelayedLayers,
@@ -105,6 +111,8 @@ impl DiskCache {
             limit_bytes: config.local_disk_bytes - config.local_disk_bytes / 50,
             budget: Arc::default(),
             pending_downloads: Arc::default(),
+            writer_queue: Default::default(),
+            last_eviction: Mutex::default(),
             copies: Mutex::default(),
             delayed_layers: DelayedLayers::default(),
             block_files: BlockFileServices::new(config),
@@ -174,13 +182,19 @@ impl DiskCache {
             return None;
         }
         let wait_for_space = async {
+            if let Some(reservation) = self.budget.try_reserve(byte_count, self.limit_bytes) {
+                return reservation;
+            }
+            let _first_writer = self.writer_queue.lock().await;
             loop {
                 let released = self.budget.released.notified();
                 if let Some(reservation) = self.budget.try_reserve(byte_count, self.limit_bytes) {
                     return reservation;
                 }
-                self.evict_layers(byte_count);
-                released.await;
+                self.evict_layers(
+                    (self.get_used_bytes() + byte_count).saturating_sub(self.limit_bytes),
+                );
+                _ = timeout(EVICTION_TIMEOUT, released).await;
             }
         };
         timeout(RESERVATION_TIMEOUT, wait_for_space).await.ok()
@@ -211,9 +225,19 @@ impl DiskCache {
         candidates
     }
 
-    /// Starts the eviction of at least `byte_count` bytes.
+    /// Starts the eviction of at least `byte_count` bytes, unless an earlier one is still returning that much.
+    /// The search copies and sorts the list of all files, so only one runs at a time.
     pub fn evict_layers(&self, byte_count: u64) {
-        let mut remaining_bytes = byte_count.max(self.limit_bytes / 64);
+        let Some(mut last_eviction) = self.last_eviction.try_lock() else { return };
+        let released_bytes = self.budget.get_released_bytes();
+        if last_eviction.is_some_and(|(time, end_bytes)| {
+            time.elapsed() < EVICTION_TIMEOUT && released_bytes + byte_count <= end_bytes
+        }) {
+            return;
+        }
+        let mut remaining_bytes =
+            byte_count.max(self.limit_bytes / 64).next_multiple_of(FILE_BLOCK_BYTES);
+        *last_eviction = Some((Instant::now(), released_bytes + remaining_bytes));
         let mut candidates = self.list_candidates(usize::MAX).into_iter();
         while remaining_bytes > 0
             && let Some(victim) = candidates.next()
@@ -350,5 +374,77 @@ impl DiskCache {
             tracing::debug!(?path, %error, "deferring the removal of a cache directory");
             self.defer_removal(path.to_owned(), Gate::new());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use futures::future::join_all;
+    use pagestore_platform::MemoryDisk;
+
+    use super::{evictable_layer::*, *};
+
+    /// Counts how often an eviction has considered it.
+    #[derive(Default)]
+    struct CountingLayer(AtomicUsize);
+
+    impl EvictableLayer for CountingLayer {
+        fn get_byte_count(&self) -> u64 {
+            FILE_BLOCK_BYTES
+        }
+
+        fn get_creation_s(&self) -> u32 {
+            0
+        }
+
+        fn get_last_access_s(&self) -> u32 {
+            self.0.fetch_add(1, Ordering::Relaxed);
+            0
+        }
+
+        fn is_obsolete(&self, _: u32) -> bool {
+            false
+        }
+
+        fn has_local_file(&self) -> bool {
+            true
+        }
+
+        fn take_unused_file(&self) -> Option<UnusedFile> {
+            None
+        }
+
+        fn drop_block_file(&self) {}
+
+        fn start_eviction(self: Arc<Self>) {}
+
+        fn end_write_delay(self: Arc<Self>) {}
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writers_that_wait_for_space_share_one_search_for_victims() {
+        const WRITER_COUNT: usize = 50;
+        let cache =
+            DiskCache::new(&StorageConfig::new(64 << 20, 1 << 20), Arc::new(MemoryDisk::new()));
+        let layer = Arc::new(CountingLayer::default());
+        cache.register(
+            0,
+            CopyUsage::new(Arc::<CountingLayer>::downgrade(&layer), FILE_BLOCK_BYTES, 0),
+        );
+        let files = (0..cache.limit_bytes / FILE_BLOCK_BYTES).map(|_| cache.reserve_existing(1));
+        let mut files = Vec::from_iter(files);
+        let unlink_files = async {
+            for _ in 0..WRITER_COUNT {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                files.pop();
+            }
+        };
+        let writers = join_all((0..WRITER_COUNT).map(|_| cache.reserve(FILE_BLOCK_BYTES)));
+        let (reservations, ()) = tokio::join!(writers, unlink_files);
+        assert!(reservations.iter().all(Option::is_some));
+        let search_count = layer.0.load(Ordering::Relaxed);
+        assert!((1..=WRITER_COUNT / 4 + 1).contains(&search_count), "{search_count} searches");
     }
 }

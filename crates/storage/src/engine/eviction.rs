@@ -6,7 +6,8 @@
 //! Invariants:
 //! - An attach has its permit before it allocates, and keeps it until its shutdown has finished.
 //! - An eviction starts under the operation lock of its slot, so it interrupts no move or deletion.
-//! - Requests and maintenance are interrupted only for an attach that waits, and a streamed commit never.
+//! - Requests and maintenance are interrupted only for an attach that waits or far above the capacity, and a
+//!   streamed commit never.
 //! - Deferred maintenance interrupts no other maintenance, or two databases could evict each other forever.
 
 use std::{
@@ -32,6 +33,8 @@ use crate::{
 
 /// One part in this many of the capacity is kept free, so that an attach seldom waits for a release.
 const RESERVE_DIVISOR: u64 = 8;
+/// Busy attachments may exceed the capacity by one part in this many, which the cache yields.
+const MAX_EXCESS_DIVISOR: u64 = 4;
 /// How often victims are searched while attaches wait.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 /// These are multiples of `min_attachment_age`: how long a victim has had no request if no attach waits,
@@ -121,7 +124,16 @@ impl StorageEngine {
             let is_victim = |work, age: Duration, idle_duration| {
                 work == PendingWork::None && age.min(idle_duration) >= MIN_IDLE_FACTOR * min_age
             };
-            return self.evict_down_to(capacity - reserve_bytes, is_victim).await;
+            self.evict_down_to(capacity - reserve_bytes, is_victim).await;
+            // New layers are charged without a wait, so busy attachments can outgrow the capacity.
+            for (max_work, age_factor) in [
+                (PendingWork::Requests, REQUEST_AGE_FACTOR),
+                (PendingWork::Maintenance, MAINTENANCE_AGE_FACTOR),
+            ] {
+                let is_victim = move |work, age, _| work <= max_work && age >= age_factor * min_age;
+                self.evict_down_to(capacity + capacity / MAX_EXCESS_DIVISOR, is_victim).await;
+            }
+            return;
         }
         let reserve_bytes = reserve_bytes.max(ATTACHMENT_BASE_BYTES);
         let waiter_count = self.files.memory.attachments.create_report().waiter_count as u64;

@@ -290,3 +290,40 @@ async fn each_of_many_more_requested_databases_than_fit_is_attached_within_30_se
     let result = timeout(Duration::from_secs(30), futures::future::try_join_all(attaches)).await;
     assert!(result.expect("an attach outlasts the timeout of a client").is_ok());
 }
+
+#[tokio::test(start_paused = true)]
+async fn busy_databases_are_evicted_when_their_layers_outgrow_the_memory() {
+    const DATABASE_COUNT: u64 = 32;
+    let max_attachment_bytes = (DATABASE_COUNT + 8) * ATTACHMENT_BYTES;
+    let (cluster, a, ..) =
+        start_cluster(StorageConfig { max_attachment_bytes, ..create_manual_config() }).await;
+    let mut databases = Vec::new();
+    for _ in 0..DATABASE_COUNT {
+        databases.push(cluster.create_database(&a).await);
+    }
+    for _ in 0..20 {
+        for database in databases.iter_mut().filter(|it| it.attachment.is_active()) {
+            database.create_deltas(1).await;
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+    let reports = a.engine.get_scheduler().list_reports();
+    let report = reports.iter().find(|report| report.name == "attachment_bytes").unwrap();
+    let charged_bytes: u64 = report.usage_by_class.iter().map(|(_, usage)| usage).sum();
+    assert!(charged_bytes <= max_attachment_bytes / 2 * 3, "{charged_bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_evicted_in_an_outage_that_no_write_has_revealed() {
+    let idle_config =
+        StorageConfig { database_idle_timeout: Some(Duration::from_secs(5)), ..create_config(16) };
+    for config in [idle_config, create_config(1)] {
+        let (cluster, a, _, database) = start_cluster(config).await;
+        sleep(Duration::from_secs(2)).await;
+        cluster.store.set_outage(true);
+        wait_for_background_work().await;
+        assert!(database.attachment.is_active());
+        cluster.store.set_outage(false);
+        wait_for_eviction(&cluster, &a, &database).await;
+    }
+}
