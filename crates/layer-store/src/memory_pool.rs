@@ -226,18 +226,19 @@ impl MemoryPool {
         }
     }
 
-    /// Returns what is left for the cache. It leaves room for the recent peak of the borrowers,
+    /// Returns what is left for the cache beside `reserved_bytes`. It leaves room for the recent peak of the borrowers,
     /// because it loses useful entries whenever it shrinks.
     ///
     /// File buffers do not count. A job reserves several times what it uses on average, its finished
     /// files count as new files, and the unfinished ones grow slowly enough to be withheld in time.
-    pub fn update_cache_capacity(&self) -> u64 {
+    pub fn update_cache_capacity(&self, reserved_bytes: u64) -> u64 {
         let peak_bytes = self.peak_borrowed_bytes.load(Relaxed);
         let peak_bytes = (peak_bytes - peak_bytes.div_ceil(PEAK_DECAY_DIVISOR))
             .max(self.get_borrowed_bytes().saturating_sub(self.file_buffers.get_usage()));
         self.peak_borrowed_bytes.store(peak_bytes, Relaxed);
-        let unused_bytes =
-            self.total_bytes.saturating_sub(peak_bytes + self.withheld_bytes.load(Relaxed));
+        let unused_bytes = self
+            .total_bytes
+            .saturating_sub(peak_bytes + reserved_bytes + self.withheld_bytes.load(Relaxed));
         unused_bytes.max(if self.total_bytes >= 16 * MIN_CACHE_BYTES { MIN_CACHE_BYTES } else { 0 })
     }
 }
@@ -257,7 +258,7 @@ mod tests {
     fn the_cache_of_the_smallest_server_is_never_empty() {
         let pool = MemoryPool::new(&StorageConfig::new(64 << 20, 0), &Scheduler::default());
         pool.set_withheld_bytes(64 << 20);
-        assert_eq!(pool.update_cache_capacity(), MIN_CACHE_BYTES);
+        assert_eq!(pool.update_cache_capacity(8 << 20), MIN_CACHE_BYTES);
     }
 
     #[tokio::test]

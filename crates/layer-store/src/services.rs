@@ -76,7 +76,7 @@ impl FileServices {
         let metadata_bytes = self.disk_cache.block_files.get_memory_bytes()
             + self.memory.attachments.get_usage()
             + reserved_bytes;
-        let capacity_bytes = self.memory.update_cache_capacity().saturating_sub(metadata_bytes);
+        let capacity_bytes = self.memory.update_cache_capacity(metadata_bytes);
         self.block_cache.set_capacity(capacity_bytes).await;
     }
 

@@ -1,7 +1,7 @@
 //! Keeps the heap and the arena together within a limit, however fast the heap grows.
 //!
 //! A heap that grows beyond the limit takes its memory from the arena: at once from free slabs, and
-//! otherwise from slabs that the *reclaim thread* evicts. Only if the cache has none left does an
+//! otherwise from slabs that the *reclaim thread* evicts. Only if the cache is at its minimum does an
 //! allocation wait for a purge of the heap's free pages.
 //!
 //! Invariants:
@@ -25,6 +25,13 @@ use pagestore_arena::Arena;
 const POLL_INTERVAL: Duration = Duration::from_micros(100);
 /// An allocation stops waiting once no memory has been reclaimed for this long.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 600 } else { 1 });
+
+/// What the arena keeps beside its buffers, so that the cache is never empty.
+const MIN_CACHE_BYTES: u64 = 4 << 20;
+
+pub(super) fn get_min_arena_bytes(arena: &Arena) -> u64 {
+    arena.get_buffer_bytes() + MIN_CACHE_BYTES
+}
 
 thread_local! {
     static IS_RECLAIM_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -80,11 +87,13 @@ impl HeapLimit {
         (self.get_committed_bytes() + arena_bytes).saturating_sub(self.max_bytes.load(SeqCst))
     }
 
-    /// Lowers the limit of the arena to what the heap leaves.
+    /// Lowers the limit of the arena to what the heap leaves, but not below its minimum.
     fn limit_arena(&self) -> Option<&Arena> {
         let available_bytes =
             self.max_bytes.load(SeqCst).saturating_sub(self.get_committed_bytes());
-        self.arena.get().inspect(|arena| arena.lower_limit_bytes(available_bytes))
+        self.arena.get().inspect(|arena| {
+            arena.lower_limit_bytes(available_bytes.max(get_min_arena_bytes(arena)))
+        })
     }
 
     /// Counts `byte_count` new bytes, and blocks the calling thread until they may be touched.
@@ -198,5 +207,9 @@ mod tests {
         LIMIT.commit_bytes(8 << 20);
         assert_eq!((arena.get_resident_bytes(), cache.0.lock().len()), (4 << 20, 64));
         assert_eq!(LIMIT.count_started_purges(), 0);
+
+        // Without any cache, each read would fetch the indexes of all its layers again.
+        LIMIT.commit_bytes(4 << 20);
+        assert_eq!(cache.0.lock().len(), 64);
     }
 }

@@ -18,7 +18,7 @@ use rustix::param::page_size;
 
 use super::{
     allocator::{HUGE_PAGE_BYTES, get_active_bytes, purge_free_pages, set_purge_delay_ms},
-    heap_limit::HEAP_LIMIT,
+    heap_limit::{HEAP_LIMIT, get_min_arena_bytes},
     populator::{ExpectedDemand, Populator, SAMPLE_INTERVAL},
 };
 use crate::Server;
@@ -28,8 +28,6 @@ const CHECKS_PER_SAMPLE: u32 = (SAMPLE_INTERVAL.as_millis() / INTERVAL.as_millis
 /// Free pages of the heap are returned only if they have not been needed for this many checks.
 const CHECKS_PER_PURGE: u32 = 40 * CHECKS_PER_SAMPLE;
 const MIB: u64 = 1 << 20;
-/// What the arena keeps beside its buffers, so that the cache is never empty.
-const MIN_CACHE_BYTES: u64 = 4 * MIB;
 
 struct MemoryLimits {
     /// The arena's limit is set for this resident size.
@@ -91,7 +89,7 @@ fn manage_memory(engine: &Weak<StorageEngine>, mut populator: Populator, limits:
             let available_bytes =
                 limits.target_bytes.saturating_sub(heap_bytes + other_bytes + checkpoint_bytes);
             arena_limit_bytes = adjust_arena_limit(arena_limit_bytes, available_bytes);
-            engine.limit_arena(arena_limit_bytes.max(arena.get_buffer_bytes() + MIN_CACHE_BYTES));
+            engine.limit_arena(arena_limit_bytes.max(get_min_arena_bytes(arena)));
             if total_bytes > limits.eviction_bytes {
                 arena.evict_excess_slabs();
                 let released_bytes = arena_bytes.saturating_sub(arena.get_resident_bytes());
