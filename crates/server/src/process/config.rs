@@ -10,7 +10,9 @@ use pagestore_protocol::parse_node_url;
 use pagestore_types::{ServerId, Zone};
 
 use super::{
-    resources::{get_available_disk_bytes, get_available_memory, get_default_memory_limit},
+    resources::{
+        get_available_disk_bytes, get_available_memory, get_default_memory_limit, is_on_tmpfs,
+    },
     tuning::StorageTuning,
 };
 use crate::{
@@ -148,7 +150,7 @@ impl ServerConfig {
             parse_node_url(url, network)
                 .map_err(|error| ServerError::InvalidConfig(format!("{option}: {}", error.message)))
         };
-        let (memory_bytes, disk_bytes) = (self.resolve_memory_limit()?, self.resolve_disk_limit()?);
+        let (memory_bytes, disk_bytes) = self.resolve_limits()?;
         let mut settings = ServerSettings {
             advertise_address: (self.advertise_address.as_deref())
                 .map(|address| parse_url("advertise_address", address))
@@ -182,25 +184,86 @@ impl ServerConfig {
         Ok(settings)
     }
 
-    pub(super) fn resolve_memory_limit(&self) -> Result<u64, ServerError> {
+    /// Returns the limits of the memory and of the local disk. Files on tmpfs occupy memory too, so the
+    /// defaults then leave room for each other.
+    pub(super) fn resolve_limits(&self) -> Result<(u64, u64), ServerError> {
+        let wrap_error = |cause| ServerError::DataDirectory { path: self.data_dir.clone(), cause };
         let memory = get_available_memory();
         let available = ByteSize(memory.cgroup_bytes.unwrap_or(memory.physical_bytes));
-        let limit = self.memory_limit.unwrap_or_else(|| ByteSize(get_default_memory_limit()));
-        if (MIN_MEMORY_LIMIT..=available).contains(&limit) {
-            return Ok(limit.0);
+        let get_free_bytes = || get_available_disk_bytes(&self.data_dir).map_err(wrap_error);
+        let mut disk_bytes = match self.local_disk_limit {
+            Some(limit) => limit.0,
+            None => get_free_bytes()? / 2,
+        };
+        let mut tmpfs_bytes = 0;
+        if is_on_tmpfs(&self.data_dir).map_err(wrap_error)? {
+            if self.local_disk_limit.is_none() {
+                let unused_bytes =
+                    self.memory_limit.map(|limit| available.0.saturating_sub(limit.0));
+                disk_bytes = disk_bytes.min(unused_bytes.unwrap_or(available.0 / 4));
+            }
+            tmpfs_bytes = disk_bytes.min(get_free_bytes()?);
         }
+        let max_limit = ByteSize(available.0.saturating_sub(tmpfs_bytes));
+        let limit = self
+            .memory_limit
+            .unwrap_or_else(|| ByteSize(get_default_memory_limit()).min(max_limit));
+        if (MIN_MEMORY_LIMIT..=max_limit).contains(&limit) {
+            return Ok((limit.0, disk_bytes));
+        }
+        let cache = format!(" beside its local_disk_limit of {} on tmpfs", ByteSize(tmpfs_bytes));
         Err(ServerError::InvalidConfig(format!(
-            "memory_limit {limit} must be from {MIN_MEMORY_LIMIT} to the {available} that this \
-             process may use"
+            "memory_limit {limit} must be from {MIN_MEMORY_LIMIT} to the {max_limit} that this \
+             process may use{}",
+            if tmpfs_bytes > 0 { &cache } else { "" }
         )))
     }
+}
 
-    fn resolve_disk_limit(&self) -> Result<u64, ServerError> {
-        match self.local_disk_limit {
-            Some(limit) => Ok(limit.0),
-            None => get_available_disk_bytes(&self.data_dir)
-                .map(|available_bytes| available_bytes / 2)
-                .map_err(|cause| ServerError::DataDirectory { path: self.data_dir.clone(), cause }),
-        }
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+    use pagestore_platform::{Environment, SimulatedNetwork};
+
+    use super::*;
+
+    fn resolve_settings(
+        options: &str,
+        descriptor_limit: u64,
+    ) -> Result<ServerSettings, ServerError> {
+        let line = format!(
+            "server --id=a --controller=controller:1 --s3-endpoints=http://store {options}"
+        );
+        let command = ServerConfig::augment_args(Command::new("server"));
+        let matches = command.try_get_matches_from(line.split_whitespace()).unwrap();
+        let environment = Environment::simulated(&SimulatedNetwork::new(0), "a");
+        let config = ServerConfig::from_arg_matches(&matches).unwrap();
+        config.resolve_settings(&*environment.network, descriptor_limit)
+    }
+
+    #[test]
+    fn a_cache_on_tmpfs_and_the_memory_limit_must_fit_in_memory_together() {
+        let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+        let memory = get_available_memory();
+        let (path, memory_bytes) =
+            (directory.path().display(), memory.cgroup_bytes.unwrap_or(memory.physical_bytes));
+        let options = format!("--data-dir={path} --memory-limit={}", memory_bytes - (1 << 20));
+        let settings = resolve_settings(&options, 1 << 16).unwrap();
+        assert!(settings.storage.local_disk_bytes <= 1 << 20);
+        let error =
+            resolve_settings(&format!("{options} --local-disk-limit=2MiB"), 1 << 16).unwrap_err();
+        assert!(error.to_string().contains("tmpfs"), "{error}");
+    }
+
+    #[test]
+    fn the_descriptors_of_the_workers_are_not_given_to_connections() {
+        let options =
+            "--data-dir=. --memory-limit=256MiB --local-disk-limit=1MiB --reactor-count=512";
+        let settings = resolve_settings(options, 4096).unwrap();
+        let (worker_count, store_count) = (4 * 512, 4096 / 8);
+        let shared_count = settings.max_connections + settings.storage.max_open_file_count;
+        assert!(shared_count + worker_count + store_count <= 4096, "{shared_count}");
+        let error = resolve_settings(options, 2048).unwrap_err();
+        assert!(error.to_string().contains("descriptor limit 2048"), "{error}");
     }
 }

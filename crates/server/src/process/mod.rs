@@ -180,7 +180,7 @@ async fn start_server(
     if settings.balance_threshold.is_some() {
         settings.primary_reactor_count = runtimes.get_primary_reactor_count();
     }
-    let memory_bytes = config.resolve_memory_limit()?;
+    let (memory_bytes, _) = config.resolve_limits()?;
     let listener = open_listener(config, &*environment.network).await?;
     // The connections of `bucket` belong on the foreground runtime.
     let verification = runtimes.get_foreground().get_runtime().spawn({

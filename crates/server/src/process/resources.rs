@@ -2,6 +2,8 @@
 
 use std::{fs, io, path::Path};
 
+use rustix::fs::FsWord;
+
 pub(super) struct AvailableMemory {
     pub physical_bytes: u64,
     /// The lowest cgroup limit on this process, if it is below `physical_bytes`.
@@ -48,6 +50,12 @@ fn find_cgroup_memory_limit(mount_point: &Path, membership: &str) -> Option<u64>
 pub(super) fn get_available_disk_bytes(directory: &Path) -> io::Result<u64> {
     let statistics = rustix::fs::statvfs(directory)?;
     Ok(statistics.f_bavail * statistics.f_frsize + sum_file_bytes(directory)?)
+}
+
+/// Returns whether the files in `directory` occupy memory, for which the kernel charges their writer.
+pub(super) fn is_on_tmpfs(directory: &Path) -> io::Result<bool> {
+    const TMPFS_MAGIC: FsWord = 0x0102_1994;
+    Ok(rustix::fs::statfs(directory)?.f_type == TMPFS_MAGIC)
 }
 
 fn sum_file_bytes(directory: &Path) -> io::Result<u64> {
