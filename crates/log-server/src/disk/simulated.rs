@@ -41,6 +41,7 @@ struct State {
     files: BTreeMap<String, SparseFile>,
     sync_latency: Duration,
     fails_syncs: bool,
+    lacks_descriptors: bool,
     capacity_bytes: Option<usize>,
     unerased_removal_count: usize,
 }
@@ -62,6 +63,10 @@ impl SimulatedJournalDisk {
 
     pub fn set_sync_latency(&self, sync_latency: Duration) {
         self.state.lock().sync_latency = sync_latency;
+    }
+
+    pub fn set_descriptor_shortage(&self, lacks_descriptors: bool) {
+        self.state.lock().lacks_descriptors = lacks_descriptors;
     }
 
     pub fn set_sync_failure(&self, fails_syncs: bool) {
@@ -132,6 +137,9 @@ impl JournalDisk for SimulatedJournalDisk {
     }
 
     async fn write_batch(&self, name: &str, offset: usize, content: &[u8]) -> io::Result<()> {
+        if self.state.lock().lacks_descriptors {
+            return Err(rustix::io::Errno::MFILE.into());
+        }
         // A state file is torn even within its only sector.
         let unit_bytes = if content.len() < BLOCK_BYTES { 1 } else { SECTOR_BYTES };
         let padding = content.rchunks(SECTOR_BYTES).take(BLOCK_BYTES / SECTOR_BYTES);

@@ -395,3 +395,18 @@ async fn backlog_and_damaged_files_are_erased_before_their_removal() {
         assert_eq!(fixture.disk.count_unerased_removals(), 0, "is_damaged: {is_damaged}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_whose_file_cannot_be_opened_is_written_once_there_is_a_descriptor() {
+    let mut fixture = Fixture::start().await;
+    let mut connection = fixture.append_batches(0..1).await;
+    fixture.disk.set_descriptor_shortage(true);
+    let end_shortage = async {
+        sleep(Duration::from_millis(150)).await;
+        fixture.disk.set_descriptor_shortage(false);
+    };
+    let append = timeout(Duration::from_secs(1), append_segments(&mut connection, 1..2, 100));
+    _ = tokio::join!(append, end_shortage);
+    fixture.restart_server().await;
+    assert_eq!(fixture.fence_log().await.ranges, [0..2]);
+}

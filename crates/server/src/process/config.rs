@@ -26,6 +26,11 @@ use crate::{
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 /// An idle connection occupies about 5 KiB, and may retain 4 KiB that no resource accounts for.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 32 << 10;
+/// A worker has an event loop and an io_uring, each with its signals.
+const DESCRIPTORS_PER_WORKER: usize = 5;
+/// For the other threads, the listener, the data directory and the connections to other nodes.
+const BASE_DESCRIPTOR_COUNT: usize = 64;
+const MIN_CONNECTION_COUNT: usize = 32;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ServerConfig {
@@ -169,9 +174,19 @@ impl ServerConfig {
         self.tuning.apply_overrides(&mut settings.storage)?;
         // An eighth of the descriptors is for layer files, and an eighth for object storage.
         let descriptor_share = usize::try_from(descriptor_limit / 8).unwrap_or(usize::MAX);
+        let RuntimeConfig { worker_count, reactor_count, .. } = self.create_runtime_config();
+        let worker_count = worker_count.max(reactor_count);
+        let own_count = BASE_DESCRIPTOR_COUNT + DESCRIPTORS_PER_WORKER * worker_count;
+        let connection_count = descriptor_share.saturating_mul(6).saturating_sub(own_count);
+        if connection_count < MIN_CONNECTION_COUNT {
+            return Err(ServerError::InvalidConfig(format!(
+                "the descriptor limit {descriptor_limit} is too low for {worker_count} workers; raise RLIMIT_NOFILE to at least {}",
+                (own_count + MIN_CONNECTION_COUNT).div_ceil(6) * 8
+            )));
+        }
         settings.max_connections = self
             .max_connections
-            .min(descriptor_share.saturating_mul(6))
+            .min(connection_count)
             .min((memory_bytes / MEMORY_BYTES_PER_CONNECTION) as usize);
         settings.storage.max_open_file_count =
             settings.storage.max_open_file_count.min(descriptor_share);
