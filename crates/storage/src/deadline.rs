@@ -11,17 +11,18 @@ use tokio::time::Instant;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Deadline {
-    time: Instant,
+    start_time: Instant,
+    duration: Duration,
     wall_time: Timestamp,
 }
 
 impl Deadline {
     pub fn new(environment: &Environment, duration: Duration) -> Self {
         let wall_time = environment.get_wall_time().saturating_add(duration);
-        Self { time: Instant::now() + duration, wall_time }
+        Self { start_time: Instant::now(), duration, wall_time }
     }
 
     pub fn has_passed(&self, environment: &Environment) -> bool {
-        Instant::now() >= self.time || environment.get_wall_time() >= self.wall_time
+        self.start_time.elapsed() >= self.duration || environment.get_wall_time() >= self.wall_time
     }
 }
