@@ -65,6 +65,7 @@ impl SimulatedJournalDisk {
         self.state.lock().sync_latency = sync_latency;
     }
 
+    /// Fails the batches within a journal file as if it could not be opened.
     pub fn set_descriptor_shortage(&self, lacks_descriptors: bool) {
         self.state.lock().lacks_descriptors = lacks_descriptors;
     }
@@ -137,7 +138,7 @@ impl JournalDisk for SimulatedJournalDisk {
     }
 
     async fn write_batch(&self, name: &str, offset: usize, content: &[u8]) -> io::Result<()> {
-        if self.state.lock().lacks_descriptors {
+        if self.state.lock().lacks_descriptors && offset > 0 {
             return Err(rustix::io::Errno::MFILE.into());
         }
         // A state file is torn even within its only sector.

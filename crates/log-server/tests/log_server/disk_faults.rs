@@ -406,7 +406,7 @@ async fn a_batch_whose_file_cannot_be_opened_is_written_once_there_is_a_descript
         fixture.disk.set_descriptor_shortage(false);
     };
     let append = timeout(Duration::from_secs(1), append_segments(&mut connection, 1..2, 100));
-    _ = tokio::join!(append, end_shortage);
+    tokio::join!(append, end_shortage).0.unwrap().unwrap();
     fixture.restart_server().await;
     assert_eq!(fixture.fence_log().await.ranges, [0..2]);
 }

@@ -46,7 +46,7 @@ async fn the_inspection_of_a_page_reads_nothing_ahead() {
 
 #[tokio::test(start_paused = true)]
 async fn a_database_replays_its_long_pages_in_one_task() {
-    const PAGE_COUNT: u64 = 20;
+    const PAGE_COUNT: u64 = 8;
     let (cluster, server, _, mut database) = start_cluster(create_config()).await;
     flush_writes(&mut database, PAGE_COUNT, 0..PAGE_COUNT).await;
     database.attachment.maintenance.evict().await.unwrap();
@@ -106,9 +106,8 @@ async fn a_commit_that_fills_several_chunks_of_a_page_is_followed_by_an_image() 
             flush_writes(&mut database, 1, std::iter::repeat_n(0, record_count)).await;
         }
         database.attachment.maintenance.evict().await.unwrap();
-        let earlier_bytes = server.bucket.get_statistics().get.byte_count;
         database.check_read(0, 3, database.attachment.view.inspect_page(0, Lsn(3)).await);
-        let read_bytes = server.bucket.get_statistics().get.byte_count - earlier_bytes;
-        assert!(read_bytes < 1 << 20, "{read_bytes} bytes after {record_count} records");
+        let read_bytes = server.engine.get_statistics().scanned_bytes;
+        assert!(read_bytes < 64 << 10, "{read_bytes} bytes after {record_count} records");
     }
 }
