@@ -18,6 +18,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pagestore_layer_store::Priority;
+use pagestore_manifest::get_manifest_key;
 use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::{DatabaseId, ErrorCode};
 use tokio::{
@@ -50,6 +51,7 @@ const MAX_AGE_DIVISOR: u64 = 10;
 const IDLE_SCAN_COUNT: u32 = 16;
 /// Spreads out the releases of databases that became idle together.
 const IDLE_RELEASE_INTERVAL: Duration = Duration::from_millis(2);
+const MAX_STORE_ANSWER_AGE: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_RESUMPTIONS: usize = 32;
 const RESUMPTION_RETRY_DELAY: Duration = Duration::from_secs(30);
 
@@ -102,6 +104,8 @@ impl StorageEngine {
                 }
                 start = Bound::Excluded(key);
                 if attachment.get_start_time().elapsed() >= idle_timeout
+                    && attachment.is_quiescent()
+                    && self.confirm_store_is_available(attachment.get_id()).await
                     && attachment.is_quiescent()
                 {
                     self.start_eviction(attachment);
@@ -171,11 +175,29 @@ impl StorageEngine {
             start = Bound::Excluded(key);
             let age = attachment.get_start_time().elapsed();
             let idle_duration = key.0.map_or(Duration::MAX, |time| time.elapsed());
-            if is_victim(attachment.get_pending_work(), age, idle_duration) {
+            let is_victim = || is_victim(attachment.get_pending_work(), age, idle_duration);
+            if is_victim()
+                && self.confirm_store_is_available(attachment.get_id()).await
+                && is_victim()
+            {
                 self.start_eviction(attachment);
             }
             consume_budget().await;
         }
+    }
+
+    /// Only a pending write of the log reveals an outage by itself. So an eviction, which would make the
+    /// database unavailable in one, needs a recent answer of the store.
+    async fn confirm_store_is_available(&self, database_id: DatabaseId) -> bool {
+        if self.store_answer_time.lock().is_none_or(|time| time.elapsed() >= MAX_STORE_ANSWER_AGE) {
+            let bucket = self.files.get_bucket(Priority::Foreground);
+            if Box::pin(bucket.get(&get_manifest_key(database_id))).await.is_err() {
+                sleep(EVICTION_INTERVAL).await;
+                return false;
+            }
+            *self.store_answer_time.lock() = Some(Instant::now());
+        }
+        !self.files.memory.has_store_outage()
     }
 
     /// Does nothing if another operation on the database is in progress.

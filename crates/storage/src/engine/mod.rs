@@ -168,6 +168,8 @@ pub struct StorageEngine {
     attach_signal: Notify,
     /// The attaches for deferred maintenance that are in progress.
     resumption_count: AtomicU64,
+    /// When the store last answered the check that precedes an eviction.
+    store_answer_time: Mutex<Option<Instant>>,
     redirects: Redirects,
     follower_planner: Arc<FollowerPlanner>,
     /// Set once the process is about to exit.
@@ -221,6 +223,7 @@ impl StorageEngine {
             registry: Mutex::default(),
             attach_signal: Notify::new(),
             resumption_count: AtomicU64::new(0),
+            store_answer_time: Mutex::default(),
             redirects: Redirects::default(),
             restart_warm_up_deadline: OnceLock::new(),
             scope: TaskScope::new(Gate::new()),
