@@ -138,6 +138,10 @@ impl Server {
         }
         let link = create_link();
         let lease = OwnershipLease::new(environment.clone(), log.clone(), !controllers.is_empty());
+        engine.set_serving_check({
+            let lease = lease.clone();
+            move || lease.check_lease(Instant::now()).is_ok()
+        });
         let membership = Arc::new(Membership::new(
             address.clone(),
             zone,

@@ -36,7 +36,7 @@ impl Connection {
         let result = request.and_then(|request| {
             let permission = request.get_required_permission();
             self.principal.authorize(permission, &self.server.environment)?;
-            if matches!(permission, Permission::Database(_, Access::Read)) {
+            if matches!(permission, Permission::Database(_, Access::Read)) && !is_hold(&request) {
                 self.server.lease.check_lease(self.turn.start_time)?;
             }
             self.dispatch_request(frame.request_id, request)
@@ -185,6 +185,16 @@ async fn get_status(
     let mut status = attachment.versions.get_status().await?;
     status.oldest_lsn = status.oldest_lsn.max(principal.get_oldest_lsn());
     Ok(Response::encode_json(&status))
+}
+
+/// A hold needs no lease, because the log confirms its answer. Even if it fails, it must become pending.
+#[inline]
+fn is_hold(request: &Request) -> bool {
+    match request {
+        Request::Call { request, .. } => is_hold(request),
+        Request::Server { request, .. } => matches!(**request, ServerRequest::HoldVersion { .. }),
+        _ => false,
+    }
 }
 
 /// Returns to whom `request` is charged, or `None` if it concerns no database.

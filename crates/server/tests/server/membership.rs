@@ -308,3 +308,32 @@ async fn wait_for_changes_is_refused_if_the_lease_expires_meanwhile() {
     client.call(create_request(10_000)).await.unwrap();
     assert_error(client.call(create_request(60_000)).await, ErrorCode::Unavailable, "confirmed");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_outlasts_an_outage_in_which_the_server_loses_its_lease() {
+    for is_renewed_in_outage in [true, false] {
+        let cluster = Cluster::new();
+        let controller = cluster.start_controller().await;
+        let (_node, id, mut client) = start_owner(&cluster).await;
+        let create_hold = |duration_s| {
+            create_control(id, ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn(1), duration_s })
+        };
+        client.call(create_hold(60)).await.unwrap();
+        client.call(create_commit(id, 2, 1)).await.unwrap();
+        for request in [ServerRequest::Flush, ServerRequest::SetRetention { retention_s: Some(1) }]
+        {
+            client.call(create_control(id, request)).await.unwrap();
+        }
+        drop(controller);
+        cluster.store.set_disconnected("server-0", true);
+        sleep(Duration::from_secs(40)).await;
+        if is_renewed_in_outage {
+            client.send(create_hold(600)).await;
+        }
+        sleep(Duration::from_secs(60)).await;
+        cluster.store.set_disconnected("server-0", false);
+        // The other renewal has not reached the server, and its client repeats it.
+        sleep(Duration::from_secs(if is_renewed_in_outage { 60 } else { 8 })).await;
+        client.call(create_hold(600)).await.unwrap();
+    }
+}

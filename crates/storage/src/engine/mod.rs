@@ -251,6 +251,11 @@ impl StorageEngine {
         self.takeover.has_exclusive_id.store(has_exclusive_id, Ordering::Relaxed);
     }
 
+    /// No hold ends while `is_serving` is false, or shortly afterwards.
+    pub fn set_serving_check(&self, is_serving: impl Fn() -> bool + Send + Sync + 'static) {
+        self.attachments.expiry_clock.is_serving.get_or_init(|| Box::new(is_serving));
+    }
+
     /// Returns the attachment of a database, which may be shutting down.
     pub fn get_attachment(&self, database_id: DatabaseId) -> Option<Arc<Attachment>> {
         self.slots.read().get(&database_id)?.attachment.load_full()

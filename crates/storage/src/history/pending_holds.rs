@@ -21,6 +21,7 @@ use crate::{
     Result,
     context::DatabaseContext,
     metadata::{manifest_update::ManifestWriter, tokens::TokenValidity},
+    services::expiry_clock::ExpiryClock,
     view::read::create_expired_error,
 };
 
@@ -127,7 +128,9 @@ pub(crate) struct PendingHolds {
     store: Arc<LayerStore>,
     manifest: Arc<ManifestWriter>,
     state: Mutex<State>,
+    expiry_clock: Arc<ExpiryClock>,
     resend_deadline: OnceLock<Instant>,
+    resend_end_time: OnceLock<Timestamp>,
     /// By this time, the hold that continues the previous attachment's suspension has ended.
     stored_deadline: OnceLock<Instant>,
 }
@@ -138,7 +141,9 @@ impl PendingHolds {
             store: context.store.clone(),
             manifest: manifest.clone(),
             state: Mutex::default(),
+            expiry_clock: context.services.expiry_clock.clone(),
             resend_deadline: OnceLock::new(),
+            resend_end_time: OnceLock::new(),
             stored_deadline: OnceLock::new(),
         })
     }
@@ -186,9 +191,13 @@ impl PendingHolds {
         request
     }
 
-    /// Returns the lowest LSN that a hold which is not stored may need, or `Lsn::MAX`.
+    /// Returns the lowest LSN that a hold which is not stored may need, or `Lsn::MAX`. `now` is the time of
+    /// the [`ExpiryClock`].
     pub(crate) fn get_pending_held_lsn(&self, manifest: &Manifest, now: Timestamp) -> Lsn {
-        if self.resend_deadline.get().is_some_and(|&end| Instant::now() < end) {
+        // An interruption during the suspension prolongs it.
+        let is_prolonged = self.resend_end_time.get().is_some_and(|&end_time| now < end_time)
+            && self.expiry_clock.get_delay_end().is_some();
+        if is_prolonged || self.resend_deadline.get().is_some_and(|&end| Instant::now() < end) {
             return manifest.oldest_lsn;
         }
         self.get_lowest_requested_lsn(manifest, now)
@@ -249,6 +258,8 @@ impl PendingHolds {
     /// Suspends the expiry of history, because the previous attachment may have lost pending holds.
     pub(crate) fn start_hold_resend_period(&self) {
         self.resend_deadline.get_or_init(|| Instant::now() + HOLD_RESEND_PERIOD);
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        self.resend_end_time.get_or_init(|| now.saturating_add(HOLD_RESEND_PERIOD));
     }
 
     /// Records the end of a suspension that the previous attachment has stored.

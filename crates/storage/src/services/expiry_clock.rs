@@ -1,10 +1,11 @@
 //! The time by which holds end and history expires.
 //!
-//! The requests for holds wait in their sockets while this process is paused. After a pause, this clock
-//! therefore stays at the pause's start until their clients have had the time to send them again. Otherwise
-//! it is the cluster's time. Repeated pauses delay it, but never stop it.
+//! No request for a hold gets through while this process is paused, or cut off from the rest of the
+//! cluster. This clock therefore stays at the start of such an *interruption* until the process has served
+//! for as long as clients need to send them again. Otherwise it is the cluster's time. Repeated
+//! interruptions delay it, but never stop it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::OnceLock, time::Duration};
 
 use pagestore_platform::Environment;
 use pagestore_types::Timestamp;
@@ -17,39 +18,53 @@ const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// It exceeds the steps that the resolution of the store's clock causes.
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(1500);
 
+/// Returns whether the server has its lease.
+type ServingCheck = Box<dyn Fn() -> bool + Send + Sync>;
+
 struct State {
-    tick_time: Timestamp,
-    /// The start of each recent pause, and the end of its effect.
-    pauses: VecDeque<(Timestamp, Instant)>,
+    tick: (Timestamp, Instant),
+    /// The total time without an interruption.
+    serving_duration: Duration,
+    /// The start of each recent interruption, and the `serving_duration` at which its effect ends.
+    interruptions: VecDeque<(Timestamp, Duration)>,
 }
 
 pub(crate) struct ExpiryClock {
     environment: Environment,
+    pub is_serving: OnceLock<ServingCheck>,
     state: Mutex<State>,
 }
 
 impl ExpiryClock {
     pub fn new(environment: Environment) -> Self {
-        let tick_time = environment.get_cluster_time().earliest;
-        Self { environment, state: Mutex::new(State { tick_time, pauses: VecDeque::new() }) }
+        let tick = (environment.get_cluster_time().earliest, Instant::now());
+        let state =
+            State { tick, serving_duration: Duration::ZERO, interruptions: VecDeque::new() };
+        Self { environment, is_serving: OnceLock::new(), state: Mutex::new(state) }
     }
 
-    /// Each call is a tick, so whichever thread resumes first detects the pause.
+    /// Each call is a tick, so whichever thread resumes first detects a pause.
     pub fn get_time(&self) -> Timestamp {
-        let State { tick_time, pauses } = &mut *self.state.lock();
+        let State { tick, serving_duration, interruptions } = &mut *self.state.lock();
         let (now, instant) = (self.environment.get_cluster_time().earliest, Instant::now());
-        let previous_time = std::mem::replace(tick_time, now);
-        if now >= previous_time.saturating_add(MIN_PAUSE_DURATION) {
-            pauses.push_back((previous_time, instant + HOLD_RESEND_PERIOD));
+        let (previous_time, previous_instant) = std::mem::replace(tick, (now, instant));
+        let end_duration = *serving_duration + HOLD_RESEND_PERIOD;
+        if now < previous_time.saturating_add(MIN_PAUSE_DURATION)
+            && self.is_serving.get().is_none_or(|check| check())
+        {
+            *serving_duration += instant - previous_instant;
+        } else if interruptions.back().is_none_or(|&(_, end)| end < end_duration) {
+            interruptions.push_back((previous_time, end_duration));
         }
-        pauses.retain(|&(_, end_time)| instant < end_time);
-        pauses.front().map_or(now, |&(start_time, _)| start_time.min(now))
+        interruptions.retain(|&(_, end)| *serving_duration < end);
+        interruptions.front().map_or(now, |&(start_time, _)| start_time.min(now))
     }
 
-    /// Returns when the pauses so far stop delaying the clock, if any does.
+    /// Returns when the interruptions so far stop delaying the clock unless another follows, if any does.
     pub fn get_delay_end(&self) -> Option<Instant> {
         self.get_time();
-        self.state.lock().pauses.back().map(|&(_, end_time)| end_time)
+        let State { tick, serving_duration, interruptions } = &*self.state.lock();
+        interruptions.back().map(|&(_, end)| tick.1 + (end - *serving_duration))
     }
 
     /// Never returns.

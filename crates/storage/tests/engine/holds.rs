@@ -264,3 +264,22 @@ async fn holds_that_have_ended_in_a_pause_of_the_server_can_be_renewed_after_it(
         assert_eq!(oldest_lsn.0, if is_renewed { 1 } else { 3 });
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_does_not_count_toward_the_time_for_resending_a_hold() {
+    for is_failover in [false, true] {
+        let (cluster, a, b, mut database) = start_with_history().await;
+        if is_failover {
+            request_hold_in_outage(&cluster, &a, &database).await;
+            cluster.fail_over(&mut database, &a, &b).await;
+        } else {
+            database.attachment.retention.hold_version(1, Lsn(1), 8 * SECOND, None).await.unwrap();
+            sleep(6 * SECOND).await;
+            tokio::time::advance(20 * SECOND).await;
+        }
+        sleep(SECOND / 5).await;
+        tokio::time::advance(20 * SECOND).await;
+        sleep(5 * SECOND).await;
+        database.attachment.retention.hold_version(1, Lsn(1), HOLD_DURATION, None).await.unwrap();
+    }
+}
