@@ -21,14 +21,13 @@ use crate::{
     Result,
     context::DatabaseContext,
     metadata::{manifest_update::ManifestWriter, tokens::TokenValidity},
-    services::expiry_clock::ExpiryClock,
+    services::expiry_clock::{ExpiryClock, HOLD_RESEND_PERIOD},
     view::read::create_expired_error,
 };
 
 /// The limit for database tokens. The admin token has as many again, which they cannot take.
 const MAX_VERSION_HOLD_COUNT: usize = 64;
 const MAX_VERSION_HOLD_DURATION: Duration = Duration::from_secs(24 * 3600);
-pub(crate) const HOLD_RESEND_PERIOD: Duration = Duration::from_secs(10);
 /// The resolution of the store's clock, by which the cluster time of a server can shift.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 

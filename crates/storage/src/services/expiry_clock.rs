@@ -12,8 +12,8 @@ use pagestore_types::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::history::pending_holds::HOLD_RESEND_PERIOD;
-
+/// Clients repeat a failed request for a hold within this time.
+pub(crate) const HOLD_RESEND_PERIOD: Duration = Duration::from_secs(10);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// It exceeds the steps that the resolution of the store's clock causes.
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(1500);
