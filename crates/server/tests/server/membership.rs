@@ -319,7 +319,7 @@ async fn a_hold_outlasts_an_outage_in_which_the_server_loses_its_lease() {
             create_control(id, ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn(1), duration_s })
         };
         client.call(create_hold(60)).await.unwrap();
-        client.call(create_commit(id, 2, 1)).await.unwrap();
+        append_commit(&mut client, id, 2).await;
         for request in [ServerRequest::Flush, ServerRequest::SetRetention { retention_s: Some(1) }]
         {
             client.call(create_control(id, request)).await.unwrap();
