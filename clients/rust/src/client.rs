@@ -25,7 +25,7 @@ use tokio::time::timeout_at;
 
 use crate::{
     ClientConfig, Database, SavedRoute,
-    endpoint_pool::EndpointPool,
+    endpoint_pool::OpenPools,
     known_databases::KnownDatabases,
     retry::Retry,
     route::Route,
@@ -40,8 +40,7 @@ struct Shared {
     controller: Arc<ControllerLink>,
     known_databases: Arc<Mutex<KnownDatabases>>,
     exchanged_tokens: ExchangedTokens,
-    /// The pool for the next database. Each database in it holds one reference.
-    open_pool: Mutex<Arc<EndpointPool>>,
+    open_pools: OpenPools,
 }
 
 /// A handle to a cluster. Clones are cheap and share their connections, which close when the last
@@ -66,7 +65,7 @@ impl Client {
                 controller: Arc::new(controller),
                 known_databases: Arc::default(),
                 exchanged_tokens: ExchangedTokens::default(),
-                open_pool: Mutex::default(),
+                open_pools: OpenPools::default(),
             }),
             None,
         ))
@@ -208,17 +207,9 @@ impl Client {
 
     fn create_route(&self, id: DatabaseId, server: ServerAddress) -> Route {
         let Shared { controller, exchanged_tokens, known_databases, .. } = &*self.0;
-        let pool = if is_prefix_token(controller.connector.get_token().expose()) {
-            // A connection has one token, so this database shares none.
-            Arc::default()
-        } else {
-            let mut pool = self.0.open_pool.lock();
-            let database_count = Arc::strong_count(&pool) - 1;
-            if database_count >= self.0.config.databases_per_connection {
-                *pool = Arc::default();
-            }
-            pool.clone()
-        };
+        // A connection has one token, so with a prefix token only the handles of one database share it.
+        let group = is_prefix_token(controller.connector.get_token().expose()).then_some(id);
+        let pool = self.0.open_pools.get_pool(group, self.0.config.databases_per_connection);
         let link = DatabaseLink::new(id, controller.clone(), exchanged_tokens.clone());
         Route::new(id, server, Arc::new(link), pool, known_databases.clone())
     }

@@ -4,12 +4,34 @@
 //! of 2 identifies the last user.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, VecDeque},
     sync::{Arc, OnceLock},
 };
 
 use pagestore_platform::sync::Mutex;
 use pagestore_protocol::Endpoint;
+use pagestore_types::DatabaseId;
+
+/// Bounds the connections that a client keeps for databases without a handle.
+const MAX_OPEN_POOL_COUNT: usize = 64;
+
+/// The pools for the next handles, the most recently used first. Each handle in a pool holds one reference.
+#[derive(Default)]
+pub(crate) struct OpenPools(Mutex<VecDeque<(Option<DatabaseId>, Arc<EndpointPool>)>>);
+
+impl OpenPools {
+    /// Returns a pool with fewer than `max_handle_count` handles. With an id, all are of that database.
+    pub fn get_pool(&self, id: Option<DatabaseId>, max_handle_count: usize) -> Arc<EndpointPool> {
+        let mut pools = self.0.lock();
+        let index = pools.iter().position(|(other_id, _)| *other_id == id);
+        let pool = (index.and_then(|index| pools.remove(index)).map(|(_, pool)| pool))
+            .filter(|pool| Arc::strong_count(pool) <= max_handle_count)
+            .unwrap_or_default();
+        pools.push_front((id, pool.clone()));
+        pools.truncate(MAX_OPEN_POOL_COUNT);
+        pool
+    }
+}
 
 /// The endpoints that a group of databases shares.
 #[derive(Default)]

@@ -92,8 +92,14 @@ impl ServerState {
         check_validity()?;
         loop {
             let lifetime = limit_to_token_lifetime(Duration::MAX, principal, &self.environment);
+            let follower_revocation =
+                self.engine.wait_for_follower_revocation(grant.database_id, grant.token_generation);
             let outcome = tokio::select! {
                 biased;
+                generation = follower_revocation => {
+                    principal.check_revocation(|| generation)?;
+                    None
+                }
                 outcome = timeout(lifetime, &mut operation) => outcome.ok(),
                 _ = revocations.changed() => None,
             };

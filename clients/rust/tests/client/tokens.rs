@@ -130,3 +130,12 @@ async fn a_failed_renewal_of_a_hold_is_repeated_at_once() {
     sleep(Duration::from_secs(60)).await;
     assert!(fixture.cluster.lock_model().holds[0].0 - recovery_time < Duration::from_secs(5));
 }
+
+#[tokio::test(start_paused = true)]
+async fn successive_handles_of_a_prefix_token_share_a_connection() {
+    let (fixture, _) = Fixture::start(TokenKind::Prefix).await;
+    for _ in 0..10 {
+        fixture.client.open_database(DATABASE_ID).await.unwrap().get_status().await.unwrap();
+    }
+    assert_eq!(fixture.cluster.lock_model().connection_counts["server-a"], 1);
+}

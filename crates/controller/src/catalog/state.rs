@@ -221,12 +221,13 @@ impl CatalogState {
                     .iter()
                     .map(|(&id, &time)| Change::SetRebalanceTime(id, Some(time))),
             )
+            // Release 0.4.0 has one list for both, and keeps the later ones.
+            .chain(self.completed_removals.iter_snapshot())
             .chain(
                 self.completed_calls
                     .iter()
                     .map(|&(digest, id)| Change::PutCompletedCall(digest, id)),
             )
-            .chain(self.completed_removals.iter_snapshot())
             .chain(self.refused_calls.iter().map(|(digest, error)| {
                 Change::PutRefusedCall(*digest, error.code, error.message.clone())
             }))

@@ -535,3 +535,26 @@ async fn a_database_has_one_pending_start_of_followers_while_its_manifest_cannot
     outage.release();
     wait_for_ready_follower(&counter).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_ends_a_read_that_waits_on_a_follower() {
+    let (cluster, counter, follower_index) = start_followed_counter(2).await;
+    let issue = cluster.client.issue_token(counter.id, Access::Read, Duration::from_secs(600));
+    let (token, address) = (issue.await.unwrap().token, format!("server-{follower_index}:1"));
+    let environment = Environment::simulated(&cluster.network, "client");
+    let connection = Connection::connect(&environment, &address, &token).await.unwrap();
+    let request = Request::ReadPages(ReadRequest {
+        database_id: counter.id,
+        lsn: Lsn(1 << 40),
+        not_modified_since: None,
+        timeout_ms: 15_000,
+        pages: [0].into_iter().collect(),
+        deadline_ms: None,
+        target: ReadTarget::AnyReplica(Receipt::default()),
+    });
+    let read = connection.send(&request, Instant::now() + Duration::from_secs(60));
+    sleep(Duration::from_secs(1)).await;
+    cluster.client.revoke_tokens(counter.id).await.unwrap();
+    let result = tokio::time::timeout(ONE_TENTH_SECOND, read).await.expect("the read still waits");
+    assert_eq!(get_error_code(result), Some(ErrorCode::Unauthenticated));
+}

@@ -451,3 +451,21 @@ async fn an_update_that_a_deletion_refuses_keeps_the_retention() {
     }
     assert!((1..20).contains(&refusal_count), "{refusal_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_update_without_a_rename_delays_no_deletion() {
+    let mut cluster = Cluster::start(1).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let owner_settings =
+        Some(OwnerSettingsUpdate { retention_s: Some(None), ..Default::default() });
+    let update =
+        DatabaseUpdate { name: Some(parse_name("orders")), owner_settings, ..Default::default() };
+    let request = ControllerRequest::UpdateDatabase { database: id.into(), update };
+    cluster.run_until_failpoint(request, &cluster.pause_at("rename.before_catalog", None)).await;
+    cluster.restart_controller().await;
+    cluster.wait_until_settled().await;
+    let start_time = Instant::now();
+    cluster.client.delete_database(id).await.unwrap();
+    cluster.client.create_database(parse_name("orders"), Default::default()).await.unwrap();
+    assert!(start_time.elapsed() < Duration::from_secs(5), "{:?}", start_time.elapsed());
+}

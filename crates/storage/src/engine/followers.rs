@@ -306,6 +306,15 @@ impl StorageEngine {
         self.get_attachment(database_id).map(Replica::Owner).filter(serves_reads).or(follower)
     }
 
+    /// Returns the token generation of this server's follower of the database, once that is above
+    /// `token_generation`. Without a follower it never returns.
+    pub async fn wait_for_follower_revocation(&self, id: DatabaseId, token_generation: u64) -> u64 {
+        match self.attachments.followers.get_follower(id) {
+            Some(follower) => follower.wait_for_revocation(token_generation).await,
+            None => std::future::pending().await,
+        }
+    }
+
     pub fn get_format_level(&self) -> FormatLevel {
         self.files.get_bucket(Priority::Foreground).get_format_level()
     }

@@ -91,6 +91,8 @@ pub struct Follower {
     warming_signal: Notify,
     lease: Arc<ArcSwap<Lease>>,
     token_generation: AtomicU64,
+    /// Is notified when `token_generation` rises.
+    revocation_signal: Notify,
     has_read_limit: AtomicBool,
     /// The owner has released the database to this server.
     is_successor: AtomicBool,
@@ -143,6 +145,7 @@ impl Follower {
             lease,
             store,
             token_generation: AtomicU64::new(0),
+            revocation_signal: Notify::new(),
             has_read_limit: AtomicBool::new(false),
             is_successor: AtomicBool::new(false),
             applier: Mutex::new(Some(applier)),
@@ -181,7 +184,10 @@ impl Follower {
         change: ManifestChange,
         is_whole: bool,
     ) {
-        self.token_generation.fetch_max(change.settings.token_generation, SeqCst);
+        let token_generation = change.settings.token_generation;
+        if self.token_generation.fetch_max(token_generation, SeqCst) < token_generation {
+            self.revocation_signal.notify_waiters();
+        }
         (state.manifest_version, state.limits) = (change.version, change.settings.limits);
         state.tail.confirm_lsn(change.flushed.lsn);
         state.pending_changes.push_back(PendingChange { change, is_whole });
@@ -232,6 +238,17 @@ impl Follower {
     #[inline]
     pub(crate) fn get_token_generation(&self) -> u64 {
         self.token_generation.load(SeqCst)
+    }
+
+    /// Returns the token generation once it is above `token_generation`.
+    pub(crate) async fn wait_for_revocation(&self, token_generation: u64) -> u64 {
+        loop {
+            let signal = self.revocation_signal.notified();
+            match self.get_token_generation() {
+                current if current > token_generation => return current,
+                _ => signal.await,
+            }
+        }
     }
 
     #[inline]
