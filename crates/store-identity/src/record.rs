@@ -10,7 +10,7 @@ use pagestore_platform::Environment;
 use pagestore_types::{LogId, ServerId, Timestamp, envelope::StoredFormat};
 use serde::{Deserialize, Serialize};
 
-use crate::{keys::WITNESS_RECORD_KEY, token_salt::extend_salt_if_vetoed};
+use crate::keys::WITNESS_RECORD_KEY;
 
 const REMEMBERED_RUN_COUNT: usize = 8;
 
@@ -172,7 +172,6 @@ pub(crate) async fn accept_losses(
     bucket: &Bucket,
     environment: &Environment,
 ) -> Result<(), BucketError> {
-    extend_salt_if_vetoed(bucket).await?;
     let accept = |record: &mut WitnessRecord| record.accept_losses(environment.get_wall_time());
     WitnessRecord::update(bucket, environment, accept).await.map(drop)
 }

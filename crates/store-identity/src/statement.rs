@@ -23,6 +23,7 @@ use crate::{
     error::ConfirmationError,
     keys::{PROCESS_MARKER_PREFIX, STATEMENT_PREFIX},
     record::{WitnessId, WitnessRecord, accept_losses},
+    token_salt::extend_salt_if_vetoed,
     verdict::{Verdict, VerdictSummary},
 };
 
@@ -252,6 +253,7 @@ pub async fn confirm_waiting_log_servers(
             return Ok(());
         }
         if !std::mem::replace(&mut is_accepted, true) {
+            extend_salt_if_vetoed(bucket).await?;
             accept_losses(bucket, environment).await?;
         }
         try_join_all(answer_keys.difference(&keys).map(|key| put_in_all_stores(bucket, key)))
