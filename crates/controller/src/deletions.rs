@@ -108,13 +108,21 @@ impl Leader {
         if mode == DeletionMode::Purge || !is_recoverable {
             self.ensure_erasable(id)?;
         }
-        if !record.is_being_deleted() {
-            transaction.ensure_no_reservation(|id, _| id == record.id)?;
-            fence.record_change(Setting::Protection(record.id))?;
-            fence.record_change(Setting::Binding(&record.name))?;
+        let (name, is_being_deleted) = (record.name.clone(), record.is_being_deleted());
+        if !is_being_deleted {
+            // Only a rename keeps its reservation against a deletion after its attempt has failed.
+            let renames = &self.routes.renames;
+            if transaction.reserved_names.get(&id) == Some(&name)
+                && !renames.is_reservation_in_use(id)
+            {
+                renames.end_reservation(transaction, id);
+            }
+            transaction.ensure_no_reservation(|other_id, _| other_id == id)?;
+            fence.record_change(Setting::Protection(id))?;
+            fence.record_change(Setting::Binding(&name))?;
         }
         let operation = match mode {
-            DeletionMode::Recoverable if record.is_being_deleted() => return Ok(id),
+            DeletionMode::Recoverable if is_being_deleted => return Ok(id),
             DeletionMode::Recoverable if is_recoverable => {
                 Operation::RecoverableDelete { grace_period_s }
             }
