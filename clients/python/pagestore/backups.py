@@ -40,7 +40,7 @@ class BackupReport:
     """The error of each other database, by name."""
     transferred_bytes: int
     already_restored_names: list[str]
-    """The databases in `lsns` that an earlier restore had published. They may have changed since."""
+    """The databases in `lsns` that an earlier restore had published, and that may differ."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,7 +2,7 @@ from pathlib import Path
 
 from harness import expect_failure
 
-DATABASE_COUNT, ROUND_COUNT = 100, 5
+DATABASE_COUNT, ROUND_COUNT = 300, 3
 
 
 def count_opened_connections():
