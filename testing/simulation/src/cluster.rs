@@ -181,6 +181,14 @@ impl Cluster {
         self.servers.iter().chain(&self.controllers).chain(&self.log_servers)
     }
 
+    /// Waits until every requested stop has led to a new process. A termination can outlast its fault,
+    /// and the next process may then lose its disk.
+    pub async fn wait_for_restarts(&self) {
+        while self.iter_hosts().any(|host| host.get_process().stop_request.borrow().is_some()) {
+            sleep(RESTART_DELAY).await;
+        }
+    }
+
     /// Stops the hosts with `roles` until the next call, and lets all others run.
     pub async fn stop_roles(&self, context: &Context, roles: &'static [Role]) {
         context.stopped_roles.send_replace(roles);

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use pagestore_protocol::control::ServerState;
 use tokio::{
     task::spawn_local,
@@ -47,6 +47,7 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     };
     tokio::join!(biased; inject_faults(context, &cluster, end_time), stop_clients);
 
+    run_check(context, "restarts finish", cluster.wait_for_restarts().map(Ok)).await?;
     run_check(context, "servers rejoin", activate_servers(context)).await?;
     if let Some(finalization) = finalization {
         let result = async { finalization.await.map_err(|error| error.to_string()) };
@@ -56,6 +57,12 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     let mut databases = workload.list_databases();
     databases.retain(|database| database.get_knowledge().existence == Existence::Live);
     run_check(context, "commits resume", check_each(&databases, commit_once)).await?;
+
+    // A restart rebuilds what a process has in memory, and so would hide its errors.
+    check_databases(context, &workload, &databases).await?;
+    if context.random.generate_bool(0.5) && backups.is_none() {
+        check_cleanup(context, &cluster, &workload, false).await?;
+    }
 
     let kill_all_nodes = |disk| {
         let request = StopRequest { mode: StopMode::Kill, disk, downtime: Duration::ZERO };
@@ -70,10 +77,7 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     if context.random.generate_bool(0.5) {
         kill_all_nodes(DiskOutcome::Empty);
     }
-    run_check(context, "catalog is exact", check_catalog(context, &workload)).await?;
-    let verify =
-        async |database: &TrackedDatabase| verify_history(database, VERIFIED_VERSION_COUNT).await;
-    run_check(context, "history is readable", check_each(&databases, verify)).await?;
+    check_databases(context, &workload, &databases).await?;
 
     if let Some(backups) = backups {
         run_check(context, "backups are whole", backups.verify_all_backups()).await?;
@@ -87,16 +91,39 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
     }
 
     // Cleanup waits for long timers, which would dominate the running time if every run did it.
-    // After damage, objects are kept for its recovery.
-    if context.random.generate_bool(0.5) && context.store.list_damaged_keys().is_empty() {
-        let includes_live = context.random.generate_bool(0.3);
-        run_check(context, "deletions finish", workload.delete_databases(includes_live)).await?;
-        let result = wait_for_cleanup(context, &cluster, &workload).await;
-        result.map_err(|violation| format!("nothing leaks: {violation}"))?;
-        context.recorder.add_to_count("cleanup verified", 1);
+    if context.random.generate_bool(0.5) {
+        check_cleanup(context, &cluster, &workload, context.random.generate_bool(0.3)).await?;
     }
     cluster.servers.iter().for_each(|host| host.get_process().record_engine_counters(context));
     check_recovery_finds_nothing(context, &cluster).await
+}
+
+async fn check_databases(
+    context: &Context,
+    workload: &Workload,
+    databases: &[Rc<TrackedDatabase>],
+) -> Result<(), Violation> {
+    run_check(context, "catalog is exact", check_catalog(context, workload)).await?;
+    let verify =
+        async |database: &TrackedDatabase| verify_history(database, VERIFIED_VERSION_COUNT).await;
+    run_check(context, "history is readable", check_each(databases, verify)).await
+}
+
+async fn check_cleanup(
+    context: &Context,
+    cluster: &Cluster,
+    workload: &Workload,
+    deletes_live_databases: bool,
+) -> Result<(), Violation> {
+    // After damage, objects are kept for its recovery.
+    if context.store.list_damaged_keys().is_empty() {
+        run_check(context, "deletions finish", workload.delete_databases(deletes_live_databases))
+            .await?;
+        let result = wait_for_cleanup(context, cluster, workload).await;
+        result.map_err(|violation| format!("nothing leaks: {violation}"))?;
+        context.recorder.add_to_count("cleanup verified", 1);
+    }
+    Ok(())
 }
 
 pub(crate) async fn run_check(

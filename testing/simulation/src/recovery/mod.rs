@@ -52,6 +52,9 @@ pub(crate) async fn check_recovery_finds_nothing(
     if !context.store.list_damaged_keys().is_empty() {
         return Ok(());
     }
+    // A log server that has lost its disk needs the other nodes to confirm its store.
+    start_cluster(context, cluster).await?;
+    sleep(SETTLING_DURATION).await;
     cluster.stop_roles(context, STOPPED_ROLES).await;
     let findings = run_recovery(context).await?;
     ensure!(findings.is_empty(), "the recovery of an intact store reports {findings:?}");
