@@ -13,6 +13,8 @@ pub enum RecoveryBound {
     WriterEpoch,
     /// The time from which the last recovery has derived its versions, in microseconds.
     Time,
+    /// The version of the last catalog head that a recovery has written.
+    CatalogVersion,
 }
 
 impl RecoveryBound {
@@ -20,6 +22,7 @@ impl RecoveryBound {
         match self {
             Self::WriterEpoch => "recovery-bounds/writer-epoch/",
             Self::Time => "recovery-bounds/time/",
+            Self::CatalogVersion => "recovery-bounds/catalog-version/",
         }
     }
 

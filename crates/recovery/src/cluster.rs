@@ -90,7 +90,7 @@ pub struct ClusterRecovery {
     pub(crate) is_dry_run: bool,
     /// No server has had a smaller `target_layer_size`. Zero if that is unknown.
     pub(crate) min_target_layer_bytes: u64,
-    accepts_store: bool,
+    pub(crate) accepts_store: bool,
     /// Replaced objects are kept under this prefix.
     copy_prefix: String,
 }
@@ -127,7 +127,8 @@ impl ClusterRecovery {
         Self { min_target_layer_bytes, ..self }
     }
 
-    /// With `accepts_store`, waiting log servers use the store although it may be an older copy.
+    /// With `accepts_store`, the store may be an older copy. Waiting log servers use it, and logs lose
+    /// the entries that are newer.
     pub fn with_store_acceptance(self, accepts_store: bool) -> Self {
         Self { accepts_store, ..self }
     }

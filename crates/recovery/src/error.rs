@@ -7,7 +7,7 @@ use pagestore_commit_log::LogError;
 use pagestore_controller::CatalogError;
 use pagestore_manifest::ManifestError;
 use pagestore_store_identity::{VerificationError, WitnessId};
-use pagestore_types::{ClusterId, LogId};
+use pagestore_types::{ClusterId, DatabaseId, LogId};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
@@ -18,6 +18,12 @@ pub enum RecoveryError {
          servers and run it again"
     )]
     ServerRunning(LogId),
+    #[error(
+        "the object store may be an older copy, because log {log_id} has newer entries of database id \
+         {database_id} than its manifest allows; put the current store back or, to discard those entries, \
+         repeat the command with --accept-store"
+    )]
+    NewerLog { log_id: LogId, database_id: DatabaseId },
     #[error("object {key} changed during the recovery; stop all page servers and run it again")]
     ConcurrentWrite { key: String },
     #[error("the bucket has no cluster; check the endpoints and the bucket name")]

@@ -57,7 +57,7 @@ pub struct RecoverOptions {
     /// 1MiB. A larger value than the true one can give a rebuilt database outdated pages
     #[arg(long, value_name = "SIZE", default_value = "16KiB")]
     min_target_layer_size: ByteSize,
-    /// Confirm the store for waiting log servers. If it is an older copy, the commits that it lacks are lost
+    /// Confirm the store for waiting log servers, and discard newer log entries. If it is an older copy, the commits that it lacks are lost
     #[arg(long)]
     accept_store: bool,
     #[command(flatten)]

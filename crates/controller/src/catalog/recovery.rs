@@ -6,7 +6,7 @@ use std::{
 };
 
 use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
-use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion};
+use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion, RecoveryBound};
 use pagestore_protocol::control::PrefixTokenInfo;
 use pagestore_types::{
     ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress,
@@ -301,6 +301,10 @@ impl CatalogRecovery {
         self.state.required_level == FormatLevel::V1
     }
 
+    pub fn has_log_ended(&self, log_id: LogId) -> bool {
+        self.state.has_log_ended(log_id)
+    }
+
     /// Returns the logs that must have a header.
     pub fn list_logs(&self) -> BTreeSet<LogId> {
         let CatalogState { servers, retired_logs, trimmed_logs, .. } = &self.state;
@@ -467,7 +471,10 @@ impl CatalogRecovery {
     pub async fn store(&self) -> Result<(), CatalogError> {
         let (last_term, last_version) = self.find_last_term_and_version().await?;
         let bucket = &self.reader.bucket;
+        let last_version =
+            last_version.max(RecoveryBound::CatalogVersion.read_value(bucket).await?);
         let (term, version) = (last_term + 1, last_version + VERSION_INCREMENT);
+        RecoveryBound::CatalogVersion.record_value(bucket, version).await?;
         let cluster_id = self.reader.cluster_id;
         let required_level = self.state.required_level;
         let mut head =

@@ -95,6 +95,24 @@ impl DatabaseRecovery<'_> {
         self.read_log_chain(&manifest.list_log_streams(), manifest.flushed.lsn).await
     }
 
+    /// Returns the LSN at which the process that owns `manifest` has logged a later generation. It has refused
+    /// any commit above that, and no server has read those since, because an attach changes the manifest.
+    pub(super) async fn find_owner_end_lsn(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<Option<Lsn>, RecoveryError> {
+        let Some(own) = manifest.list_log_streams().pop() else { return Ok(None) };
+        for stream in self.logs.list_streams(self.id) {
+            if stream.log_id == own.log_id && stream.generation > own.generation {
+                let spans = self.logs.list_entry_spans(self.cluster, self.id, stream, Lsn::ZERO);
+                if let Some(first) = spans.await?.first() {
+                    return Ok(Some(first.previous_lsn.max(manifest.flushed.lsn)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns the LSN to which the log continues `manifest`.
     pub(super) async fn find_last_logged_lsn(
         &self,

@@ -77,7 +77,11 @@ impl DatabaseRecovery<'_> {
         });
         if let Some(latest) = latest {
             let listed_streams = latest.list_log_streams();
+            let owner_end_lsn = self.find_owner_end_lsn(latest).await?.unwrap_or(Lsn::MAX);
             for (stream, spans) in &mut chain.0 {
+                if listed_streams.last() == Some(stream) {
+                    spans.retain(|span| span.lsn <= owner_end_lsn);
+                }
                 if stream.generation <= latest.generation && !listed_streams.contains(stream) {
                     spans.retain(|span| span.lsn <= latest.flushed.lsn);
                 }

@@ -32,7 +32,10 @@ impl DatabaseRecovery<'_> {
     ) -> Result<(), RecoveryError> {
         let (logs, flushed_lsn) = (self.logs, manifest.flushed.lsn);
         let chain = self.read_listed_chain(manifest).await?;
+        let is_rebuilt = max_lsn.is_some();
+        let max_lsn = max_lsn.or(self.find_owner_end_lsn(manifest).await?);
         let prefixes = chain.list_prefixes(flushed_lsn, max_lsn.unwrap_or(Lsn::MAX));
+        let mut is_gap_explained = is_rebuilt;
         let last_lsn = prefixes.last().map_or(flushed_lsn, |prefix| *prefix.lsns.end());
         let mut causes = Vec::from_iter(manifest_problem.map(|it| (get_manifest_key(self.id), it)));
         let mut add_cause =
@@ -40,24 +43,29 @@ impl DatabaseRecovery<'_> {
         let salvaged_ids = self.read_unreported_damage().await?;
         for prefix in prefixes {
             let (stream, log_id) = (prefix.stream, prefix.stream.log_id);
+            is_gap_explained |= salvaged_ids.contains(&log_id) || !logs.is_intact(log_id);
             if salvaged_ids.contains(&log_id) {
                 add_cause(log_id, "it was damaged while the manifest was unusable");
             }
             if logs.is_intact(log_id) {
                 if prefix.has_later_entries {
+                    if !is_gap_explained {
+                        self.ensure_log_is_abandoned(log_id)?;
+                    }
                     add_cause(log_id, "its entries do not continue the database without a gap");
                     repair.cuts.push((stream, Some(*prefix.lsns.end())));
                 }
-            } else if max_lsn.is_some() {
-                repair.lsn_bounds.push((stream, prefix.lsns));
-            } else if !manifest.inherited_logs.is_empty() {
-                // Without inherited logs, the salvage continues the manifest and reports the loss itself.
-                add_cause(log_id, "it is damaged");
+            } else if max_lsn.is_some() || !manifest.inherited_logs.is_empty() {
+                // Otherwise the salvage continues the manifest and reports the loss itself.
+                if !is_rebuilt {
+                    add_cause(log_id, "it is damaged");
+                }
                 repair.lsn_bounds.push((stream, prefix.lsns));
             }
         }
         for stream in logs.list_streams(self.id) {
             if Coverage::from_manifest(manifest, stream).is_none() {
+                self.ensure_log_is_abandoned(stream.log_id)?;
                 add_cause(stream.log_id, "it has entries of a later generation than the manifest");
                 repair.cuts.push((stream, None));
             }
@@ -79,10 +87,20 @@ impl DatabaseRecovery<'_> {
         Ok(())
     }
 
+    /// A log that is newer than the manifests may belong to the current store, which a cut would damage without
+    /// a trace. A catalog that lists the log as ended is not older than its entries, so it has been accepted.
+    fn ensure_log_is_abandoned(&self, log_id: LogId) -> Result<(), RecoveryError> {
+        match self.cluster.accepts_store || self.catalog.has_log_ended(log_id) {
+            true => Ok(()),
+            false => Err(RecoveryError::NewerLog { log_id, database_id: self.id }),
+        }
+    }
+
     /// For a database that the controller has yet to create, in a store that is older than its log entries.
     pub(super) async fn discard_all_streams(&self) -> Result<DatabaseRepair, RecoveryError> {
         let mut repair = DatabaseRepair::default();
         for stream in self.logs.list_streams(self.id) {
+            self.ensure_log_is_abandoned(stream.log_id)?;
             self.logs.keep_copy(self.cluster, stream.log_id).await?;
             repair.cuts.push((stream, None));
         }

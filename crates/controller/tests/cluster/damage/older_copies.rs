@@ -93,8 +93,8 @@ async fn an_intact_log_is_cut_at_a_gap_and_keeps_the_commits_of_other_databases(
         let code = snapshot.read_version(counter.id).await.map_err(|error| error.code);
         assert_eq!(code, Err(ErrorCode::DataCorrupt));
 
-        let predicted = snapshot.run_recovery(true).await.unwrap();
-        let findings = snapshot.run_recovery(false).await.unwrap();
+        let predicted = snapshot.accept_and_recover(true).await;
+        let findings = snapshot.accept_and_recover(false).await;
         assert_eq!(list_results(&findings), [(Outcome::PossibleLoss, Some(Lsn(2)))]);
         assert_eq!(findings, predicted);
         assert!(
@@ -124,7 +124,7 @@ async fn an_unlisted_flush_is_kept_if_the_log_has_a_gap_after_it() {
     // A checkpoint drops the flushed commits.
     sleep(Duration::from_secs(11)).await;
     let mut snapshot = restore_main_bucket(&cluster, older_objects);
-    let findings = snapshot.run_recovery(false).await.unwrap();
+    let findings = snapshot.accept_and_recover(false).await;
     assert_eq!(list_results(&findings), [(Outcome::PossibleLoss, Some(Lsn(1)))]);
     assert_eq!(snapshot.read_version(counter.id).await, Ok(1));
 }
@@ -151,4 +151,22 @@ async fn the_entries_of_a_database_that_is_newer_than_the_copy_leave_the_log() {
         "{:?}",
         objects.keys()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_nobody_has_accepted_does_not_cost_the_current_store_a_commit() {
+    let cluster = Cluster::start(2).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let older_objects = copy_objects(&cluster.store);
+    cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+    counter.increment().await.unwrap();
+    let mut current_objects = copy_objects(&cluster.store);
+    let mut snapshot = restore_main_bucket(&cluster, older_objects);
+    let result = snapshot.run_recovery(false).await;
+
+    snapshot.objects.retain(|key, _| key.starts_with("logs/"));
+    current_objects.retain(|key, _| !key.starts_with("logs/"));
+    snapshot.objects.extend(current_objects);
+    assert_eq!(snapshot.read_version(counter.id).await, Ok(2));
+    assert!(result.unwrap_err().to_string().contains("--accept-store"));
 }

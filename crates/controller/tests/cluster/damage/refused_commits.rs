@@ -1,4 +1,4 @@
-//! Recovery without any manifest, while a log still has the commits that a release has refused.
+//! Recovery without the current manifest, while a log still has the commits that a release has refused.
 
 use futures::future::join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
@@ -15,6 +15,7 @@ async fn a_commit_that_a_release_has_refused_does_not_return() {
         let mut cluster = Cluster::start(1).await;
         let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
         let epoch = database.open_epoch(WriterToken(2)).await.unwrap().epoch;
+        let older_objects = copy_objects(&cluster.store);
         let filter = RequestFilter::new(RequestKind::Put, ".copy");
         let stall = cluster.store.intercept_requests(filter, Interception::StallResponse);
         let send_commit = |lsn: u64| {
@@ -34,6 +35,15 @@ async fn a_commit_that_a_release_has_refused_does_not_return() {
         let mut log_objects = copy_objects(&cluster.store);
         log_objects.retain(|key, _| key.starts_with("logs/"));
         stall.release();
+        for is_manifest_lost in [false, true] {
+            let mut snapshot =
+                Snapshot { objects: older_objects.clone(), start_count: 1, ..Snapshot::default() };
+            snapshot.objects.retain(|key, _| !(is_manifest_lost && key.ends_with("/manifest")));
+            snapshot.objects.extend(log_objects.clone());
+            let findings = snapshot.accept_and_recover(false).await;
+            assert!(findings.iter().all(|it| it.recovered_lsn == Some(Lsn(1))), "{findings:?}");
+            assert_eq!(snapshot.read_version(id).await, Ok(1));
+        }
 
         cluster.terminate_server(0).await;
         cluster.start_server(0);

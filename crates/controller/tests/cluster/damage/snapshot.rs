@@ -190,6 +190,16 @@ impl Snapshot {
         findings
     }
 
+    /// Like `pagestore cluster recover --accept-store`.
+    pub async fn accept_and_recover(&mut self, is_dry_run: bool) -> Vec<Finding> {
+        let cluster = self.create_cluster();
+        let recovery = create_recovery(&cluster, is_dry_run).with_store_acceptance(true);
+        let findings = recovery.recover_cluster(None).await.unwrap();
+        recovery.remove_stored_findings().await.unwrap();
+        self.capture_state(&cluster);
+        findings
+    }
+
     /// Removes the objects `lost_keys` from a copy of `cluster`, recovers that copy and starts it.
     pub async fn recover_from_loss(&mut self, cluster: &Cluster, lost_keys: &[String]) -> Cluster {
         self.capture_state(cluster);
