@@ -50,7 +50,7 @@ impl LogError {
     }
 
     pub(crate) fn is_missing(&self) -> bool {
-        matches!(self, Self::Corrupt { reason, .. } if reason == MISSING_REASON)
+        matches!(self, Self::Corrupt { reason, .. } if reason.starts_with(MISSING_REASON))
     }
 }
 

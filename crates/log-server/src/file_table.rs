@@ -94,6 +94,10 @@ pub(crate) struct FileTable {
     /// In the order in which they became unused.
     spare_files: Vec<SpareFile>,
     unusable_files: Vec<FileNumber>,
+    /// A file has been taken from this table, and may not have been overwritten yet.
+    is_erasing: bool,
+    /// Set during a drain, after which the process may never run again.
+    pub has_no_erasure_delay: bool,
 }
 
 /// Cached records that are no longer needed. Freeing thousands of them takes long enough to delay
@@ -104,6 +108,23 @@ pub(crate) struct EvictedRecords(#[expect(dead_code)] Vec<Vec<Record>>);
 impl FileTable {
     fn list_used_files(&self) -> impl DoubleEndedIterator<Item = &UsedFile> {
         self.closed_files.iter().chain(self.active_file.iter().map(|active| &active.file))
+    }
+
+    fn get_erasure_delay(&self, delay: Duration) -> Duration {
+        if self.has_no_erasure_delay { Duration::ZERO } else { delay }
+    }
+
+    pub fn has_unerased_segments(&self) -> bool {
+        self.is_erasing
+            || !self.unusable_files.is_empty()
+            || self.spare_files.iter().any(|file| file.obsolete_time.is_some())
+            || self.list_used_files().any(|file| file.obsolete_time.is_some())
+            || self.active_file.as_ref().is_some_and(|active| active.inherited_time.is_some())
+    }
+
+    /// Records that every file which was taken from this table has been overwritten or returned.
+    pub fn finish_erasure(&mut self) {
+        self.is_erasing = false;
     }
 
     pub fn count_used_files(&self) -> usize {
@@ -153,6 +174,7 @@ impl FileTable {
 
     /// Forgets and returns a file that cannot be reused. It may still contain segments.
     pub fn take_unusable_file(&mut self) -> Option<FileNumber> {
+        self.is_erasing |= !self.unusable_files.is_empty();
         self.unusable_files.pop()
     }
 
@@ -174,8 +196,10 @@ impl FileTable {
 
     /// Forgets and returns a spare file that must be erased.
     pub fn take_file_to_erase(&mut self) -> Option<FileNumber> {
-        self.take_spare_file(|file| is_due(file.obsolete_time, ERASURE_DELAY))
-            .map(|file| file.number)
+        let delay = self.get_erasure_delay(ERASURE_DELAY);
+        let file = self.take_spare_file(|file| is_due(file.obsolete_time, delay))?;
+        self.is_erasing = true;
+        Some(file.number)
     }
 
     /// Returns a file that must be erased although it has untrimmed segments, and their positions.
@@ -233,7 +257,10 @@ impl FileTable {
     /// Closes the active file if it must be erased. No batch may be in flight.
     pub fn close_expired_file(&mut self) {
         let get_time = |active: &ActiveFile| active.inherited_time.or(active.file.obsolete_time);
-        if is_due(self.active_file.as_ref().and_then(get_time), ERASURE_DELAY) {
+        if is_due(
+            self.active_file.as_ref().and_then(get_time),
+            self.get_erasure_delay(ERASURE_DELAY),
+        ) {
             self.close_active_file();
         }
     }

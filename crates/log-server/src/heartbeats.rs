@@ -115,6 +115,9 @@ impl Heartbeats {
         let headerless_logs = node.replicas.lock().list_headerless_logs();
         let is_draining = node.is_draining.load(Relaxed);
         let has_unstored_drain_state = *node.stored_drain_state.lock() != Some(is_draining);
+        // In this order, a concurrent trim shows in at least one of the two.
+        let load = node.measure_load();
+        let has_unerased_segments = node.replicas.lock().files.has_unerased_segments();
         let heartbeat = LogServerHeartbeat {
             headerless_logs,
             member: node.member.clone(),
@@ -124,7 +127,8 @@ impl Heartbeats {
             may_be_member: node.may_be_member.load(Relaxed),
             is_stopping: self.is_stopping.load(Relaxed),
             failure: node.get_failure(),
-            load: node.measure_load(),
+            load,
+            has_unerased_segments,
             state_version: node.state_version.load(Relaxed),
             supported_format_level: FormatLevel::LATEST,
             sentinel_file_time: self.identity.get_file_time(),
@@ -132,6 +136,11 @@ impl Heartbeats {
         let request = ControllerRequest::LogServer(LogServerRequest::Heartbeat(heartbeat.into()));
         let reply: LogServerHeartbeatReply = self.link.call(request, ATTEMPT_TIMEOUT).await?;
         node.is_draining.store(reply.is_draining, Relaxed);
+        node.replicas.lock().files.has_no_erasure_delay = reply.is_draining;
+        reply
+            .abandoned_logs
+            .iter()
+            .for_each(|&log_id| node.replicas.lock().discard_abandoned_log(log_id));
         self.identity.record_accepted_heartbeat(reply.catalog_version);
         self.is_registered.store(true, Relaxed);
         Ok(reply)

@@ -54,6 +54,7 @@ impl FileManager {
             let start_time = Instant::now();
             let has_erased =
                 self.state_writer.is_current() && erase_next_file(&node).await.is_some();
+            node.replicas.lock().files.finish_erasure();
             delay = if has_erased {
                 (4 * start_time.elapsed()).min(STATE_WRITE_INTERVAL)
             } else {

@@ -117,6 +117,14 @@ impl Replicas {
         }
     }
 
+    /// Treats a log that the catalog lacks as sealed, unless its header has been found since.
+    pub fn discard_abandoned_log(&mut self, log_id: LogId) {
+        if self.logs.get(&log_id).is_some_and(|replica| replica.is_headerless) {
+            tracing::warn!(%log_id, "erasing a log that neither the store nor the catalog has");
+            self.apply_header(log_id, HeaderView::Sealed);
+        }
+    }
+
     /// Returns the logs with untrimmed segments and no valid header.
     pub fn list_headerless_logs(&self) -> Vec<LogId> {
         let logs =

@@ -30,7 +30,7 @@ pub use manifest::{
     VersionHold,
 };
 pub use recovery_bounds::{EPOCH_BLOCK_LENGTH, RecoveryBound, record_epoch_bound};
-pub use references::{BranchReferences, list_inherited_layers};
+pub use references::{BranchReferences, list_inherited_layers, list_purged_origins};
 pub use store::{
     CasOutcome, ManifestError, StoredManifest, create_derived_manifest, create_manifest,
     ensure_not_abandoned, list_database_ids, purge_objects, read_existing_manifest, read_manifest,

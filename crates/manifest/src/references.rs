@@ -116,6 +116,22 @@ pub async fn list_inherited_layers(
     layer_ids
 }
 
+/// Returns the tombstones of the purged databases from which `manifest` descends directly, the nearest first.
+/// They keep their layers only for their descendants.
+pub async fn list_purged_origins(
+    bucket: &Bucket,
+    manifest: &Manifest,
+) -> Result<Vec<Manifest>, ManifestError> {
+    let (mut tombstones, mut origin_id) = (Vec::<Manifest>::new(), manifest.origin_id);
+    while let Some(id) = origin_id.filter(|&id| tombstones.iter().all(|it| it.database_id != id))
+        && let Some(stored) = read_manifest(bucket, id).await?.filter(|it| it.manifest.is_purged())
+    {
+        origin_id = stored.manifest.origin_id;
+        tombstones.push(stored.manifest);
+    }
+    Ok(tombstones)
+}
+
 /// Returns the `branch_ids` of a database whose manifest is lost, by reading every other manifest.
 ///
 /// They include every database that may descend from it: one without a readable manifest or copy,

@@ -10,6 +10,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_types::DatabaseId;
 use serde::Serialize;
 use tokio::{sync::watch, time::Instant};
 
@@ -75,6 +76,8 @@ pub(super) struct PackInfo {
     pub group: u64,
     /// When a merge may first read the pack. `None` while it is pending, or if it is corrupt.
     pub earliest_merge_time: Option<Instant>,
+    /// The lowest and the highest database id of its runs.
+    pub id_bounds: (DatabaseId, DatabaseId),
 }
 
 impl PackInfo {
@@ -84,8 +87,14 @@ impl PackInfo {
         group: u64,
         grace_period: Duration,
     ) -> Self {
-        let run_bytes = runs.into_iter().map(Run::get_byte_count).sum();
+        let (mut run_bytes, mut id_bounds) = (0, (DatabaseId(u128::MAX), DatabaseId(0)));
+        for run in runs {
+            run_bytes += run.get_byte_count();
+            id_bounds =
+                (id_bounds.0.min(run.stream.database_id), id_bounds.1.max(run.stream.database_id));
+        }
         Self {
+            id_bounds,
             byte_count,
             run_bytes,
             group,
@@ -93,6 +102,9 @@ impl PackInfo {
         }
     }
 }
+
+/// For each database whose covered runs must be erased early, the highest group that can have one.
+pub(super) type ErasureRequests = BTreeMap<DatabaseId, (u64, Instant)>;
 
 pub(super) struct DurableSegment {
     pub byte_count: u64,
@@ -145,6 +157,7 @@ pub(super) struct Ledger {
     pub unindexed_runs: Vec<Run>,
     pub packs: BTreeMap<u64, PackInfo>,
     pub statistics: LogStatistics,
+    pub erasure_requests: ErasureRequests,
     pending_packs: BTreeSet<u64>,
     /// The packs of each reader of this log.
     pinned_packs: Vec<Weak<BTreeSet<u64>>>,
@@ -162,6 +175,7 @@ impl Ledger {
             unindexed_runs: Vec::new(),
             packs: BTreeMap::new(),
             statistics: LogStatistics::default(),
+            erasure_requests: BTreeMap::new(),
             pending_packs: BTreeSet::new(),
             pinned_packs: Vec::new(),
             next_pack_sequence: 0,
@@ -235,6 +249,10 @@ impl Ledger {
             let previous = std::mem::replace(current, demand.max(*current));
             previous != *current
         });
+    }
+
+    pub fn request_erasure(&mut self, database_id: DatabaseId) {
+        self.erasure_requests.insert(database_id, (self.next_pack_sequence, Instant::now()));
     }
 
     pub fn estimate_checkpoint_bytes(&self) -> u64 {

@@ -12,7 +12,7 @@ use std::{
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    ledger::{CheckpointDemand, PackInfo},
+    ledger::{CheckpointDemand, ErasureRequests, PackInfo},
     rewrite::rewrite_runs,
     shared::SharedState,
 };
@@ -36,12 +36,17 @@ const EARLY_SPACE_AMPLIFICATION: u64 = 16;
 /// A pack of this age is rewritten if any of its runs is covered. A database that flushes rarely would
 /// otherwise keep the deleted or expired data of others in the log.
 const ERASURE_AGE: Duration = Duration::from_secs(90);
+/// The same after a request for one of its databases. It bounds the rewrites that frequent requests cause.
+const REQUESTED_ERASURE_AGE: Duration = Duration::from_secs(10);
+/// A request also applies to the packs of a checkpoint or merge that was running, so it is kept this long.
+const ERASURE_REQUEST_DURATION: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug)]
 struct PackUsage {
     info: PackInfo,
     live_bytes: u64,
     run_count: u64,
+    erasure_age: Duration,
 }
 
 impl PackUsage {
@@ -52,7 +57,7 @@ impl PackUsage {
 
     /// Returns `None` if no run is covered, or if the pack cannot be read.
     fn get_erasure_time(&self) -> Option<Instant> {
-        let time = self.info.earliest_merge_time? + ERASURE_AGE;
+        let time = self.info.earliest_merge_time? + self.erasure_age;
         (self.live_bytes < self.info.run_bytes).then_some(time)
     }
 
@@ -84,11 +89,15 @@ pub(super) async fn run_merger(shared: Arc<SharedState>) {
         }
         let snapshot = {
             let runs = shared.lock_runs();
-            Arc::new((runs.clone(), shared.ledger.lock().packs.clone()))
+            let mut ledger = shared.ledger.lock();
+            ledger
+                .erasure_requests
+                .retain(|_, (_, time)| time.elapsed() < ERASURE_REQUEST_DURATION);
+            Arc::new((runs.clone(), ledger.packs.clone(), ledger.erasure_requests.clone()))
         };
         let (config, now) = (shared.config.clone(), Instant::now());
-        let analysis = shared.analyze_snapshot(&snapshot, move |(runs, packs)| {
-            plan_merge(runs, packs, now, &config)
+        let analysis = shared.analyze_snapshot(&snapshot, move |(runs, packs, requests)| {
+            plan_merge(runs, packs, requests, now, &config)
         });
         let (Ok(plan), Ok(())) = (analysis.await, shared.drop_snapshot(snapshot).await) else {
             return;
@@ -111,10 +120,11 @@ struct MergePlan {
 fn plan_merge(
     runs: &RunTable,
     packs: &BTreeMap<u64, PackInfo>,
+    requests: &ErasureRequests,
     now: Instant,
     config: &LogConfig,
 ) -> MergePlan {
-    let usages = measure_packs(runs, packs);
+    let usages = measure_packs(runs, packs, requests);
     let merge_times = usages.values().filter_map(|usage| usage.info.earliest_merge_time);
     let erasure_times = usages.values().filter_map(PackUsage::get_erasure_time);
     let sources = select_packs(&usages, now, config);
@@ -158,11 +168,21 @@ async fn merge_packs(shared: &Arc<SharedState>, plans: Vec<PackPlan>, group: u64
     }
 }
 
-fn measure_packs(runs: &RunTable, packs: &BTreeMap<u64, PackInfo>) -> BTreeMap<u64, PackUsage> {
+fn measure_packs(
+    runs: &RunTable,
+    packs: &BTreeMap<u64, PackInfo>,
+    requests: &ErasureRequests,
+) -> BTreeMap<u64, PackUsage> {
     let mut usages = BTreeMap::new();
     for run in runs.iter_runs() {
         let Some(sequence) = run.get_pack_sequence() else { continue };
-        let create_usage = || PackUsage { info: packs[&sequence], live_bytes: 0, run_count: 0 };
+        let create_usage = || {
+            let info @ PackInfo { id_bounds: (first_id, last_id), .. } = packs[&sequence];
+            let mut requests = requests.range(first_id..).take_while(|&(&id, _)| id <= last_id);
+            let is_requested = requests.any(|(_, &(group, _))| info.group <= group);
+            let erasure_age = if is_requested { REQUESTED_ERASURE_AGE } else { ERASURE_AGE };
+            PackUsage { info, live_bytes: 0, run_count: 0, erasure_age }
+        };
         let usage = usages.entry(sequence).or_insert_with(create_usage);
         usage.live_bytes += run.get_byte_count();
         usage.run_count += 1;

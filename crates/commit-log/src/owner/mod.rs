@@ -198,6 +198,12 @@ impl CommitLog {
         }
     }
 
+    /// Has the packs rewritten within seconds that hold covered entries of a database beside other entries.
+    pub fn request_erasure(&self, database_id: DatabaseId) {
+        self.0.shared.ledger.lock().request_erasure(database_id);
+        self.0.shared.merger_wakeup.notify_one();
+    }
+
     /// Waits until the appended entries of a generation are durable, and then is like
     /// [`LogRecovery::find_entries`]. Appends to that generation must have stopped.
     pub async fn find_own_entries(

@@ -133,12 +133,29 @@ pub(super) async fn read_runs(
 ) -> Result<Vec<Run>, LogError> {
     let key = name.get_key(log_id);
     let container = hedge.run_request(|| read_container(bucket, log_id, name)).await.value?;
-    match container.ok_or_else(|| LogError::missing(&key))? {
+    let Some(container) = container else {
+        return Err(describe_missing_object(bucket, log_id, name).await);
+    };
+    match container {
         Container { kind: ContainerKind::Seal { .. }, .. } => {
             Err(LogError::corrupt(key, "it is a seal below the end of the log"))
         }
         Container { runs, .. } => Ok(runs),
     }
+}
+
+/// A sealer keeps the position of a damaged copy, although the write of its segment may never have arrived.
+/// The error must then name that copy.
+async fn describe_missing_object(bucket: &Bucket, log_id: LogId, name: ObjectName) -> LogError {
+    let mut error = LogError::missing(name.get_key(log_id));
+    if let (ObjectName::Segment(position), LogError::Corrupt { reason, .. }) = (name, &mut error) {
+        match read_container(bucket, log_id, ObjectName::SegmentCopy(position)).await {
+            Ok(_) => {}
+            Err(damage @ LogError::Corrupt { .. }) => *reason = format!("{reason}; {damage}"),
+            Err(other_error) => return other_error,
+        }
+    }
+    error
 }
 
 /// A sealer keeps a hole below a damaged segment, although the write of that position may never have
@@ -194,6 +211,8 @@ pub(crate) async fn discard_sealed_log(
         });
         current = trim.await?.into_current();
     }
-    let is_garbage = |name| name != ObjectName::Segment(end);
+    // A log on an ensemble has no seal. That key can have a segment from a change of the destination.
+    let has_seal = current.header.ensemble.is_none();
+    let is_garbage = |name| !(has_seal && name == ObjectName::Segment(end));
     Ok(delete_garbage(bucket, current.header.log_id, is_garbage).await?)
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_commit_log::{CommitLog, Coverage, IoRuntime, LogConfig, LogPayload, LogRuntimes};
+use pagestore_manifest::{Manifest, Ownership};
 use pagestore_platform::FailpointAction;
-use pagestore_types::{DatabaseId, Lsn};
+use pagestore_types::{DatabaseId, LogId, Lsn, PageSize, ServerAddress};
 use tokio::time::{Instant, sleep};
 
 use crate::fixture::*;
@@ -228,4 +229,18 @@ async fn idle_log_deletes_a_segment_that_lands_after_its_trim() {
         assert_eq!(fixture.list_keys(".segment"), [""; 0]);
         assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=1));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn manifest_of_the_next_owner_covers_a_released_generation() {
+    let fixture = Fixture::new().await;
+    fixture.write_commits(FIRST, 1..=3).await;
+    let server = ServerAddress { id: "other".parse().unwrap(), address: "other:1".into() };
+    fixture.log.mark_covered_by(&Manifest {
+        generation: GENERATION.next(),
+        ownership: Ownership::Owned { server, log_id: LogId(7) },
+        ..Manifest::new(FIRST, PageSize::DEFAULT, None, None)
+    });
+    advance_until_idle().await;
+    assert_eq!(fixture.list_keys(".pack"), [""; 0]);
 }

@@ -91,6 +91,19 @@ async fn damaged_segment_above_writes_that_never_arrived_is_named() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn damaged_copy_of_a_segment_that_never_arrived_is_named() {
+    let fixture = Fixture::new().await;
+    fixture.write_commits(FIRST, 1..=1).await;
+    let _stall = fixture.intercept_owner_puts(&fixture.get_segment_key(1), Interception::Stall);
+    drop(fixture.append(FIRST, create_small_commit(2)));
+    sleep(Duration::from_millis(100)).await;
+    fixture.store.set_disconnected("owner", true);
+    fixture.store.corrupt_object(&fixture.get_copy_key(1), 20);
+    let error = fixture.recover(FIRST, 0).await.unwrap_err();
+    assert!(error.to_string().contains(&fixture.get_copy_key(1)), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn older_header_is_reported() {
     for checkpoint_count in 1..=2 {
         let fixture = Fixture::new().await;

@@ -9,7 +9,7 @@ use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, DatabaseId, LogId};
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout_at},
 };
 
 use crate::{
@@ -31,8 +31,8 @@ const LOG_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 /// When to erase the covered databases from a log that the others keep from being trimmed.
 struct ErasureState {
     due_time: Instant,
-    /// The databases that were uncovered before the last erasure.
-    uncovered_ids: Option<Vec<DatabaseId>>,
+    /// The databases that were uncovered, and those that the catalog listed, before the last erasure.
+    remaining_ids: Option<[Vec<DatabaseId>; 2]>,
 }
 
 pub(crate) struct LogCleaner {
@@ -57,7 +57,7 @@ impl LogCleaner {
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(5));
         let mut erasure =
-            ErasureState { due_time: Instant::now() + SECOND_TRIM_DELAY, uncovered_ids: None };
+            ErasureState { due_time: Instant::now() + SECOND_TRIM_DELAY, remaining_ids: None };
         while let Err(error) = self.attempt_log_recovery(log_id, &mut erasure).await {
             tracing::info!(%log_id, %error, "the recovery of a log will be retried");
             backoff.sleep().await;
@@ -79,7 +79,12 @@ impl LogCleaner {
             self.erase_ended_streams(log_id, 0, erasure).await?;
         }
         let ids = ids?;
-        self.wait_for_live_servers(ids.clone()).await;
+        // An erasure needs no server, so it does not wait for those of the other databases.
+        while timeout_at(erasure.due_time, self.wait_for_live_servers(ids.clone())).await.is_err() {
+            let scan = self.run_scan(ids.len(), recovery.list_uncovered_databases(log_id));
+            self.erase_after_changes(log_id, &ids, scan.await?, erasure).await?;
+            erasure.due_time = Instant::now() + SECOND_TRIM_DELAY;
+        }
 
         // The others were attached when they moved.
         let (state, mut unmoved_ids) = (catalog.get_state(), ids.clone());
@@ -92,11 +97,8 @@ impl LogCleaner {
             self.attach_databases(uncovered_ids.clone()).await;
             // Each attempt reads every manifest, so it leaves the new owners time for their flushes.
             sleep(INHERITED_FLUSH_DELAY / 2).await;
-            if Instant::now() >= erasure.due_time
-                && erasure.uncovered_ids.as_ref() != Some(&uncovered_ids)
-            {
-                self.erase_ended_streams(log_id, ids.len(), erasure).await?;
-                erasure.uncovered_ids = Some(uncovered_ids);
+            if Instant::now() >= erasure.due_time {
+                self.erase_after_changes(log_id, &ids, uncovered_ids, erasure).await?;
             }
             return Err(ApiError::unavailable("some entries are not covered by a manifest yet"));
         }
@@ -108,6 +110,26 @@ impl LogCleaner {
                 Ok(())
             })
             .await
+    }
+
+    /// Erases the log unless none of its databases `ids` has been covered or deleted since the last erasure.
+    async fn erase_after_changes(
+        &self,
+        log_id: LogId,
+        ids: &[DatabaseId],
+        uncovered_ids: Vec<DatabaseId>,
+        erasure: &mut ErasureState,
+    ) -> Result<(), LogError> {
+        let state = self.term.catalog.get_state();
+        let listed_ids =
+            ids.iter().copied().filter(|id| state.databases.contains_key(id)).collect();
+        drop(state);
+        let remaining_ids = Some([uncovered_ids, listed_ids]);
+        if erasure.remaining_ids != remaining_ids {
+            self.erase_ended_streams(log_id, ids.len(), erasure).await?;
+            erasure.remaining_ids = remaining_ids;
+        }
+        Ok(())
     }
 
     /// Takes no scan permit, because a pass over a large log must not delay the recovery of others.

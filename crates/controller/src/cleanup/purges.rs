@@ -17,7 +17,9 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use pagestore_manifest::{Manifest, get_layer_prefix, list_inherited_layers, purge_objects};
+use pagestore_manifest::{
+    Manifest, get_layer_prefix, list_inherited_layers, list_purged_origins, purge_objects,
+};
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, DatabaseId, ErrorCode};
 use parking_lot::Mutex;
@@ -137,7 +139,17 @@ impl Purger {
                 .filter(is_due)
                 .take(MAX_PURGE_COUNT_PER_ROUND)
                 .collect();
-            let purge = async |id| (id, self.purge_database(id).await);
+            let purged_ids = &once_purged_ids.clone();
+            let purge = async |id| {
+                let result = self.purge_database(id).await;
+                if result.is_ok()
+                    && !purged_ids.contains(&id)
+                    && let Err(error) = self.purge_unknown_origins(id).await
+                {
+                    tracing::warn!(%id, %error, "cannot remove the layers of a purged ancestor");
+                }
+                (id, result)
+            };
             let mut results =
                 stream::iter(due_ids.clone()).map(purge).buffer_unordered(PURGE_CONCURRENCY);
             let mut finished_ids = Vec::new();
@@ -179,6 +191,18 @@ impl Purger {
             }
         }
         self.purge_unreferenced_objects(Arc::new(self.term.end_grace_period(id).await?)).await
+    }
+
+    /// After a takeover, only the audit would find the purged ancestors whose layers `id` has listed.
+    async fn purge_unknown_origins(&self, id: DatabaseId) -> Result<(), ApiError> {
+        let tombstone = self.term.read_manifest(id).await?;
+        for origin in list_purged_origins(&self.term.bucket, &tombstone).await? {
+            if self.shared_layers.lock().count_layers(origin.database_id) == 0 {
+                self.budget.acquire_permits(WorkKind::Cleanup, 1).await;
+                self.purge_unreferenced_objects(Arc::new(origin)).await?;
+            }
+        }
+        Ok(())
     }
 
     fn select_purging_server(&self, id: DatabaseId) -> Option<ServerRecord> {

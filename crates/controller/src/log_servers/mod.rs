@@ -45,10 +45,11 @@ impl LogServers {
         fence: &Fence,
     ) -> Result<Response, ApiError> {
         Ok(match request {
-            LogServerRequest::Heartbeat(mut heartbeat) => {
-                discount_abandoned_logs(&mut heartbeat, &catalog.get_state());
+            LogServerRequest::Heartbeat(heartbeat) => {
+                let abandoned_logs = list_abandoned_logs(&heartbeat, &catalog.get_state());
                 let mut reply = self.registry.lock().record_heartbeat(*heartbeat)?;
                 reply.catalog_version = catalog.get_head_version();
+                reply.abandoned_logs = abandoned_logs;
                 Response::encode_json(&reply)
             }
             LogServerRequest::GetLastHeartbeat { server } => {
@@ -145,15 +146,13 @@ impl LogServers {
 }
 
 /// A log that neither the store nor the catalog knows is from before a restore of the store. No seal
-/// or recovery will ask for its segments, so it must not delay a drain.
-fn discount_abandoned_logs(heartbeat: &mut LogServerHeartbeat, state: &CatalogState) {
+/// or recovery will ask for its segments, and nothing else would trim them.
+fn list_abandoned_logs(heartbeat: &LogServerHeartbeat, state: &CatalogState) -> Vec<LogId> {
     let is_abandoned = |log_id: &&LogId| {
         !state.retired_logs.contains(*log_id)
             && state.servers.values().all(|server| server.log_id != **log_id)
     };
-    let abandoned_count = heartbeat.headerless_logs.iter().filter(is_abandoned).count();
-    heartbeat.load.stored_log_count =
-        heartbeat.load.stored_log_count.saturating_sub(abandoned_count);
+    heartbeat.headerless_logs.iter().filter(is_abandoned).copied().collect()
 }
 
 pub(crate) fn register_replication_gauges(

@@ -140,6 +140,7 @@ impl Registry {
             is_draining,
             leaving_log_count,
             catalog_version: 0,
+            abandoned_logs: Vec::new(),
         })
     }
 
@@ -279,6 +280,8 @@ impl Registry {
             let is_drained = server.is_drain_state_stored
                 && !server.heartbeat.may_be_member
                 && load.stored_log_count == 0
+                // A failed disk may never finish an erasure.
+                && (!server.heartbeat.has_unerased_segments || server.heartbeat.failure.is_some())
                 && self.start_time.elapsed() >= STARTUP_PERIOD
                 && !(self.list_assignments()).any(|log| {
                     has_server(&log.request.current, id) || has_server(&log.advised, id)

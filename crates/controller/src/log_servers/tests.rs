@@ -23,6 +23,7 @@ fn create_heartbeat(id: &str) -> LogServerHeartbeat {
         is_draining: false,
         has_unstored_drain_state: false,
         may_be_member: false,
+        has_unerased_segments: false,
         is_stopping: false,
         failure: None,
         headerless_logs: Vec::new(),

@@ -12,6 +12,7 @@ mod databases;
 mod delayed_requests;
 mod destinations;
 mod drain;
+mod erasure;
 mod evidence;
 mod excluded_history;
 mod failover;

@@ -46,6 +46,9 @@ pub struct LogServerHeartbeat {
     /// False only if a draining log server has found no unsealed log whose header names it.
     #[serde(default)]
     pub may_be_member: bool,
+    /// Whether a journal file may still contain a trimmed segment.
+    #[serde(default)]
+    pub has_unerased_segments: bool,
     pub is_stopping: bool,
     /// Why the log server accepts no appends.
     pub failure: Option<String>,
@@ -74,7 +77,7 @@ pub struct LogServerLoad {
     pub disk_limit_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogServerHeartbeatReply {
     pub interval_ms: u64,
     pub is_draining: bool,
@@ -83,6 +86,9 @@ pub struct LogServerHeartbeatReply {
     /// The version of the catalog head.
     #[serde(default)]
     pub catalog_version: u64,
+    /// The `headerless_logs` that the catalog does not need either. The log server erases them.
+    #[serde(default)]
+    pub abandoned_logs: Vec<LogId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

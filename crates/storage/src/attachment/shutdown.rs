@@ -398,6 +398,7 @@ impl Attachment {
         let (bucket, _guard) = self.store.enter_bucket(Priority::Foreground, "write tombstone")?;
         write_tombstone(bucket, self.get_id(), ensure_owner_stopped).await?;
         self.services.log.mark_covered(self.get_id(), self.store.generation, Coverage::All);
+        self.services.log.request_erasure(self.get_id());
         Ok(())
     }
 }

@@ -17,6 +17,7 @@ use std::{
 use futures::{StreamExt, stream};
 use pagestore_layer_store::{COMPACTION_TASK, FileMap, Layer, LayerStore, Priority};
 use pagestore_layers::{CompactionPolicy, LayerHandle};
+use pagestore_manifest::{BranchReferences, list_purged_origins, purge_objects};
 use pagestore_platform::Backoff;
 use pagestore_types::{ErrorCode, Lsn};
 
@@ -157,6 +158,7 @@ impl Maintenance {
     /// collects garbage. It reads damaged layers again, since they may have been restored.
     pub async fn compact(self: &Arc<Self>) -> Result<()> {
         self.flusher.flush().await?;
+        self.services.log.request_erasure(self.store.database_id);
         let maintenance = self.clone();
         let compaction = async move {
             maintenance.retention.wait_for_suspension_end().await;
@@ -166,7 +168,12 @@ impl Maintenance {
             maintenance.clean_up_objects(true).await?;
             let damage_outcome = maintenance.compact_around_damage(flushed_lsn).await?;
             maintenance.collector.end_search_delay();
-            maintenance.clean_up_objects(false).await.and(damage_outcome)
+            maintenance.clean_up_objects(false).await?;
+            // The damage of a related database must not fail this one. The controller repeats the search.
+            if let Err(error) = maintenance.purge_origin_layers().await {
+                maintenance.tasks.record_background_error(COMPACTION_TASK, &error);
+            }
+            damage_outcome
         };
         self.tasks
             .run_task(
@@ -176,6 +183,17 @@ impl Maintenance {
                 compaction,
             )
             .await
+    }
+
+    /// Removes the layers of purged ancestors, such as the id before an undelete, that no database lists.
+    async fn purge_origin_layers(&self) -> Result<()> {
+        let committed = self.manifest.load_committed();
+        let (bucket, _guard) = self.store.enter_bucket(Priority::Compaction, "delete objects")?;
+        for tombstone in list_purged_origins(bucket, &committed.stored.manifest).await? {
+            let references = BranchReferences::load(bucket, &tombstone).await?;
+            purge_objects(bucket, tombstone.database_id, &references).await?;
+        }
+        Ok(())
     }
 
     /// Starts again after each newly found damage, which later plans avoid. The inner error is the first such.

@@ -346,3 +346,18 @@ async fn interrupted_seal_outlasts_the_loss_of_the_only_copy_of_an_unacknowledge
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn trim_keeps_no_stored_segment_of_a_log_on_an_ensemble() {
+    let cluster = Cluster::start().await;
+    cluster.measure_commits(1..=3).await;
+    cluster.isolate_owner();
+    let (sealer, log_id) = (cluster.create_sealer(), cluster.log.get_id());
+    sealer.seal(log_id).await.unwrap();
+    // During a change of its destination, the owner also writes its segments to the store.
+    let end = cluster.get_stored_header().trim_position;
+    cluster.store.set_object(&cluster.get_segment_key(end), "segment");
+    cluster.store_manifest(FIRST, |manifest| manifest.mark_deleted());
+    assert!(sealer.trim_sealed_log(log_id).await.unwrap());
+    assert_eq!(cluster.list_keys(""), [format!("logs/{log_id}/header")]);
+}

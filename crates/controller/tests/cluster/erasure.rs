@@ -1,0 +1,147 @@
+//! Purged and expired content leaves the logs, the log servers and the layers of former ids.
+
+use std::{sync::Arc, time::Duration};
+
+use pagestore_log_server::{JournalDisk, LogServer, SimulatedJournalDisk};
+use pagestore_types::Lsn;
+use tokio::time::sleep;
+
+use crate::{damage::snapshot::copy_objects, harness::*};
+
+const SECRET: &str = "secret content";
+const REDACTION: &str = "--------------";
+
+fn has_secret(content: &[u8]) -> bool {
+    content.windows(SECRET.len()).any(|window| window == SECRET.as_bytes())
+}
+
+fn list_keys_with_secret(cluster: &Cluster, prefix: &str) -> Vec<String> {
+    let mut keys = cluster.store.list_keys(prefix);
+    keys.retain(|key| has_secret(&cluster.store.get_object(key).unwrap()));
+    keys
+}
+
+async fn has_secret_in_journal(disk: &SimulatedJournalDisk) -> bool {
+    let disk = disk.create_snapshot();
+    for name in disk.list_files().await.unwrap() {
+        if has_secret(&disk.read_file(&name).await.unwrap()) {
+            return true;
+        }
+    }
+    false
+}
+
+/// Returns a database with `SECRET` in a log pack, which also has an unflushed commit of another database.
+async fn create_shared_pack(cluster: &Cluster) -> Counter {
+    cluster.create_counter("other", 0).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.increment_and_write(SECRET).await.unwrap();
+    sleep(Duration::from_secs(6)).await;
+    assert!(
+        matches!(&list_keys_with_secret(cluster, "logs/")[..], [key] if key.ends_with(".pack"))
+    );
+    counter
+}
+
+/// Returns three log servers, of which the first has `SECRET` on its disk.
+async fn replicate_secret(cluster: &Cluster) -> (Vec<LogServer>, Arc<SimulatedJournalDisk>) {
+    let disks = [(); 3].map(|()| Arc::<SimulatedJournalDisk>::default());
+    let mut servers = Vec::new();
+    for (index, disk) in disks.iter().enumerate() {
+        servers.push(cluster.start_log_server(&format!("log-{index}"), disk.clone()).await);
+    }
+    sleep(Duration::from_secs(10)).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.increment_and_write(&SECRET.repeat(2)).await.unwrap();
+    sleep(Duration::from_millis(20)).await;
+    assert!(has_secret_in_journal(&disks[0]).await);
+    (servers, disks[0].clone())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_erases_the_log_of_a_crashed_server_while_no_server_runs() {
+    let mut cluster = Cluster::start(1).await;
+    let counter = create_shared_pack(&cluster).await;
+    counter.database.flush().await.unwrap();
+    cluster.kill_server(0).await;
+    // The first erasure of the log has passed.
+    sleep(Duration::from_secs(60)).await;
+    assert!(!list_keys_with_secret(&cluster, "logs/").is_empty());
+    cluster.client.purge_database(counter.id).await.unwrap();
+    sleep(Duration::from_secs(50)).await;
+    assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_and_a_purge_erase_their_content_from_a_shared_log_pack() {
+    for is_purge in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let mut counter = create_shared_pack(&cluster).await;
+        if is_purge {
+            cluster.client.purge_database(counter.id).await.unwrap();
+        } else {
+            counter.increment_and_write(REDACTION).await.unwrap();
+            counter.database.expire_versions(Lsn(3)).await.unwrap();
+            counter.database.compact().await.unwrap();
+        }
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(list_keys_with_secret(&cluster, "logs/"), [""; 0], "is_purge: {is_purge}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_and_a_purge_erase_the_layers_of_a_former_id() {
+    for is_purge in [false, true] {
+        let mut cluster = Cluster::start(1).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        counter.increment_and_write(SECRET).await.unwrap();
+        counter.increment_and_write(REDACTION).await.unwrap();
+        cluster.client.delete_database(counter.id).await.unwrap();
+        let info =
+            cluster.client.undelete_database(parse_name("orders"), None, None).await.unwrap();
+        sleep(Duration::from_secs(80)).await;
+        let former_prefix = format!("databases/{}/layers/", counter.id);
+        assert!(!cluster.store.list_keys(&former_prefix).is_empty());
+        if is_purge {
+            cluster.restart_controller().await;
+            cluster.client.purge_database(info.id).await.unwrap();
+            sleep(Duration::from_secs(3)).await;
+        } else {
+            let database = cluster.client.open_database_from_info(info);
+            database.expire_versions(Lsn(3)).await.unwrap();
+            database.compact().await.unwrap();
+        }
+        assert_eq!(cluster.store.list_keys(&former_prefix), [""; 0], "is_purge: {is_purge}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drained_log_server_has_erased_its_journal() {
+    let cluster = Cluster::start(1).await;
+    let (_servers, disk) = replicate_secret(&cluster).await;
+    cluster.client.drain_log_server("log-0".parse().unwrap()).await.unwrap();
+    assert!(!has_secret_in_journal(&disk).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_server_erases_a_log_without_a_header_only_if_the_catalog_lacks_it() {
+    for is_in_catalog in [false, true] {
+        let mut cluster = Cluster::start(0).await;
+        let older_objects = copy_objects(&cluster.store);
+        cluster.start_server(0);
+        let (_servers, disk) = replicate_secret(&cluster).await;
+        cluster.crash_controller(CONTROLLER);
+        cluster.kill_server(0).await;
+        for prefix in
+            if is_in_catalog { &["logs/"][..] } else { &["logs/", "databases/", "catalog"] }
+        {
+            cluster.store.list_keys(prefix).iter().for_each(|key| cluster.store.remove_object(key));
+            for (key, content) in older_objects.iter().filter(|(key, _)| key.starts_with(prefix)) {
+                cluster.store.set_object(key, content.clone());
+            }
+        }
+        cluster.start_controller(CONTROLLER).await;
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(has_secret_in_journal(&disk).await, is_in_catalog);
+    }
+}
