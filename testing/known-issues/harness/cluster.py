@@ -14,9 +14,7 @@ from pathlib import Path
 from harness import SETUP_TIMEOUT_S, wait_until
 from harness.mock_s3 import MockS3
 from harness.protocol import (
-    CONTROLLER_CONTROL,
     ApiError,
-    Connection,
     DatabaseClient,
     get_outcome,
     retry_call,
@@ -41,7 +39,7 @@ def mount_tmpfs(path, size):
 class Cluster:
     def __init__(self, directory):
         self.directory, self.store, self.token = directory, MockS3(), secrets.token_hex(16)
-        self.ports, self.commands, self.processes, self.object_server_url = {}, {}, {}, None
+        self.ports, self.commands, self.processes = {}, {}, {}
         self.url = f"http://127.0.0.1:{self.get_port('controller')}"
         (directory / "admin-tokens").write_text(self.token)
         self.environment = {
@@ -63,22 +61,10 @@ class Cluster:
             self.add_server(f"server-{index}", **server_options)
             self.wait_for_server(f"server-{index}")
 
-    def add_object_server(self, **options):
-        """Replaces `store` for a load that is too heavy for Python. Call it first."""
-        mount_tmpfs(self.directory / "objects", "2G")
-        secret = self.environment["PAGESTORE_S3_SECRET_ACCESS_KEY"]
-        self.environment["PAGESTORE_SECRET_ACCESS_KEY"] = secret
-        self.add_node(
-            "objects", "object-server", data_dir="objects", access_key_id="test", **options
-        )
-        self.object_server_url = f"http://127.0.0.1:{self.get_port('objects')}"
-
-    def add_server(self, node_id, command_prefix=(), **options):
-        """An option with the value None has the server's default."""
+    def add_server(self, node_id, **options):
         defaults = {"memory_limit": "512MiB", "local_disk_limit": "1GiB", "reactor_count": 2}
-        options = {name: value for name, value in (defaults | options).items() if value is not None}
-        options |= {"id": node_id, "data_dir": node_id, "controller": self.url}
-        self.add_node(node_id, "server", command_prefix, pin_threads="false", **options)
+        options = defaults | options | {"id": node_id, "data_dir": node_id, "controller": self.url}
+        self.add_node(node_id, "server", pin_threads="false", **options)
 
     def add_log_servers(self, **options):
         for node_id in LOG_SERVER_IDS:
@@ -86,11 +72,10 @@ class Cluster:
             self.add_node(node_id, "log-server", controller=self.url, **options)
         self.wait_for_replication()
 
-    def add_node(self, node_id, role, command_prefix=(), **options):
+    def add_node(self, node_id, role, **options):
         options["listen"] = f"127.0.0.1:{self.get_port(node_id)}"
-        if role != "object-server":
-            options["s3_endpoints"] = self.object_server_url or self.store.get_url(node_id)
-        self.commands[node_id] = [*command_prefix, EXECUTABLE, role, *format_options(options)]
+        options["s3_endpoints"] = self.store.get_url(node_id)
+        self.commands[node_id] = [EXECUTABLE, role, *format_options(options)]
         self.start_node(node_id)
 
     def start_node(self, node_id):
@@ -145,10 +130,6 @@ class Cluster:
     def read_log(self, node_id):
         return (self.directory / f"{node_id}.log").read_text(errors="replace")
 
-    def get_peak_rss_mib(self, node_id):
-        status = Path(f"/proc/{self.processes[node_id].pid}/status").read_text()
-        return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) // 1024
-
     def get_metric(self, node_id, name):
         """Returns the sum of the samples whose name and labels start with `name`."""
         metrics = retry_call(lambda: self.send_request("GET", "/metrics", node_id=node_id))
@@ -156,8 +137,8 @@ class Cluster:
         assert values, f"{node_id} has no metric {name}"
         return sum(map(float, values))
 
-    def run_command(self, *arguments, variables=(), timeout_s=SETUP_TIMEOUT_S):
-        command = [EXECUTABLE, *map(str, arguments), f"--timeout={timeout_s}s"]
+    def run_command(self, *arguments, variables=()):
+        command = [EXECUTABLE, *map(str, arguments), f"--timeout={SETUP_TIMEOUT_S}s"]
         environment = {"PAGESTORE_URL": self.url, "PAGESTORE_TOKEN": self.token, **dict(variables)}
         options = {"cwd": self.directory, "env": environment, "stdin": subprocess.DEVNULL}
         return subprocess.run(command, capture_output=True, text=True, **options)
@@ -182,13 +163,6 @@ class Cluster:
 
     def get_outcome(self, *arguments, **keywords):
         return get_outcome(self.call, *arguments, **keywords)
-
-    def call_controller(self, token, **message):
-        def send_attempt():
-            connection = Connection(self.get_port("controller"), token)
-            return json.loads(connection.call(CONTROLLER_CONTROL, json.dumps(message).encode()))
-
-        return retry_call(send_attempt)
 
     def connect_database(self, node_id, database_id, token=None):
         return DatabaseClient(self.get_port(node_id), token or self.token, database_id)
@@ -239,10 +213,3 @@ class Cluster:
             "the reload of the admin tokens",
         )
         self.token = tokens[0]
-
-    def has_journal_content(self, node_id, content):
-        for path in (self.directory / node_id).glob("journal-*"):
-            with contextlib.suppress(FileNotFoundError):
-                if content in path.read_bytes():
-                    return True
-        return False

@@ -9,8 +9,8 @@ import time
 from harness import SETUP_TIMEOUT_S
 
 HELLO, PING, READ_PAGES, OPEN_WRITER, COMMIT_PART, COMMIT, GET_STATUS = range(1, 8)
-SERVER_CONTROL, CONTROLLER_CONTROL, READ_REPLICA_PAGES, ERROR = 8, 9, 11, 128
-NO_HINT = 2**64 - 1
+SERVER_CONTROL, READ_REPLICA_PAGES, ERROR = 8, 11, 128
+NO_HINT, READ_TIMEOUT_MS = 2**64 - 1, 5000
 
 
 class ApiError(Exception):
@@ -53,8 +53,8 @@ def encode_varint(value):
     return bytes([*output, value])
 
 
-def encode_write(page, content, offset=0):
-    header = encode_varint(page) + b"\1" + encode_varint(offset) + encode_varint(len(content))
+def encode_write(page, content):
+    header = encode_varint(page) + b"\1" + encode_varint(0) + encode_varint(len(content))
     return header + content
 
 
@@ -126,8 +126,8 @@ class DatabaseClient:
         result = self.call(OPEN_WRITER, self.encoded_id + os.urandom(16))
         self.epoch, self.lsn = struct.unpack("<QQ", result)
 
-    def commit_records(self, page_count, records, parts=(), lsn_step=1):
-        lsn = self.lsn + lsn_step
+    def commit_records(self, page_count, records, parts=()):
+        lsn = self.lsn + 1
         header = struct.pack("<QQQQII", self.epoch, self.lsn, lsn, page_count, len(parts), 0)
         self.call(COMMIT, self.encoded_id + header + records, parts)
         self.lsn = lsn
@@ -136,8 +136,8 @@ class DatabaseClient:
         """Writes `content` to the start of the only page."""
         self.commit_records(1, encode_write(0, content))
 
-    def encode_read(self, lsn, pages, timeout_ms=5000):
-        fields = lsn, NO_HINT, timeout_ms, len(pages), *pages
+    def encode_read(self, lsn, pages):
+        fields = lsn, NO_HINT, READ_TIMEOUT_MS, len(pages), *pages
         return self.encoded_id + struct.pack(f"<QQII{len(pages)}Q", *fields)
 
     def read_pages(self, lsn, pages):
