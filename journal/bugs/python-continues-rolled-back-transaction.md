@@ -13,6 +13,9 @@ better-sqlite3's `transaction()` had the same gap, which its recipe closes. The 
 
 `SQLITE_BUSY_SNAPSHOT` from the VFS would make SQLite roll back for every driver. It was rejected, because a plain `sqlite3` loop that repeats `commit()` after "database is locked" would then succeed without storing; it now gets `SQLITE_IOERR_LOCK`.
 
+**Two faults of the first fix,** from its tester, a model. `executescript` commits first, so a plain SQL error in it looked like a rollback, and the refusal told the program to repeat a stored transaction.
+That commit is a call of its own, and the message makes no claim about the outcome. A blob whose read had failed rolled back unnoticed in its finalizer, so that error closes it.
+
 **Cost.** One more Python call for each statement and fetch (not timed). A program that repeats an implicit transaction after an I/O error must call `rollback` first.
 
 **Tests.** `test_rollbacks.py`, `recipes::node_stores_nothing_of_a_transaction_that_catches_a_read_error`.

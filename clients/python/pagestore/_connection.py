@@ -25,6 +25,7 @@ _DISCARDED_ERROR = re.compile(
     "the commit of a statement that was reset, or of a closed blob, has failed"
     "|because a nested statement has failed"
 )
+_ROLLBACK_ERROR_NAMES = ("SQLITE_IOERR", "SQLITE_FULL", "SQLITE_INTERRUPT")
 _CHECK_PRAGMAS = ("pagestore_check_commit", "pagestore_is_writing")
 _LITERALS_AND_COMMENTS = re.compile(
     r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)""", re.DOTALL
@@ -39,6 +40,11 @@ def _find_transaction_keyword(sql: str) -> str | None:
     """Return `begin`, `commit` or `rollback` if the first statement of `sql` is one of those."""
     match = _TRANSACTION_KEYWORD.match(_LITERALS_AND_COMMENTS.sub(" ", sql).partition(";")[0])
     return match.lastgroup if match else None
+
+
+def _ends_transaction(script: str) -> bool:
+    statements = _LITERALS_AND_COMMENTS.sub(" ", script).split(";")
+    return any(_find_transaction_keyword(sql) in ("commit", "rollback") for sql in statements)
 
 
 def _call_checked(connection: Any, method: Callable[..., _Result], *arguments: Any) -> _Result:
@@ -144,7 +150,17 @@ class Cursor(sqlite3.Cursor):
         return self
 
     def executescript(self, script: str, /) -> "Cursor":
-        self.__run_sql(super().executescript, script)
+        connection: Any = self.connection
+        # The module would commit first. A later error must not count as the rollback of that.
+        if connection.in_transaction and getattr(connection, "autocommit", -1) == -1:
+            Connection.commit(connection)
+        was_in_transaction = connection.in_transaction
+        try:
+            self.__run_sql(super().executescript, script)
+        except sqlite3.OperationalError:
+            if was_in_transaction and _ends_transaction(script):
+                connection._rollback_cause = None
+            raise
         return self
 
     def __run_sql(self, method: Callable[..., object], sql: str, *arguments: Any) -> None:
@@ -199,6 +215,7 @@ class Blob:
 
     def __init__(self, blob: Any, connection: sqlite3.Connection) -> None:
         self._blob, self._connection = blob, connection
+        self._has_failed = False
 
     @property  # type: ignore[misc]
     def __class__(self) -> type:
@@ -223,7 +240,25 @@ class Blob:
         return self
 
     def __exit__(self, *exception: object) -> None:
-        self.__close(self._blob.__exit__, *exception)
+        if not self._has_failed:
+            self.__close(self._blob.__exit__, *exception)
+
+    def __call_method(self, method: Callable[..., _Result], *arguments: Any) -> _Result:
+        try:
+            return method(*arguments)
+        except sqlite3.OperationalError as error:
+            # SQLite rolls back when it closes the blob, which a finalizer would do unnoticed.
+            error_name = getattr(error, "sqlite_errorname", "")
+            if self._connection.in_transaction and error_name.startswith(_ROLLBACK_ERROR_NAMES):
+                self._has_failed = True
+                self.close()
+            raise
+
+    def read(self, length: int = -1, /) -> Any:
+        return self.__call_method(self._blob.read, length)
+
+    def write(self, content: Any, /) -> None:
+        self.__call_method(self._blob.write, content)
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._blob, name)
@@ -232,10 +267,10 @@ class Blob:
         return len(self._blob)
 
     def __getitem__(self, index: int | slice) -> Any:
-        return self._blob[index]
+        return self.__call_method(self._blob.__getitem__, index)
 
     def __setitem__(self, index: int | slice, value: Any) -> None:
-        self._blob[index] = value
+        self.__call_method(self._blob.__setitem__, index, value)
 
 
 class Connection(sqlite3.Connection):
@@ -253,9 +288,9 @@ class Connection(sqlite3.Connection):
     def _admit_statement(self, keyword: str | None) -> None:
         """Raise unless a statement with `keyword` ends the transaction that was rolled back."""
         if keyword == "commit" or not (keyword or self._has_failed_commit):
+            # A commit that has failed with `SQLITE_IOERR_FSYNC` may be stored.
             raise sqlite3.OperationalError(
-                "an earlier error has rolled the transaction back; call rollback(), and run all of "
-                "it again"
+                "an earlier error has ended the transaction; call rollback() to start another"
             ) from sqlite3.OperationalError(self._rollback_cause)
         self._rollback_cause, self._has_failed_commit = None, False
         if keyword == "rollback" and not self.in_transaction:

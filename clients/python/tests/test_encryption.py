@@ -255,6 +255,17 @@ def test_multiple_ciphers_stores_no_plaintext_in_a_database_without_its_vfs_shim
         assert not client.open_database(name).read_page(0).startswith(b"SQLite")
 
 
+@pytest.mark.parametrize("vfs_name", ["pagestore", "multipleciphers-pagestore"])
+@pytest.mark.parametrize("pragma", ["key = 'secret'", "rekey = 'secret'", "hexkey = '5a5a'"])
+def test_multiple_ciphers_refuses_a_key_pragma_that_it_would_ignore(
+    name, tmp_path, vfs_name, pragma
+):
+    setup = f"{CREATE_ITEMS}; ATTACH 'file:{name}?vfs={vfs_name}' AS other"
+    connection = open_multiple_ciphers(tmp_path / "local.db", setup, "vfs=multipleciphers-unix")
+    with pytest.raises(apsw.SQLError, match="ignore the key"):
+        connection.execute(f"PRAGMA other.{pragma}")
+
+
 def test_multiple_ciphers_attaches_a_database_without_its_vfs_shim_if_there_is_no_key(name):
     connection = open_multiple_ciphers(f"{name}-main", f"{CREATE_ITEMS}")
     connection.execute(f"ATTACH 'file:{name}-key?vfs=pagestore' AS other; CREATE TABLE other.a(b)")

@@ -49,14 +49,27 @@ def fail_blob(connection):
         blob.read()
 
 
-@pytest.mark.parametrize("fail_statement", [fail_execute, fail_fetch, fail_blob])
+def fail_unclosed_blob(connection):
+    if not hasattr(connection, "blobopen"):
+        pytest.skip("it needs Python 3.11")
+    read_blob = connection.blobopen("blobs", "column1", 3, readonly=True).read
+    fail_next_read(connection)
+    try:
+        read_blob()
+    finally:
+        del read_blob
+
+
+@pytest.mark.parametrize(
+    "fail_statement", [fail_execute, fail_fetch, fail_blob, fail_unclosed_blob]
+)
 def test_the_rest_of_a_transaction_is_refused_after_a_read_error(connection, fail_statement):
     with pytest.raises(sqlite3.OperationalError):
         fail_statement(connection)
     for sql in "ROLLBACK TO nested", "INSERT INTO items VALUES ('second')", "COMMIT":
-        with pytest.raises(sqlite3.OperationalError, match="rolled the transaction back"):
+        with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
             connection.execute(sql)
-    with pytest.raises(sqlite3.OperationalError, match="rolled the transaction back"):
+    with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
         connection.commit()
     connection.rollback()
     assert list_items(connection) == []
@@ -84,6 +97,14 @@ def test_a_rollback_by_a_conflict_clause_refuses_no_statement(connection):
     assert list_items(connection) == []
 
 
+@pytest.mark.parametrize("start", ["", "BEGIN; COMMIT;"])
+def test_an_error_in_a_script_does_not_deny_the_commit_before_it(connection, start):
+    with pytest.raises(sqlite3.OperationalError, match="no such table"):
+        connection.executescript(f"{start} SELECT * FROM missing")
+    connection.commit()
+    assert list_items(connection) == ["first"]
+
+
 def test_a_commit_that_has_lost_the_write_lock_rolls_back_and_cannot_be_repeated(
     client, name, connection
 ):
@@ -91,7 +112,7 @@ def test_a_commit_that_has_lost_the_write_lock_rolls_back_and_cannot_be_repeated
     with pytest.raises(sqlite3.OperationalError, match="database is locked"):
         connection.commit()
     for _ in range(3):
-        with pytest.raises(sqlite3.OperationalError, match="rolled the transaction back"):
+        with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
             connection.commit()
     # A pool can reuse the connection without a rollback.
     assert list_items(connection) == []

@@ -68,6 +68,11 @@ pub enum Error {
     )]
     OpaqueRewind,
     #[error(
+        "SQLite3 Multiple Ciphers would ignore the key of this database, and store plaintext; open \
+         both it and the main database with vfs=multipleciphers-pagestore"
+    )]
+    IgnoredKey,
+    #[error(
         "locking_mode EXCLUSIVE is not supported by the pagestore VFS; for a local main database, \
          use PRAGMA main.locking_mode"
     )]

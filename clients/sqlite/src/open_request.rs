@@ -72,11 +72,8 @@ impl OpenRequest {
         if !connection.is_main_database() {
             // Its credentials must be known before they can be inherited.
             connection.check_main_database()?;
-            if !self.is_read_only && connection.may_ignore_key() {
-                return Err(Error::Unsupported(
-                    "SQLite3 Multiple Ciphers would ignore the key of this database, and store \
-                     plaintext; open both it and the main database with vfs=multipleciphers-pagestore",
-                ));
+            if !self.is_read_only && connection.ignores_keys() && connection.may_attach_with_key() {
+                return Err(Error::IgnoredKey);
             }
         }
         let state = ConnectionState::get_or_create(connection, &self.unique_path);

@@ -93,6 +93,11 @@ impl DatabaseFile {
                 self.inherit_credentials()?;
                 self.copy_snapshot_for_serialize()?;
             }
+            ("key" | "hexkey" | "textkey" | "rekey" | "hexrekey" | "textrekey", Some(key))
+                if !key.is_empty() && !self.is_main && self.connection.ignores_keys() =>
+            {
+                return Err(Error::IgnoredKey);
+            }
             ("rekey" | "hexrekey" | "textrekey", Some(key)) => {
                 return Ok(self.wrap_rekey_pragma(name, key));
             }

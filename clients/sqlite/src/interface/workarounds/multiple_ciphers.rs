@@ -12,17 +12,20 @@ use crate::{
 };
 
 impl Connection {
-    /// Returns whether this file, which is being attached, may have a key that nothing would apply.
-    pub fn may_ignore_key(self) -> bool {
+    /// Returns whether the library would accept a key for this attached file, and not apply it.
+    pub fn ignores_keys(self) -> bool {
         // SAFETY: the name is NUL-terminated.
         let is_multiple_ciphers =
             !unsafe { self.host.api.vfs_find()(c"multipleciphers-unix".as_ptr()) }.is_null();
+        is_multiple_ciphers && (!self.has_vfs_shim() || self.has_other_main_shim())
+    }
+
+    /// Returns whether this file, which is being attached, may have a key.
+    pub fn may_attach_with_key(self) -> bool {
         let has_key_clause =
             |sql| starts_with_keyword(sql, "attach") && contains_keyword(sql, "key");
-        is_multiple_ciphers
-            && (!self.has_vfs_shim() || self.has_other_main_shim())
-            && (self.list_running_statements().any(|(sql, _)| has_key_clause(sql))
-                || self.may_have_main_key())
+        self.list_running_statements().any(|(sql, _)| has_key_clause(sql))
+            || self.may_have_main_key()
     }
 
     fn get_vfs_name(&self, schema: &CStr) -> &CStr {
