@@ -37,9 +37,9 @@ for (const [prototype, name] of [[statementPrototype, "run"], [statementPrototyp
 // The driver's backup() resolves without a copy if the destination is locked.
 const { backup: runBackup } = Database.prototype;
 Database.prototype.backup = async function (...values) {
-  const hasPages = this.pragma(`"${values[1]?.attached ?? "main"}".page_count`, { simple: true }) > 0;
+  const hasPages = () => this.pragma(`"${values[1]?.attached ?? "main"}".page_count`, { simple: true }) > 0;
   const result = await runBackup.apply(this, values);
-  if (hasPages && result.totalPages === 0) throw new Database.SqliteError("database is locked", "SQLITE_BUSY");
+  if (result.totalPages === 0 && hasPages()) throw new Database.SqliteError("database is locked", "SQLITE_BUSY");
   return result;
 };
 

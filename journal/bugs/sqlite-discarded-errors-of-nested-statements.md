@@ -19,6 +19,7 @@ and the R-tree's `nodeAcquire` repeats a failed blob read. The application then 
 | Case | Cause | Fix |
 |---|---|---|
 | After a failed lock, an R-tree with auxiliary columns ignored every write and found no row by id, for the life of the connection. | `rtreeSqlInit` overwrites the error of its statistics query, and keeps null statements. A local file has that too. | That query fails with `SQLITE_IOERR_NOMEM`, the one error that it keeps. |
+| With SQLite3 Multiple Ciphers, that R-tree was still broken. | Its shim reads the whole first page for the change counter, ignores the error, and fails to decrypt the buffer. | The VFS reads that page with the counter, where an error counts. |
 | `DELETE` from an R-tree committed outside its transaction. | `DELETE` connects the table before it has a statement, so nothing looked nested. | The quoting of internal queries |
 | `ROLLBACK` was interrupted forever. | An interrupt lasts while the R-tree's blob handle is open, which only a rollback closes. A failed integrity check or `ATTACH` causes none. | No interrupt for those beside another statement |
 

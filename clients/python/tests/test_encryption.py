@@ -270,6 +270,7 @@ def test_multiple_ciphers_attaches_a_database_without_its_vfs_shim_if_there_is_n
     connection = open_multiple_ciphers(f"{name}-main", f"{CREATE_ITEMS}")
     connection.execute(f"ATTACH 'file:{name}-key?vfs=pagestore' AS other; CREATE TABLE other.a(b)")
     connection.execute(f"VACUUM INTO 'file:{name}?vfs=pagestore'")
+    connection.execute(f"ATTACH 'file:{name}?vfs=pagestore' AS copy KEY '';")
 
 
 def test_ciphertext_is_not_taken_for_the_wal_flag(client, name):

@@ -252,6 +252,7 @@ def test_a_failure_in_random_sql_is_raised_or_has_no_effect(
         ["BEGIN", "DELETE FROM areas WHERE id = 1", "PRAGMA quick_check(items)"],
         ["BEGIN", "DELETE FROM areas WHERE id = 1", "ATTACH 'BASE_URI&mode=ro' AS base"],
         ["PRAGMA integrity_check"],
+        ["SELECT * FROM pragma_integrity_check"],
         ["VACUUM"],
     ],
     ids=" ".join,
@@ -260,3 +261,8 @@ def test_an_error_that_sqlite_discards_is_raised_or_has_no_effect(
     client, name, tmp_path, open_connection, statements
 ):
     Databases(client, name, tmp_path, open_connection, 4096).check_transaction([], statements)
+
+
+def test_a_read_error_that_multiple_ciphers_discards_is_raised(client, name, tmp_path):
+    databases = Databases(client, name, tmp_path, open_multiple_ciphers, 4096)
+    databases.check_transaction([], ["UPDATE areas SET min_x = 0 WHERE id = 99"])

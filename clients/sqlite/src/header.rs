@@ -65,6 +65,10 @@ pub fn is_blank(header: &[u8]) -> bool {
         && header[PAGE_COUNT_OFFSET + 4..RESERVED_RANGE.start].iter().all(|&byte| byte == 0)
 }
 
+pub fn is_cache_validation(buffer: &[u8], offset: u64) -> bool {
+    (offset..offset + buffer.len() as u64) == CACHE_VALIDATION_RANGE
+}
+
 pub fn get_change_counter(header: &[u8]) -> u32 {
     read_field(header, CHANGE_COUNTER_OFFSET)
 }
@@ -203,9 +207,7 @@ impl HeaderAdapter {
             self.is_page_cache_stale &= std::mem::replace(&mut self.has_been_read, true);
         }
         // SQLite only compares this read.
-        if (offset..offset + buffer.len() as u64) == CACHE_VALIDATION_RANGE
-            && std::mem::take(&mut self.is_page_cache_stale)
-        {
+        if is_cache_validation(buffer, offset) && std::mem::take(&mut self.is_page_cache_stale) {
             buffer.iter_mut().for_each(|byte| *byte = !*byte);
         }
     }

@@ -56,7 +56,7 @@ impl DatabaseFile {
         // An interrupt lasts until no statement is running. Only a rollback closes the blob handle of an R-tree.
         let needs_interrupt = match connection.is_checking_integrity() {
             // The check would report the page as damaged, and causes no rollback.
-            true => !connection.has_unfinished_query(),
+            true => connection.has_only_integrity_checks(),
             false => {
                 is_transaction_lost
                     && nesting == Nesting::Certain

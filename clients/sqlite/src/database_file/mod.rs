@@ -92,6 +92,8 @@ pub struct DatabaseFile {
     reader: Option<SnapshotReader>,
     /// All pages of the read transaction, if SQLite would ignore a failed read.
     snapshot_copy: Option<TemporaryFile>,
+    /// The start of the file, for the next read only.
+    first_page_copy: Option<Vec<u8>>,
     feed_follower: Option<Arc<BackgroundTask>>,
     /// Whether the database is known to have had the name since the file was opened. From then on, the
     /// file never moves to another database.
@@ -169,6 +171,15 @@ impl DatabaseFile {
         Ok(self.connection.wait_interruptibly(pending)??)
     }
 
+    fn read_bytes(&mut self, buffer: &mut [u8], offset: u64) -> Result<()> {
+        self.inherit_credentials()?;
+        let page_size = self.get_reader()?.database.get_page_size();
+        for (page, page_offset, range) in split_at_pages(offset, buffer.len(), page_size) {
+            self.read_page(page, page_offset, &mut buffer[range])?;
+        }
+        Ok(())
+    }
+
     fn read_page(&mut self, page: u64, offset: usize, buffer: &mut [u8]) -> Result<()> {
         if let WriteState::Writing(transaction) = &mut self.write_state
             && let Changes::Pages(pages) = &mut transaction.changes
@@ -233,10 +244,12 @@ impl VirtualFile for DatabaseFile {
         {
             return Ok(file.content.read_at(buffer, offset)?);
         }
-        self.inherit_credentials()?;
-        let page_size = self.get_reader()?.database.get_page_size();
-        for (page, page_offset, range) in split_at_pages(offset, buffer.len(), page_size) {
-            self.read_page(page, page_offset, &mut buffer[range])?;
+        match self.first_page_copy.take().filter(|copy| offset == 0 && buffer.len() <= copy.len()) {
+            Some(copy) => buffer.copy_from_slice(&copy[..buffer.len()]),
+            None => self.read_bytes(buffer, offset)?,
+        }
+        if self.header.was_opaque && header::is_cache_validation(buffer, offset) {
+            self.copy_first_page_for_shim()?;
         }
         self.header.adjust_read(buffer, offset);
         Ok(())
@@ -391,7 +404,7 @@ impl VirtualFile for DatabaseFile {
             self.connection.clear_database(&database);
         }
         self.is_header_read = false;
-        self.snapshot_copy = None;
+        (self.snapshot_copy, self.first_page_copy) = (None, None);
         if !self.options.is_immutable {
             self.read_transaction = None;
             self.replaced_holds.clear();

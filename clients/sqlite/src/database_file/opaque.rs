@@ -6,6 +6,7 @@ use pagestore_transfer::opaque_file::{self, TRAILER_BYTES, decode_padding_bytes,
 use super::DatabaseFile;
 use crate::{
     error::{Error, Result},
+    header::{self, DEFAULT_PAGE_SIZE, HEADER_BYTES},
     interface::Connection,
     virtual_file::VirtualFile,
 };
@@ -31,6 +32,20 @@ impl DatabaseFile {
         let page_size = first_page.len() as u64;
         let stored_size = snapshot.page_count.saturating_mul(page_size);
         opaque_file::derive_padding_bytes(first_page, stored_size, page_size).unwrap_or(0)
+    }
+
+    /// SQLite3 Multiple Ciphers follows the read of the change counter with one of the whole page, and
+    /// ignores the error of that. This reads the page while an error still counts.
+    pub(super) fn copy_first_page_for_shim(&mut self) -> Result<()> {
+        if self.connection.has_vfs_shim() {
+            let mut copy = vec![0; HEADER_BYTES];
+            self.read_bytes(&mut copy, 0)?;
+            let page_size = header::find_plaintext_page_size(&copy).unwrap_or(DEFAULT_PAGE_SIZE);
+            copy.resize(page_size.min(self.get_size()) as usize, 0);
+            self.read_bytes(&mut copy, 0)?;
+            self.first_page_copy = Some(copy);
+        }
+        Ok(())
     }
 
     /// Makes the last page of the transaction state the size of the file. Returns the size of the padding.

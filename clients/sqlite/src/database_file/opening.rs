@@ -51,6 +51,7 @@ impl DatabaseFile {
             is_main,
             reader: None,
             snapshot_copy: None,
+            first_page_copy: None,
             feed_follower: None,
             is_name_confirmed: Arc::default(),
             has_confirmed_snapshot: false,

@@ -24,8 +24,15 @@ impl Connection {
     pub fn may_attach_with_key(self) -> bool {
         let has_key_clause =
             |sql| starts_with_keyword(sql, "attach") && contains_keyword(sql, "key");
-        self.list_running_statements().any(|(sql, _)| has_key_clause(sql))
-            || self.may_have_main_key()
+        match self.list_running_statements().find(|(sql, _)| has_key_clause(sql)) {
+            // An empty key asks for plaintext.
+            Some((sql, _)) => {
+                let text = String::from_utf8_lossy(sql)
+                    .replace(|it: char| it.is_whitespace() || it == ';', "");
+                !text.to_ascii_lowercase().ends_with("key''")
+            }
+            None => self.may_have_main_key(),
+        }
     }
 
     fn get_vfs_name(&self, schema: &CStr) -> &CStr {

@@ -96,10 +96,13 @@ impl Connection {
     }
 
     pub fn is_checking_integrity(self) -> bool {
-        self.list_running_statements().any(|(sql, _)| {
-            starts_with_keyword(sql, "pragma")
-                && (contains_text(sql, "integrity_check") || contains_text(sql, "quick_check"))
-        })
+        let mut statements = self.list_running_statements();
+        statements.any(|(sql, _)| starts_with_keyword(sql, "pragma") && names_check(sql))
+    }
+
+    /// The table-valued function of a check runs the pragma as a second statement.
+    pub fn has_only_integrity_checks(self) -> bool {
+        self.list_running_statements().all(|(sql, _)| names_check(sql))
     }
 
     /// Returns whether a rollback would end an explicit transaction, or undo a running statement.
@@ -114,6 +117,10 @@ impl Connection {
         // SAFETY: the connection is open.
         unsafe { self.host.api.interrupt()(self.pointer) };
     }
+}
+
+fn names_check(sql: &[u8]) -> bool {
+    contains_text(sql, "integrity_check") || contains_text(sql, "quick_check")
 }
 
 /// Returns whether SQLite can roll the transaction back after a statement has got `result_code`.
