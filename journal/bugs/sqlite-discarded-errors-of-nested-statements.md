@@ -32,3 +32,6 @@ and the R-tree's `nodeAcquire` repeats a failed blob read. The application then 
 **Cost.** A nested failure that SQLite does report is reported again by the next transaction, once. A timeout in an R-tree can show as `SQLITE_INTERRUPT`. A connection whose statistics failed to load plans without them. Paths without a failure are unchanged.
 
 **Tests.** `test_injected_failures.py` fails each operation of random SQL once, through a failpoint of debug builds, with SQLite 3.40 and 3.54, SQLCipher and SQLite3 Multiple Ciphers.
+
+**Open.** If FTS5 fails in a `COMMIT` before an R-tree has closed its blob handle, SQLite keeps its shared lock, and the next transaction reads the old snapshot without a call of the VFS. Release 0.4.0 does that too.
+`test_a_failed_commit_of_two_virtual_tables_releases_its_snapshot` is expected to fail. It is the only failure left in the long runs.

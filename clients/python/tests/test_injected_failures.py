@@ -266,3 +266,23 @@ def test_an_error_that_sqlite_discards_is_raised_or_has_no_effect(
 def test_a_read_error_that_multiple_ciphers_discards_is_raised(client, name, tmp_path):
     databases = Databases(client, name, tmp_path, open_multiple_ciphers, 4096)
     databases.check_transaction([], ["UPDATE areas SET min_x = 0 WHERE id = 99"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+def test_a_failed_commit_of_two_virtual_tables_releases_its_snapshot(client, name, tmp_path):
+    """If FTS5 fails first, the blob handle of the R-tree keeps SQLite from unlocking the file."""
+    databases = Databases(client, name, tmp_path, open_apsw, 4096)
+    statements = ["BEGIN", "DELETE FROM texts5 WHERE rowid = 95", "DELETE FROM areas WHERE id = 95"]
+    for count in itertools.count(1):
+        with databases.connect(databases.uri) as connection:
+            fetch_rows(connection, "; ".join(statements))
+            databases.arm_failpoint(count)
+            with suppress(*ERRORS):
+                connection.execute("COMMIT")
+            if databases.arm_failpoint(0) > 0:
+                break
+            with databases.connect(databases.uri) as writer:
+                writer.set_busy_timeout(120_000)
+                writer.execute(f"PRAGMA user_version = {count}")
+            with suppress(*ERRORS):
+                assert fetch_rows(connection, "PRAGMA user_version") == [(count,)]
