@@ -1,3 +1,5 @@
+import os
+
 import pytest
 from harness.cluster import Cluster
 
@@ -5,6 +7,7 @@ from harness.cluster import Cluster
 @pytest.fixture
 def cluster(tmp_path):
     """A cluster without running nodes. pytest shows the ends of their logs after a failure."""
+    assert os.environ.get("HAS_OWN_NAMESPACES"), "run these tests with scripts/test-known-issues"
     cluster = Cluster(tmp_path)
     yield cluster
     cluster.kill_nodes()

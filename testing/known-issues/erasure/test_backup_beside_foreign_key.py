@@ -10,20 +10,10 @@ def test_a_backup_is_deleted_beside_a_foreign_key_with_an_empty_path_segment(clu
     cluster.start_cluster()
     cluster.create_database("orders").commit_content(b"content")
     backup_store = MockS3()
-    variables = {
-        "PAGESTORE_S3_ENDPOINTS": cluster.store.get_url("command"),
-        "PAGESTORE_BACKUP_S3_ENDPOINT": backup_store.get_url("command"),
-        "PAGESTORE_BACKUP_S3_ACCESS_KEY_ID": "test",
-        "PAGESTORE_BACKUP_S3_SECRET_ACCESS_KEY": "test",
-    }
-
-    def run_backup_command(*arguments):
-        return cluster.run_command("backup", *arguments, variables=cluster.environment | variables)
-
-    result = run_backup_command("create", "--json")
+    result = cluster.run_backup_command(backup_store, "create", "--json")
     assert result.returncode == 0, result.stderr
     backup_id = json.loads(result.stdout)["id"]
     backup_store.objects["backups//orders.db"] = StoredObject(b"export", '"0"', time.time())
-    result = run_backup_command("delete", backup_id)
+    result = cluster.run_backup_command(backup_store, "delete", backup_id)
     keys = backup_store.find_keys(b"", f"backups/{backup_id}/")
     assert not keys, f"the objects of the deleted backup remain: {result.stderr}"

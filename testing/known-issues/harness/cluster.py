@@ -30,6 +30,12 @@ def format_options(options):
     return [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]
 
 
+def get_extension_path():
+    """`cargo test` leaves the SQLite extension in deps/."""
+    directories = EXECUTABLE.parent / "deps", EXECUTABLE.parent
+    return next(path for entry in directories for path in entry.glob("libpagestore_sqlite.so"))
+
+
 def mount_tmpfs(path, size):
     """The mount ends with the test's mount namespace."""
     path.mkdir()
@@ -142,6 +148,45 @@ class Cluster:
         environment = {"PAGESTORE_URL": self.url, "PAGESTORE_TOKEN": self.token, **dict(variables)}
         options = {"cwd": self.directory, "env": environment, "stdin": subprocess.DEVNULL}
         return subprocess.run(command, capture_output=True, text=True, **options)
+
+    def run_backup_command(self, backup_store, *arguments):
+        variables = {
+            "PAGESTORE_S3_ENDPOINTS": self.store.get_url("command"),
+            "PAGESTORE_BACKUP_S3_ENDPOINT": backup_store.get_url("command"),
+            "PAGESTORE_BACKUP_S3_ACCESS_KEY_ID": "test",
+            "PAGESTORE_BACKUP_S3_SECRET_ACCESS_KEY": "test",
+        }
+        return self.run_command("backup", *arguments, variables=self.environment | variables)
+
+    def run_sqlite(self, *statements):
+        uri = f"file:shop?vfs=pagestore&timeout_ms={SETUP_TIMEOUT_S * 1000}"
+        command = ["sqlite3", "-bail", ":memory:", f".load {get_extension_path()}", f".open {uri}"]
+        command += statements
+        environment = os.environ | {"PAGESTORE_URL": self.url, "PAGESTORE_TOKEN": self.token}
+        return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+    def start_volume(self, script, name="shop"):
+        """Runs `script` in the mount point NAME/data of a new volume, until it prints "started"."""
+        # Without loop devices, no `sync` elsewhere on the machine waits for the volume.
+        if Path("/dev/loop-control").exists():
+            subprocess.run(["mount", "--bind", "/dev/null", "/dev/loop-control"], check=True)
+        self.run_command("volume", "create", name).check_returncode()
+        (mount_point := self.directory / name / "data").mkdir(parents=True)
+        command = [EXECUTABLE, "volume", "run", name, mount_point, f"--timeout={SETUP_TIMEOUT_S}s"]
+        command += ["--", "sh", "-c", f'cd "$0"; {script}', mount_point]
+        environment = os.environ | {"PAGESTORE_URL": self.url, "PAGESTORE_TOKEN": self.token}
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
+        process = subprocess.Popen(command, env=environment, text=True, **pipes)
+        lines = []
+        while "started\n" not in lines:
+            lines.append(process.stdout.readline())
+            assert lines[-1], f"`volume run` has exited: {lines}"
+        return process
+
+    def read_manifest(self, database_id):
+        content = self.store.objects[f"databases/{database_id}/manifest"].content
+        command = [EXECUTABLE, "inspect", "/dev/stdin"]
+        return json.loads(subprocess.check_output(command, input=content, env={}))
 
     def send_request(self, method, path, body=None, token=None, key=None, node_id="controller"):
         """Sends one HTTP request. `key` is its Idempotency-Key."""

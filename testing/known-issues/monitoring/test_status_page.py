@@ -109,3 +109,19 @@ def test_the_button_for_the_next_page_keeps_the_focus(cluster, browser):
     browser.wait_for_text("databases", "orders-100")
     focused_id = browser.evaluate_script("document.activeElement.id")
     assert focused_id == "next-page", "the button has lost the focus"
+
+
+@expect_failure("the page is unchanged")
+def test_the_page_reacts_to_a_sign_in_that_has_no_answer_yet(cluster, browser):
+    cluster.start_cluster()
+    browser.call("/url", url=f"{cluster.url}/status")
+    wait_until(lambda: browser.evaluate_script("!document.forms[0].hidden"), "the sign-in form")
+    # The submission renders the page before any request can have an answer.
+    script = f"""(() => {{
+        const getText = () => document.body.innerText.replace(/Forget token|\\s/g, "");
+        const earlierText = getText();
+        document.getElementById("token").value = "{cluster.token}";
+        document.forms[0].requestSubmit();
+        return getText() !== earlierText;
+    }})()"""
+    assert browser.evaluate_script(script), "the page is unchanged"

@@ -1,9 +1,6 @@
-import json
-import subprocess
 import threading
 
 from harness import expect_failure, poll_condition, wait_until
-from harness.cluster import EXECUTABLE
 from harness.mock_s3 import create_error
 
 
@@ -13,11 +10,6 @@ def test_a_delayed_attach_does_not_fence_a_healthy_server(cluster):
     client = cluster.create_database("orders")
     manifest_key = f"databases/{client.id}/manifest"
     is_delayed, has_recovered = threading.Event(), threading.Event()
-
-    def read_manifest():
-        content = cluster.store.objects[manifest_key].content
-        command = [EXECUTABLE, "inspect", "/dev/stdin"]
-        return json.loads(subprocess.check_output(command, input=content, env={}))
 
     def inject_faults(request):
         if (request.node_id, request.operation, request.key) == ("server-1", "get", manifest_key):
@@ -29,13 +21,16 @@ def test_a_delayed_attach_does_not_fence_a_healthy_server(cluster):
         return cluster.store.execute_request(request)
 
     client.commit_content(b"one")
-    wait_until(lambda: "released" in read_manifest()["ownership"], "the release")
+    wait_until(lambda: "released" in cluster.read_manifest(client.id)["ownership"], "the release")
     cluster.store.handle_request = inject_faults
     move_arguments = "db", "move", "orders", "server-1"
     threading.Thread(target=cluster.run_command, args=move_arguments, daemon=True).start()
     wait_until(is_delayed.is_set, "the manifest read of server-1")
     client.commit_content(b"two")
-    wait_until(lambda: read_manifest().get("inherited_logs"), "the attach after a failed release")
+    wait_until(
+        lambda: cluster.read_manifest(client.id).get("inherited_logs"),
+        "the attach after a failed release",
+    )
     has_recovered.set()
     assert cluster.call("GET", "/v1/databases/orders/pages/0").startswith(b"two")
     is_fenced = poll_condition(lambda: "commit log is fenced" in cluster.read_log("server-0"), 60)
