@@ -1,5 +1,4 @@
 import os
-import signal
 import subprocess
 
 import pytest
@@ -18,17 +17,17 @@ loader.enable_load_extension(True)
 loader.load_extension(sys.argv[1])
 connection = sqlite3.connect(sys.argv[2], uri=True)
 connection.execute("BEGIN")
-connection.execute("SELECT rowid FROM item").fetchall()
+cursor = connection.execute("SELECT rowid FROM item UNION ALL VALUES (2), (3)")
 os.kill(int(sys.argv[3]), signal.SIGSTOP)
 try:
-    print(connection.execute("SELECT * FROM pragma_integrity_check").fetchall()[0][0])
+    print(connection.execute("PRAGMA integrity_check").fetchall()[0][0])
 except sqlite3.OperationalError:
     print("error")
 """
 
 
 @expect_failure("the check reports damage")
-def test_pragma_integrity_check_as_a_table_reports_no_damage_after_a_read_timeout(cluster):
+def test_an_integrity_check_beside_a_query_reports_no_damage_after_a_read_timeout(cluster):
     cluster.start_cluster()
     cluster.run_sqlite("CREATE TABLE item AS SELECT randomblob(1000000)").check_returncode()
     uri = f"file:shop?vfs=pagestore&timeout_ms=30000&url={cluster.url}&token={cluster.token}"
