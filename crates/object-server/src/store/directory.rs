@@ -5,7 +5,9 @@ use std::{
     fs::{self, DirBuilder, DirEntry, File, TryLockError},
     io,
     os::unix::fs::{DirBuilderExt, FileExt},
+    panic::resume_unwind,
     path::{Path, PathBuf},
+    thread,
 };
 
 use pagestore_node::{claim_directory, list_directory_entries};
@@ -129,15 +131,27 @@ impl Directory {
     /// Durably creates empty files. Each gets its name only once its inode is durable, because a
     /// file system without a journal could otherwise give it the blocks of the inode's former file.
     pub fn create_files(&self, ids: &[FileId]) -> io::Result<()> {
-        for id in ids {
-            let new_name = id.format_name() + NEW_FILE_SUFFIX;
-            let file = self.open_with_flags(&new_name, OFlags::CREATE | OFlags::EXCL)?;
-            let result = file.sync_all().and_then(|()| {
-                Ok(renameat(&self.descriptor, &new_name, &self.descriptor, id.format_name())?)
-            });
-            result.inspect_err(|_| _ = fs::remove_file(self.path.join(&new_name)))?;
-        }
+        let Some((&first_id, other_ids)) = ids.split_first() else { return Ok(()) };
+        // Concurrent syncs share the flushes of the device.
+        thread::scope(|scope| {
+            let spawn =
+                |&id| thread::Builder::new().spawn_scoped(scope, move || self.create_file(id));
+            let threads: Vec<_> = other_ids.iter().map(spawn).collect::<io::Result<_>>()?;
+            self.create_file(first_id)?;
+            threads
+                .into_iter()
+                .try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        })?;
         self.sync_entries()
+    }
+
+    fn create_file(&self, id: FileId) -> io::Result<()> {
+        let new_name = id.format_name() + NEW_FILE_SUFFIX;
+        let file = self.open_with_flags(&new_name, OFlags::CREATE | OFlags::EXCL)?;
+        let result = file.sync_all().and_then(|()| {
+            Ok(renameat(&self.descriptor, &new_name, &self.descriptor, id.format_name())?)
+        });
+        result.inspect_err(|_| _ = fs::remove_file(self.path.join(&new_name)))
     }
 
     pub fn open_file(&self, id: FileId) -> io::Result<File> {
