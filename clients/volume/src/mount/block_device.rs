@@ -5,7 +5,7 @@
 
 use std::{
     fs::File,
-    io,
+    io, mem,
     os::fd::{AsFd, AsRawFd, BorrowedFd},
     path::Path,
 };
@@ -31,6 +31,10 @@ const FLAGS_WORD_INDEX: usize = 15;
 /// Mounts the connection `fuse_device`. It fails without privileges or loop devices.
 pub fn mount_on_loop_device(fuse_device: BorrowedFd<'_>, path: &Path) -> io::Result<()> {
     let (device_path, _device) = create_loop_device()?;
+    // The last unmount waits for a reply, and no signal interrupts it. If this process were killed as the
+    // last of its mount namespace, the kernel would unmount before it closes `fuse_device`, and wait
+    // forever. A descriptor of the namespace delays that unmount until all descriptors are closed.
+    mem::forget(File::open("/proc/self/ns/mnt")?);
     let options = format!(
         "fd={},rootmode=40000,user_id={},group_id={},default_permissions,allow_other",
         fuse_device.as_raw_fd(),

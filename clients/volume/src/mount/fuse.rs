@@ -21,7 +21,8 @@ use fuser::{
     ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
 };
 use nix::libc::{
-    O_ACCMODE, O_DIRECT, O_DSYNC, O_RDONLY, O_RDWR, O_WRONLY, PATH_MAX, S_IFDIR, S_IFREG,
+    O_ACCMODE, O_DIRECT, O_DSYNC, O_RDONLY, O_RDWR, O_WRONLY, PATH_MAX, S_IFDIR, S_IFREG, S_IRUSR,
+    S_IWUSR,
 };
 
 use super::{
@@ -98,6 +99,10 @@ fn describe_entry(
     // it, and then refuses to link a file whose count is 0. The guard's requests overlap any call.
     if caller == Caller::Guard && inode.get_file_type() == S_IFREG {
         (timeout, inode.link_count) = (Duration::ZERO, inode.link_count.saturating_add(1));
+        // The guard must be able to open it. Its owner could set this bit anyway.
+        if u32::from(inode.mode) & (S_IRUSR | S_IWUSR) == 0 {
+            inode.mode |= S_IRUSR as u16;
+        }
     }
     let generation = Generation(instance.volume.get_generation(number).into());
     (timeout, convert_inode(number, &inode), generation)
@@ -288,8 +293,11 @@ impl FuseAdapter {
         is_directory: bool,
         reply: ReplyEmpty,
     ) {
-        let name = name.to_owned();
+        let (name, instance, thread_id) =
+            (name.to_owned(), self.get_instance().clone(), request.pid());
         self.execute_change(request, reply, send_empty, move |transaction| {
+            let entry = (get_number(parent), name.as_bytes());
+            instance.replayed_links.record_removal(transaction, thread_id, entry)?;
             transaction.remove_file(get_number(parent), name.as_bytes(), is_directory)
         });
     }
@@ -436,11 +444,14 @@ impl Filesystem for FuseAdapter {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        let target = target.as_os_str().to_owned();
+        let entry = (get_number(parent), name.as_bytes());
+        let former_target =
+            self.get_instance().replayed_links.take_former_target(request.pid(), entry);
+        let target = former_target.unwrap_or_else(|| target.as_os_str().as_bytes().to_owned());
         self.add_name(request, name, reply, move |transaction, name| {
             let file = describe_new_file(FileType::Symlink, Mode::from_bits_retain(0o777), owner)?;
             let number = transaction.create_file(get_number(parent), name, file)?;
-            transaction.write_file(number, 0, target.as_bytes()).map(|()| number)
+            transaction.write_file(number, 0, &target).map(|()| number)
         });
     }
 

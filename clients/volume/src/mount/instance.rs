@@ -17,6 +17,7 @@ use tokio::{sync::RwLock, time::sleep};
 
 use super::{
     callers::{Caller, Callers},
+    replayed_links::ReplayedLinks,
     writeback::Writeback,
 };
 use crate::{
@@ -31,6 +32,7 @@ pub struct Instance {
     pub volume: Arc<Volume>,
     pub callers: Callers,
     pub writeback: Writeback,
+    pub replayed_links: ReplayedLinks,
     is_closed: AtomicBool,
     /// Each request in [`Self::run_request`] has a read lock.
     requests: RwLock<()>,
@@ -39,7 +41,14 @@ pub struct Instance {
 impl Instance {
     pub fn new(volume: Arc<Volume>, callers: Callers) -> Self {
         let writeback = Writeback::new(volume.clone());
-        Self { volume, callers, writeback, is_closed: false.into(), requests: RwLock::default() }
+        Self {
+            volume,
+            callers,
+            writeback,
+            replayed_links: ReplayedLinks::default(),
+            is_closed: false.into(),
+            requests: RwLock::default(),
+        }
     }
 
     pub fn get_cache_timeout(&self) -> Duration {

@@ -17,7 +17,10 @@ use std::{
     thread,
 };
 
-use nix::libc;
+use nix::{
+    libc,
+    unistd::{Uid, setfsuid},
+};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::{
@@ -165,8 +168,19 @@ impl KernelCache {
         let open = |flags| {
             openat(&self.directory, handle.to_string(), flags | OFlags::CLOEXEC, Mode::empty())
         };
-        let descriptor = match open(OFlags::RDONLY) {
+        let open_in_any_mode = || match open(OFlags::RDONLY) {
             Err(Errno::ACCESS) => open(OFlags::WRONLY),
+            result => result,
+        };
+        let descriptor = match open_in_any_mode() {
+            // Without `CAP_DAC_OVERRIDE`, only the file's owner may be able to open it.
+            Err(Errno::ACCESS) => {
+                let status = statat(&self.directory, handle.to_string(), AtFlags::empty())?;
+                let previous_user_id = setfsuid(Uid::from_raw(status.st_uid));
+                let result = open_in_any_mode();
+                setfsuid(previous_user_id);
+                result
+            }
             result => result,
         };
         descriptor.map(|it| Arc::new(it.into()))

@@ -16,6 +16,7 @@ mod kernel_cache;
 mod mount_point;
 mod open_files;
 mod process_tree;
+mod replayed_links;
 mod seccomp;
 mod signals;
 mod supervisor;

@@ -58,3 +58,27 @@ async fn links_of_a_copied_data_directory_lead_to_its_own_files_or_nowhere() {
         assert_eq!(fs::read_to_string(path).unwrap(), "original\n");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn replay_of_a_tablespace_creation_restores_no_link_of_the_original() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "mkdir -p mount/pg_tblspc local own; touch mount/PG_VERSION; ln -s $PWD/local mount/pg_tblspc/1";
+    node.run_script("data", script).await;
+    cluster.run_command("db branch data branch").await;
+    let program = "import os, pathlib, sys
+pathlib.Path('/proc/self/comm').write_text(sys.argv[1])
+os.unlink('mount/pg_tblspc/1')
+os.symlink(os.path.abspath('local'), 'mount/pg_tblspc/1')
+print(os.path.basename(os.readlink('mount/pg_tblspc/1')))";
+    let replay = node.write_program(program);
+    for (script, expected_target) in [
+        (format!("{replay} postgres"), "local.disabled-in-copy\n"),
+        (format!("ln -sfn $PWD/own mount/pg_tblspc/1; {replay} postgres"), "own\n"),
+        (format!("{replay} postgres"), "own\n"),
+        (format!("{replay} operator"), "local\n"),
+    ] {
+        assert_eq!(node.run_script("branch", &script).await, expected_target, "{script}");
+    }
+}

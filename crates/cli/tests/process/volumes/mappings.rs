@@ -6,12 +6,14 @@ use rustix::{
     fs::{CWD, FileType, Mode, OFlags},
     io::Errno,
     process::Signal,
+    thread::{CapabilitySet, remove_capability_from_bounding_set},
 };
 use tokio::time::sleep;
 
 use super::support::{
     ComputeNode, get_durable_lsn, has_kernel_syncs, hide_loop_devices, start_cluster,
 };
+use crate::support::expect_success;
 use crate::support::{expect_failure, wait_until};
 
 /// Stores its first argument in a mapping, executes the second, and kills the supervisor.
@@ -194,4 +196,27 @@ print("synced", ctypes.CDLL(None).syncfs(file))
         node.read_log().contains("synced 0").then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn open_file_that_the_guard_has_no_permission_for_fails_no_sync() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    node.run_script("data", "chmod 777 mount").await;
+    let program = "import os, sys
+os.chdir('mount')
+os.setuid(int(sys.argv[1]))
+file = os.open('-'.join(sys.argv[1:]), os.O_RDWR | os.O_CREAT, int(sys.argv[2], 8))
+os.fsync(file)";
+    let script = node.write_program(program);
+    for arguments in ["0 0", "1 600", "1 0"] {
+        let mut command = node.create_command("data", &format!("{script} {arguments}"));
+        let capabilities = CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH;
+        let drop_capabilities =
+            move || Ok(capabilities.iter().try_for_each(remove_capability_from_bounding_set)?);
+        // SAFETY: `drop_capabilities` only makes system calls.
+        unsafe { command.pre_exec(drop_capabilities) };
+        expect_success(&mut command).await;
+    }
 }

@@ -12,7 +12,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::support::{ComputeNode, hide_loop_devices, start_cluster};
+use super::support::{ComputeNode, hide_loop_devices, start_cluster, unshare_mounts};
 use crate::support::{HANG_TIMEOUT, expect_success};
 
 async fn run_shell(node: &ComputeNode<'_>, script: &str) {
@@ -117,4 +117,16 @@ async fn fenced_instance_leaves_the_mount_of_its_successor() {
         assert_eq!(fs::read_to_string(first.mount_point.join("file")).unwrap(), "content\n");
         assert_eq!(second.stop_process(Signal::TERM).await, Some(128 + libc::SIGTERM));
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn killed_instance_exits_as_the_last_process_of_its_mount_namespace() {
+    let cluster = start_cluster().await;
+    let (mut predecessor, mut node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    predecessor.mount_volume("data --no-trace").await;
+    predecessor.stop_process(Signal::KILL).await;
+    node.spawn_process(unshare_mounts(node.create_command("data", "exec sleep infinity")));
+    node.wait_for_output("waiting for the lease").await;
+    assert_eq!(node.stop_process(Signal::KILL).await, None);
 }

@@ -42,26 +42,38 @@ pub fn has_kernel_syncs() -> bool {
     version >= vec![6, 18] && Path::new("/dev/loop-control").exists()
 }
 
-/// Gives `volume run` a mount namespace without loop devices, as in a container. The kernel then passes it
-/// no `sync` or `syncfs`.
-pub fn hide_loop_devices(mut command: Command) -> Command {
+fn bind_mount(source: &CStr, target: &CStr, flags: libc::c_ulong) -> libc::c_int {
+    // SAFETY: the arguments are C strings or null.
+    unsafe { libc::mount(source.as_ptr(), target.as_ptr(), null(), flags, null()) }
+}
+
+/// Gives `command` a mount namespace of its own.
+pub fn unshare_mounts(mut command: Command) -> Command {
     let enter_namespace = || {
-        let bind_mount = |source: &CStr, target: &CStr, flags| {
-            // SAFETY: the arguments are C strings or null.
-            unsafe { libc::mount(source.as_ptr(), target.as_ptr(), null(), flags, null()) }
-        };
         // SAFETY: the call has no pointer argument.
         if unsafe { libc::unshare(libc::CLONE_NEWNS) } != 0
             || bind_mount(c"", c"/", libc::MS_REC | libc::MS_SLAVE) != 0
         {
             return Err(io::Error::last_os_error());
         }
-        // It fails on a machine without loop devices.
-        bind_mount(c"/dev/null", c"/dev/loop-control", libc::MS_BIND);
         Ok(())
     };
     // SAFETY: `enter_namespace` only makes system calls.
     unsafe { command.pre_exec(enter_namespace) };
+    command
+}
+
+/// Gives `volume run` a mount namespace without loop devices, as in a container. The kernel then passes it
+/// no `sync` or `syncfs`.
+pub fn hide_loop_devices(command: Command) -> Command {
+    let mut command = unshare_mounts(command);
+    let hide_control_device = || {
+        // It fails on a machine without loop devices.
+        bind_mount(c"/dev/null", c"/dev/loop-control", libc::MS_BIND);
+        Ok(())
+    };
+    // SAFETY: `hide_control_device` only makes a system call.
+    unsafe { command.pre_exec(hide_control_device) };
     command
 }
 
