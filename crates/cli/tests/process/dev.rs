@@ -1,9 +1,17 @@
 //! `pagestore dev`, as a script uses it.
 
-use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Stdio};
+use std::{
+    fs,
+    os::{fd::OwnedFd, unix::fs::PermissionsExt},
+    path::Path,
+    process::Stdio,
+};
 
 use pagestore_local_cluster::{ClusterDescription, Signal};
-use rustix::process::{Pid, kill_process};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    process::{Pid, PidfdFlags, kill_process, pidfd_open},
+};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -15,6 +23,8 @@ use crate::support::{Api, create_command, expect_failure, expect_success, wait_u
 struct DevCluster {
     launcher: Child,
     description: ClusterDescription,
+    /// A descriptor of each node's process, since its id can be reused within seconds.
+    node_processes: Vec<OwnedFd>,
     api: Api,
     /// What the launcher printed until it reported that the cluster is running.
     output: String,
@@ -37,13 +47,17 @@ impl DevCluster {
         let description = ClusterDescription::read(&working_directory.join("pagestore-data"));
         let description = description.unwrap().unwrap();
         let api = Api::new(&description.controller_url, &description.admin_token);
-        Self { launcher, description, api, output }
+        let open_process =
+            |pid| pidfd_open(Pid::from_raw(pid).unwrap(), PidfdFlags::empty()).unwrap();
+        let node_processes =
+            description.nodes.iter().map(|node| open_process(node.pid as i32)).collect();
+        Self { launcher, description, node_processes, api, output }
     }
 
     async fn stop(mut self, signal: Signal) {
         send_signal(self.launcher.id().unwrap(), signal);
         assert!(self.launcher.wait().await.unwrap().success());
-        assert!(!self.description.nodes.iter().any(|node| is_running(node.pid)));
+        assert!(!self.node_processes.iter().any(is_running));
     }
 }
 
@@ -51,8 +65,8 @@ fn send_signal(pid: u32, signal: Signal) {
     kill_process(Pid::from_raw(pid.try_into().unwrap()).unwrap(), signal).unwrap();
 }
 
-fn is_running(pid: u32) -> bool {
-    fs::read_to_string(format!("/proc/{pid}/stat")).is_ok_and(|status| !status.contains(") Z "))
+fn is_running(process: &OwnedFd) -> bool {
+    poll(&mut [PollFd::new(process, PollFlags::IN)], Some(&Timespec::default())).unwrap() == 0
 }
 
 #[tokio::test]
@@ -111,8 +125,8 @@ async fn nodes_do_not_outlive_a_killed_launcher() {
         DevCluster::start(directory.path(), "--servers 1 --standby --object-servers 2").await;
     assert_eq!(cluster.description.nodes.len(), 8);
     cluster.launcher.kill().await.unwrap();
-    for node in &cluster.description.nodes {
-        wait_until("the node exits", async || (!is_running(node.pid)).then_some(())).await;
+    for process in &cluster.node_processes {
+        wait_until("the node exits", async || (!is_running(process)).then_some(())).await;
     }
 }
 

@@ -79,6 +79,10 @@ async fn append_commit(cluster: &TestCluster, name: &str, lsn: u64) {
 async fn write_fixture(directory: &Path) {
     let cluster = TestCluster::start_with(2, |config| {
         config.servers[1].extra_arguments.push("--compression=false".to_owned());
+        // The last commits must stay in the logs, however slow the machine is.
+        for server in &mut config.servers {
+            server.extra_arguments.push("--max-unflushed-age=1h".to_owned());
+        }
         // The recoverable deletion must outlast the use of the fixture.
         config.controllers[0].extra_arguments.push("--deletion-grace-period=100years".to_owned());
         // The failover of a slow server would move its database, and add a third log.
