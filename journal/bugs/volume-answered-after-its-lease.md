@@ -17,5 +17,7 @@
 - **Left:** after such a kill, another process's *writable* descriptor still reads cached pages; that has an expected-failure test. Direct I/O for it can leave a stale page in the command's cache,
   and `FUSE_AUTO_INVAL_DATA` drops a file's cache after each write. A process's own mappings are beyond any file system.
   Under `--no-trace`, a process that the guard's scan has not seen survives, and where `ptrace` is forbidden a `SIGCONT` gains up to 100 ms.
+- **Follow-up, found by the tester of this fix:** `sendfile` read cached pages through a descriptor with direct I/O, whose file the guard did not know. It knows every file that an outside process reads.
+  After a kill of both processes, such a call still answers (`killed_mount_gives_no_answer_through_sendfile`).
 - **Cost:** a rewind of a volume that was not ended cleanly takes 11 s. Rewinds of other databases with pages of 8 KiB make two more requests.
 - **Tests:** `volumes/leases.rs`, `volumes/random_faults.rs`.

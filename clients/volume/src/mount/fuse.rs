@@ -126,16 +126,17 @@ fn register_file(
         || instance.volume.backend.is_past_version()
     {
         return (FileHandle(UNLISTED_HANDLE), OPEN_FLAGS);
-    } else if caller == Caller::Outside && access_mode == O_RDONLY && can_map_direct_files {
-        // Each read is a request, which fails after a crash. A direct write could leave a stale page in the cache.
-        return (FileHandle(UNLISTED_HANDLE), OPEN_FLAGS | FopenFlags::FOPEN_DIRECT_IO);
     }
+    // Each read is then a request, which fails after a crash. A direct write could leave a stale page in the
+    // cache. `sendfile` uses the cache nevertheless, so the file is listed too.
+    let is_direct = caller == Caller::Outside && access_mode == O_RDONLY && can_map_direct_files;
+    let open_flags = if is_direct { OPEN_FLAGS | FopenFlags::FOPEN_DIRECT_IO } else { OPEN_FLAGS };
     let file_use = FileUse {
         may_have_dirty_pages: access_mode == O_RDWR,
         has_untraced_writer: access_mode == O_RDWR && caller != Caller::Traced,
         has_outside_reader: caller == Caller::Outside,
     };
-    (FileHandle(instance.writeback.add_file(number, file_use)), OPEN_FLAGS)
+    (FileHandle(instance.writeback.add_file(number, file_use)), open_flags)
 }
 
 impl FuseAdapter {

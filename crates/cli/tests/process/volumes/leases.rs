@@ -234,6 +234,8 @@ fn create_cached_reads(node: &ComputeNode<'_>) -> Vec<Box<dyn Fn() -> io::Result
     fs::write(&path, "old").unwrap();
     let [first, second] = [(); 2].map(|()| File::open(&path).unwrap());
     let writable = File::options().read(true).write(true).open(&path).unwrap();
+    fs::write(path.with_extension("sent"), "old").unwrap();
+    let sent = File::open(path.with_extension("sent")).unwrap();
     let (directory, metadata_path) = (node.mount_point.clone(), path.clone());
     let reads: Vec<Box<dyn Fn() -> io::Result<()> + Send>> = vec![
         Box::new(move || fs::read(&path).map(drop)),
@@ -244,6 +246,10 @@ fn create_cached_reads(node: &ComputeNode<'_>) -> Vec<Box<dyn Fn() -> io::Result
         Box::new(move || first.read_exact_at(&mut [0; 3], 0)),
         Box::new(move || second.metadata().map(drop)),
         Box::new(move || writable.read_exact_at(&mut [0; 3], 0)),
+        Box::new(move || {
+            let (_reader, writer) = io::pipe()?;
+            Ok(rustix::fs::sendfile(writer, &sent, Some(&mut 0), 3).map(drop)?)
+        }),
     ];
     reads.iter().for_each(|read| read().unwrap());
     reads
@@ -270,7 +276,7 @@ async fn mount_gives_no_answer_to_other_processes_after_a_successor_has_committe
             assert_eq!(first.wait_for_exit().await, Some(1));
         }
         let answers: Vec<bool> = readers.into_iter().map(|it| it.join().unwrap().is_ok()).collect();
-        assert_eq!(answers, [false; 6], "is_cut_off: {is_cut_off}");
+        assert_eq!(answers, [false; 7], "is_cut_off: {is_cut_off}");
     }
 }
 
@@ -299,6 +305,13 @@ async fn killed_mount_gives_no_answer_after_a_successor_has_committed() {
 #[should_panic = "the kernel's cache has answered"]
 async fn killed_mount_gives_no_answer_through_a_writable_descriptor() {
     assert!(!read_killed_mount().await[5], "the kernel's cache has answered");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+#[should_panic = "the kernel's cache has answered"]
+async fn killed_mount_gives_no_answer_through_sendfile() {
+    assert!(!read_killed_mount().await[6], "the kernel's cache has answered");
 }
 
 #[tokio::test]

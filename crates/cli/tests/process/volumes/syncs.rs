@@ -116,19 +116,32 @@ async fn syncfs_outside_the_command_waits_for_the_changes_of_the_command() {
     if !has_kernel_syncs() {
         return eprintln!("Skipped: it needs Linux 6.18 and loop devices.");
     }
+    check_syncfs_outside_the_command(|command| command).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+#[should_panic = "syncfs has returned although no commit was possible"]
+async fn syncfs_outside_the_command_waits_without_loop_devices_too() {
+    check_syncfs_outside_the_command(hide_loop_devices).await;
+}
+
+async fn check_syncfs_outside_the_command(adjust_command: fn(Command) -> Command) {
     let cluster = start_cluster().await;
     let mut node = ComputeNode::new(&cluster);
     // The first write caches all pages that the second one needs.
     let script = "exec 3> mount/file; trap 'echo second >&3; echo written' USR1; echo first >&3; \
                   sync mount/file; echo started; while true; do sleep 0.05; done";
-    node.spawn_process(node.create_command("data", script));
+    node.spawn_process(adjust_command(node.create_command("data", script)));
     node.wait_for_output("started").await;
     cluster.kill_all_nodes().await;
     node.send_signal(Signal::USR1);
     node.wait_for_output("written").await;
-    let mut syncfs = Command::new("sync");
+    let mut syncfs = Command::new("nsenter");
+    syncfs.args(["--mount", "--target", &node.get_process_id().to_string(), "sync"]);
     syncfs.arg("--file-system").arg(&node.mount_point).kill_on_drop(true);
     let result = timeout(Duration::from_secs(30), syncfs.status()).await;
+    assert!(result.as_ref().map_or(true, |it| it.as_ref().unwrap().success()), "{result:?}");
     assert!(result.is_err(), "syncfs has returned although no commit was possible");
 }
 
