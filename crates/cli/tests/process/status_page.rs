@@ -260,6 +260,10 @@ async fn status_page_opens_a_link_whose_table_changes_during_the_click() {
     cluster.call("PUT /v1/databases/orders", Value::Null).await;
     let browser = Browser::open_page(&cluster, &format!("token={}", cluster.token)).await;
     browser.wait_until("isVisible('status') && listNames().includes('orders')").await;
+    // On a slow host, a notice above the table would move the link away from the pointer.
+    let pin_table = "getElement('databases').style.cssText =
+        'position: fixed; top: 0; left: 0; width: 600px; z-index: 1'";
+    browser.evaluate_script(pin_table).await;
     let link = browser.evaluate_script("document.querySelector('#databases a')").await;
     let perform_actions = async |actions: Value| {
         let body = json!({"actions": [{"type": "pointer", "id": "mouse", "actions": actions}]});
