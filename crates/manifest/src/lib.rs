@@ -27,7 +27,7 @@ pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_k
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{
     DurabilityMark, ErasureProgress, LogStream, Manifest, Ownership, RecoverableDeletion,
-    VersionHold,
+    ReservationToken, StoredReservation, VersionHold,
 };
 pub use recovery_bounds::{EPOCH_BLOCK_LENGTH, RecoveryBound, record_epoch_bound};
 pub use references::{BranchReferences, list_inherited_layers, list_purged_origins};

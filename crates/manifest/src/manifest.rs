@@ -75,6 +75,25 @@ pub struct ErasureProgress {
     pub due_time: Option<Timestamp>,
 }
 
+/// The holder of the advisory lock on the next commit, from a release to the next attach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredReservation {
+    pub holder_id: u64,
+    pub previous_lsn: Lsn,
+    /// It ends this long after the attach, or at `expiration_time` if that is earlier.
+    pub duration_ms: u32,
+    pub expiration_time: Timestamp,
+    pub token: Option<ReservationToken>,
+}
+
+/// The database token with which a reservation ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReservationToken {
+    pub generation: u64,
+    pub expiration_time: Timestamp,
+    pub signing_key_id: Option<u32>,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     /// Selects the encoder. No write lowers it, so it fences every release that lacks this level.
@@ -141,6 +160,9 @@ pub struct Manifest {
     /// Read it through [`Self::get_erasure_progress`]. It is not stored below format level 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub erasure_progress: Option<ErasureProgress>,
+    /// An attach removes it. It is not stored below format level 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reservation: Option<Box<StoredReservation>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -192,6 +214,7 @@ impl Manifest {
             has_restored_settings: false,
             max_rewind_lsn: Lsn::ZERO,
             erasure_progress: None,
+            reservation: None,
         }
     }
 

@@ -401,7 +401,9 @@ async fn execute_request(
             };
             encode_with_name_version(&attachment, reply)
         }
-        ServerRequest::AdoptReservation { holder_id, previous_lsn, duration_ms, grant } => {
+        // The release may still fail, and the reservation then end on the source.
+        ServerRequest::AdoptReservation { is_in_manifest: true, .. } => encode_result(Ok(())),
+        ServerRequest::AdoptReservation { holder_id, previous_lsn, duration_ms, grant, .. } => {
             encode_result(server.reservations.adopt_reservation(
                 database_id,
                 holder_id,

@@ -156,6 +156,13 @@ impl Server {
         let mut tasks = JoinSet::new();
         let failpoints = settings.enable_failpoints.then(|| environment.failpoints.clone());
         let (report_sender, reports) = watch::channel(LoadReport::default());
+        let reservations = Arc::new(Reservations::new(
+            environment.clone(),
+            authenticator.clone(),
+            lease.clone(),
+            &settings.storage,
+        ));
+        engine.set_reservation_keeper(reservations.clone());
         let state = Arc::new(ServerState {
             bucket: foreground_bucket.clone(),
             load_reports: reports.clone(),
@@ -168,12 +175,7 @@ impl Server {
             resources: FrontEndResources::new(&scheduler, &settings, disk_time.clone()),
             lease: lease.clone(),
             failpoint_control: FailpointControl::new(failpoints),
-            reservations: Reservations::new(
-                environment.clone(),
-                authenticator.clone(),
-                lease.clone(),
-                &settings.storage,
-            ),
+            reservations,
             authenticator: authenticator.clone(),
             token_revocations: watch::Sender::default(),
             request_metrics: RequestMetrics::new(reactors.len()),

@@ -38,7 +38,7 @@ pub(crate) struct ServerState {
     pub load_reports: watch::Receiver<LoadReport>,
     pub resources: FrontEndResources,
     pub failpoint_control: FailpointControl,
-    pub reservations: Reservations,
+    pub reservations: Arc<Reservations>,
     /// Notified after the tokens of any database have been revoked.
     pub token_revocations: watch::Sender<()>,
     pub reactors: Vec<Reactor>,

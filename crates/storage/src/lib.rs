@@ -61,11 +61,15 @@ pub use metadata::{limits::LimitEnforcer, settings::Settings, tokens::TokenValid
 pub use pagestore_layer_store::{
     EngineStatistics, LocalFilePin, StorageConfig, prepare_cache_directory,
 };
+pub use pagestore_manifest::{ReservationToken, StoredReservation};
 pub use pagestore_scheduler::Permit as MemoryReservation;
 pub use prefetch::HotSet;
 pub use replica::Replica;
 pub use revocation::{TokenPermit, TokenRevocations};
-pub use services::SigningKeyCheck;
+pub use services::{
+    SigningKeyCheck,
+    reservations::{ReleasedAttachment, ReservationKeeper},
+};
 pub use view::{
     DatabaseView,
     lookup::{PageLookup, PlannedRead},

@@ -40,6 +40,7 @@ mod rarely_written_databases;
 mod rebalance;
 mod recorded_calls;
 mod resent_commits;
+mod reservations;
 mod retention_versions;
 mod retries;
 mod rewind_bounds;

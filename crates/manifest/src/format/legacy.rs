@@ -128,6 +128,7 @@ impl LegacyFormat for Manifest {
             max_rewind_lsn: _,
             may_have_followers: _,
             erasure_progress: _,
+            reservation: _,
             format_level: _,
             inherited_logs: _,
         } = self.clone();
@@ -233,6 +234,7 @@ fn convert_manifest(
         max_rewind_lsn: Lsn::ZERO,
         may_have_followers: false,
         erasure_progress: None,
+        reservation: None,
         ..Manifest::new(v1.database_id, v1.page_size, v1.retention_s, None)
     }
 }

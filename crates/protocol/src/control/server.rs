@@ -187,6 +187,9 @@ pub enum ServerRequest {
         /// The database token with which the reservation ends.
         #[serde(default)]
         grant: Option<DatabaseGrant>,
+        /// The release also stores the reservation, so only a server that cannot read that needs this request.
+        #[serde(default)]
+        is_in_manifest: bool,
     },
     /// Only writes the audit line of a rewind, which otherwise consists of a writer's requests.
     AnnounceRewind {

@@ -7,12 +7,13 @@
 //!   holder is answered only once both are durable.
 //! - A suspension of this process, in which no renewal is received, does not count toward its duration.
 //! - Commits do not check it: writer epochs and `previous_lsn` keep the log correct without it.
-//! - It is held in memory. A move hands it to the destination before that can serve the database,
-//!   and a failover drops it. A shutdown without a move waits for a limited time until it has ended.
+//! - It is held in memory, and in the manifest from a release to the next attach. A failover of an attached
+//!   database drops it. A shutdown without a move waits for a limited time until it has ended.
 //! - Every reply is confirmed, so its LSN includes each commit acknowledged before the request.
 //! - `queues` is not locked across an `await`.
 
 mod queue;
+mod stored;
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -366,8 +367,8 @@ impl Reservations {
             })
     }
 
-    /// Releases a database. Its reservation goes to `successor` first, so that a transaction in
-    /// progress keeps its write lock. Waiting requests are refused, and wait there again.
+    /// Releases a database, whose transaction in progress keeps its write lock. That also goes to `successor`
+    /// first, which may not find it in the manifest. Waiting requests are refused, and wait there again.
     pub async fn release_database(
         &self,
         engine: &Arc<StorageEngine>,
@@ -379,21 +380,24 @@ impl Reservations {
         let (attach_time, admitted_lsn) = attachment.map_or((Instant::now(), Lsn::ZERO), |it| {
             (it.get_start_time(), it.writer.get_admitted_lsn())
         });
-        let (start_time, holder) = self.update_queue(database_id, |queue| {
+        let holder = self.update_queue(database_id, |queue| {
             queue.expire_holder(attach_time, admitted_lsn);
             queue.release_count += 1;
             queue.wake_first_waiter();
-            (Instant::now(), queue.get_holder(admitted_lsn))
+            queue.get_holder(admitted_lsn)
         });
         let _release = self.update_on_drop(database_id, |queue| queue.release_count -= 1);
         if let (Some(holder), Some(successor)) = (holder, &successor) {
-            let remaining_duration = match holder.request_count {
-                0 => holder.expiration_time.saturating_duration_since(start_time),
-                _ => holder.duration,
-            };
+            let remaining_duration = holder.get_remaining_duration();
+            let is_in_manifest = engine.get_format_level().is_finalized();
             let hand_over = || {
-                let handover =
-                    self.hand_over(database_id, holder, remaining_duration, &successor.address);
+                let handover = self.hand_over(
+                    database_id,
+                    holder,
+                    remaining_duration,
+                    is_in_manifest,
+                    &successor.address,
+                );
                 timeout(HANDOVER_TIMEOUT, handover)
             };
             let suspended_duration = self.lease.measure_suspended_duration();
@@ -404,7 +408,7 @@ impl Reservations {
             {
                 result = hand_over().await;
             }
-            if !matches!(result, Ok(Ok(()))) {
+            if !matches!(result, Ok(Ok(()))) && !is_in_manifest {
                 tracing::warn!(%database_id, ?result, "moving without the commit reservation");
             }
         }
@@ -423,6 +427,7 @@ impl Reservations {
         database_id: DatabaseId,
         holder: Holder,
         remaining_duration: Duration,
+        is_in_manifest: bool,
         address: &str,
     ) -> Result<(), ApiError> {
         let request = ServerRequest::AdoptReservation {
@@ -430,6 +435,7 @@ impl Reservations {
             previous_lsn: holder.previous_lsn,
             duration_ms: remaining_duration.as_millis() as u32,
             grant: holder.token.map(|(grant, _)| grant),
+            is_in_manifest,
         };
         let connection =
             Connection::connect_as_node(&self.environment, address, &self.authenticator).await?;
@@ -444,19 +450,34 @@ impl Reservations {
         duration_ms: u32,
         grant: Option<DatabaseGrant>,
     ) -> Result<(), ApiError> {
-        let holder = Holder {
+        let holder = self.create_adopted_holder(
+            holder_id,
+            previous_lsn,
+            check_duration(duration_ms)?,
+            grant,
+        );
+        self.update_queue(database_id, |queue| queue.holder = Some(holder));
+        Ok(())
+    }
+
+    fn create_adopted_holder(
+        &self,
+        holder_id: u64,
+        previous_lsn: Lsn,
+        duration: Duration,
+        grant: Option<DatabaseGrant>,
+    ) -> Holder {
+        Holder {
             id: holder_id,
             writer_id: None,
             adoption_time: Some(Instant::now()),
             previous_lsn,
-            duration: check_duration(duration_ms)?,
+            duration,
             expiration_time: Instant::now() + MAX_RESERVATION_DURATION,
             request_count: 0,
             is_starting: false,
             token: self.get_token_end(grant),
-        };
-        self.update_queue(database_id, |queue| queue.holder = Some(holder));
-        Ok(())
+        }
     }
 }
 

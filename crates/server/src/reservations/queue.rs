@@ -29,6 +29,13 @@ impl Holder {
         self.token.and_then(|(grant, _)| grant.signing_key_id)
     }
 
+    pub fn get_remaining_duration(&self) -> Duration {
+        match self.request_count {
+            0 => self.expiration_time.saturating_duration_since(Instant::now()),
+            _ => self.duration,
+        }
+    }
+
     pub fn get_end_time(&self) -> Instant {
         self.token.map_or(self.expiration_time, |(_, time)| time.min(self.expiration_time))
     }

@@ -40,6 +40,7 @@ use super::Attachment;
 use crate::{
     Result,
     ingest::flush::iter_frozen_contents,
+    services::reservations::ReleasedAttachment,
     view::{DatabaseView, durable_state::DurableState},
 };
 
@@ -353,6 +354,24 @@ impl Attachment {
             manifest.writer_epochs.clone_from(&frozen.writer_epochs);
             self.queue.store_digests(&mut manifest);
             self.pending_holds.store_pending_holds(&mut manifest);
+            manifest.reservation = successor.as_ref().and_then(|successor| {
+                let keeper = self
+                    .services
+                    .reservations
+                    .get()
+                    .filter(|_| store.get_format_level().is_finalized())?;
+                let attachment = ReleasedAttachment {
+                    database_id: self.get_id(),
+                    start_time: self.get_start_time(),
+                    final_lsn: manifest.flushed.lsn,
+                    is_move: current
+                        .manifest
+                        .ownership
+                        .get_server()
+                        .is_some_and(|it| it.id != successor.id),
+                };
+                keeper.export_reservation(attachment).map(Box::new)
+            });
             // A failed upload of the final flush has scheduled a sweep, which the successor inherits.
             may_have_orphans |= store.objects.lock().sweeps.has_early_sweep();
             manifest.may_have_orphans |= may_have_orphans;

@@ -61,7 +61,7 @@ use crate::{
     Attachment, EngineStatistics, MemoryReservation, Result, StorageConfig,
     attachment::ShutdownMode,
     follower::registry::FollowerRegistry,
-    services::{AttachmentServices, SigningKeyCheck},
+    services::{AttachmentServices, SigningKeyCheck, reservations::ReservationKeeper},
 };
 
 pub use self::checks::DatabaseLoads;
@@ -249,6 +249,11 @@ impl StorageEngine {
     /// Otherwise it takes over only what a process at its own address has left.
     pub fn set_exclusive_id(&self, has_exclusive_id: bool) {
         self.takeover.has_exclusive_id.store(has_exclusive_id, Ordering::Relaxed);
+    }
+
+    /// Must precede the first attach.
+    pub fn set_reservation_keeper(&self, keeper: Arc<dyn ReservationKeeper>) {
+        self.attachments.reservations.get_or_init(|| keeper);
     }
 
     /// No hold ends while `is_serving` is false, or shortly afterwards.

@@ -320,7 +320,7 @@ impl Takeover {
         }
 
         let mut manifest = previous.clone();
-        manifest.generation = store.generation;
+        (manifest.generation, manifest.reservation) = (store.generation, None);
         manifest.ownership =
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
@@ -425,6 +425,12 @@ impl Takeover {
                     .await?
             }
         };
+        if matches!(previous.ownership, Ownership::Released { .. })
+            && previous.format_level.is_finalized()
+            && let Some(keeper) = self.attachments.reservations.get()
+        {
+            keeper.import_reservation(database_id, previous.reservation.as_deref().copied());
+        }
         self.files.counters.attaches.add(1);
         let inherits_log = unflushed_memory.is_some();
         tracing::debug!(%database_id, inherits_log, followed_bytes, log_bytes, "attach finished");

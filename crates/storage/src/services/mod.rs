@@ -3,10 +3,11 @@
 pub(crate) mod expiry_clock;
 pub(crate) mod open_layers;
 pub(crate) mod panic_backoff;
+pub(crate) mod reservations;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicU64},
+    sync::{Arc, OnceLock, atomic::AtomicU64},
 };
 
 use arc_swap::ArcSwap;
@@ -17,7 +18,10 @@ use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
-use self::{expiry_clock::ExpiryClock, open_layers::OpenLayers, panic_backoff::PanicBackoffs};
+use self::{
+    expiry_clock::ExpiryClock, open_layers::OpenLayers, panic_backoff::PanicBackoffs,
+    reservations::ReservationKeeper,
+};
 use crate::{StorageConfig, follower::registry::FollowerRegistry};
 
 /// More would fill the foreground run queue, in which the commit log and ingest wait too.
@@ -42,6 +46,7 @@ pub(crate) struct AttachmentServices {
     pub followers: Arc<FollowerRegistry>,
     pub open_layers: Arc<OpenLayers>,
     pub expiry_clock: Arc<ExpiryClock>,
+    pub reservations: OnceLock<Arc<dyn ReservationKeeper>>,
     pub active_count: AtomicU64,
     pub failures: Failures,
     pub default_limits: ArcSwap<DatabaseLimits>,
@@ -87,6 +92,7 @@ impl AttachmentServices {
             is_signing_key_accepted,
             expiry_clock: Arc::new(ExpiryClock::new(environment)),
             open_layers: Default::default(),
+            reservations: OnceLock::new(),
             active_count: AtomicU64::new(0),
             failures: Failures::default(),
             default_limits: ArcSwap::default(),
