@@ -597,6 +597,22 @@ async fn a_server_that_cannot_write_its_file_confirms_no_older_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic = "the store is confirmed"]
+async fn a_stopped_server_confirms_no_older_copy_beside_a_server_with_a_failed_disk() {
+    let (mut deployment, mut counter) = Deployment::start(2, 0).await;
+    deployment.files["server-0"].set_read_only(true);
+    sleep(SETTLING_TIME).await;
+    deployment.kill_server(1).await;
+    sleep(Duration::from_millis(1500)).await;
+    let copy = deployment.copy_and_commit(&mut counter).await;
+    deployment.kill_all_nodes().await;
+    deployment.files["server-0"].set_read_only(false);
+    deployment.restore_objects(&copy, "");
+    deployment.start_nodes([0, 1]).await;
+    deployment.assert_waiting(&counter, "server-0").await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_failed_disk_needs_no_operator_if_it_recovers_or_a_controller_lists_other_servers() {
     for has_controller in [false, true] {
         let (mut deployment, mut counter) = Deployment::start(2, 0).await;
