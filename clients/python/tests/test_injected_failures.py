@@ -17,7 +17,7 @@ import apsw
 import pytest
 import sqlcipher3
 
-from pagestore.sqlite import EXTENSION_PATH
+from pagestore.sqlite import EXTENSION_PATH, load_extension
 
 FIRST_SEED = int(os.environ.get("FIRST_SEED", "0"))
 SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("SEED_COUNT", "1")))
@@ -71,8 +71,9 @@ def open_multiple_ciphers(uri):
 
 
 @pytest.fixture(scope="module", autouse=True)
-def load_extension():
-    for connect in sqlite3.connect, sqlcipher3.connect, apsw.Connection:
+def load_extension_into_drivers():
+    load_extension()
+    for connect in sqlcipher3.connect, apsw.Connection:
         with closing(connect(":memory:")) as connection:
             connection.enable_load_extension(True)
             connection.load_extension(str(EXTENSION_PATH))

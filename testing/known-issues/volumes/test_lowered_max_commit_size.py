@@ -5,7 +5,10 @@ from harness import SETUP_TIMEOUT_S, expect_failure
 
 pytestmark = pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
 
-SCRIPT = "echo started; read line; head -c 40M /dev/urandom > table && sync table"
+# One file gets only 1 MiB of a commit.
+SCRIPT = """echo started; read line
+for index in 1 2 3 4 5 6 7 8; do head -c 16M /dev/urandom > table-$index & done
+wait; sync table-*"""
 
 
 @expect_failure("the command has ended with too_large")
