@@ -28,7 +28,10 @@ use rustix::process::{Resource, getrlimit};
 use tokio::{sync::Semaphore, task::JoinHandle};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::{ObjectServerConfig, bandwidth::RateLimitedStream, body::IdleTimer, service::Service};
+use crate::{
+    ObjectServerConfig, bandwidth::RateLimitedStream, body::IdleTimer, service::Service,
+    store::FILE_BATCH_SIZE,
+};
 
 /// How long a shutdown waits for requests in progress.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -75,7 +78,8 @@ impl ObjectServer {
             config.tls.check_listen_address(socket_address)?;
         }
         let shutdown = CancellationToken::new();
-        let max_connections = limit_connection_count(config.max_connections);
+        let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let max_connections = limit_connection_count(config.max_connections, descriptor_limit);
         let context = ConnectionContext {
             environment,
             permits: Arc::new(Semaphore::new(max_connections as usize)),
@@ -103,10 +107,11 @@ impl ObjectServer {
     }
 }
 
-/// Lowers `max_connections` so that connections use at most 7/8 of the process's descriptors.
-fn limit_connection_count(max_connections: u32) -> u32 {
-    let descriptor_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let supported_count = descriptor_limit / 8 * 7 / DESCRIPTORS_PER_CONNECTION;
+/// Lowers `max_connections` so that connections and a batch of spare files use at most 7/8 of
+/// `descriptor_limit`.
+fn limit_connection_count(max_connections: u32, descriptor_limit: u64) -> u32 {
+    let available_count = (descriptor_limit / 8 * 7).saturating_sub(FILE_BATCH_SIZE as u64);
+    let supported_count = available_count / DESCRIPTORS_PER_CONNECTION;
     let count = supported_count.clamp(1, max_connections.into()) as u32;
     if count < max_connections {
         tracing::info!(descriptor_limit, "the descriptor limit lowers max-connections to {count}");

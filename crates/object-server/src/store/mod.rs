@@ -62,6 +62,7 @@ pub(crate) use self::{
     header::MAX_KEY_LENGTH,
     index::ListQuery,
     object::{Metadata, Object, Version},
+    pool::FILE_BATCH_SIZE,
 };
 
 /// Objects up to this size, such as log headers and most manifests, are also kept in memory.

@@ -30,8 +30,8 @@ use super::{
 
 /// The reserve of new files, which absorbs a stall of the maintenance thread.
 const MIN_EMPTY_FILE_COUNT: usize = 256;
-/// This many creations or removals share one sync of the directory.
-const FILE_BATCH_SIZE: usize = 64;
+/// This many creations or removals share one sync of the directory. Their files are open at once.
+pub(crate) const FILE_BATCH_SIZE: usize = 64;
 const TRUNCATED_FILE_SIZE: u64 = BLOCK_SIZE as u64;
 /// A released file is truncated above this total size, or after the lifetime. It is removed after
 /// another lifetime.
@@ -187,8 +187,6 @@ impl FilePool {
             state: Mutex::default(),
             maintenance_signal: Condvar::new(),
         });
-        // A store on a full disk must still open, so that objects can be deleted.
-        let _ = shared.replenish_empty_files();
         let thread_pool = shared.clone();
         let thread = thread::Builder::new().name("spare-files".to_owned());
         let maintenance_thread = Some(thread.spawn(move || thread_pool.run_maintenance())?);

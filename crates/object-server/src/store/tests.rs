@@ -36,7 +36,8 @@ pub(super) fn get_object(store: &Store, key: &str) -> Option<Vec<u8>> {
 fn list_nonempty_files(directory: &TempDir) -> Vec<PathBuf> {
     (fs::read_dir(directory.path().join("objects")).unwrap())
         .map(|entry| entry.unwrap().path())
-        .filter(|path| path.metadata().unwrap().len() > 0)
+        // The pool renames its new, empty files meanwhile.
+        .filter(|path| path.extension().is_none() && path.metadata().unwrap().len() > 0)
         .collect()
 }
 
