@@ -33,5 +33,4 @@ and the R-tree's `nodeAcquire` repeats a failed blob read. The application then 
 
 **Tests.** `test_injected_failures.py` fails each operation of random SQL once, through a failpoint of debug builds, with SQLite 3.40 and 3.54, SQLCipher and SQLite3 Multiple Ciphers.
 
-**Open.** If FTS5 fails in a `COMMIT` before an R-tree has closed its blob handle, SQLite keeps its shared lock, and the next transaction reads the old snapshot without a call of the VFS. Release 0.4.0 does that too.
-`test_a_failed_commit_of_two_virtual_tables_releases_its_snapshot` is expected to fail. It is the only failure left in the long runs.
+The long runs also found a [leaked read transaction](sqlite-leaked-read-transaction.md), and a [false report of an integrity check](sqlite-integrity-check-reports-unread-page.md).

@@ -8,7 +8,6 @@ the database must have the content that preceded the failed transaction.
 import itertools
 import os
 import random
-import re
 import shutil
 import sqlite3
 from contextlib import closing, suppress
@@ -132,9 +131,6 @@ def run_transaction(connection, statements, base_uri=""):
     results = []
     for sql in statements:
         results.append(fetch_rows(connection, sql.replace("BASE_URI", base_uri)))
-        # Beside the open blob handle of a virtual table, a check reports the error in a row.
-        if re.search("areas|texts", str(statements)) and "error code=266" in str(results[-1]):
-            raise sqlite3.OperationalError(results[-1])
     # The `commit` method of most drivers has this condition.
     if connection.in_transaction:
         connection.execute("COMMIT")
@@ -269,21 +265,43 @@ def test_a_read_error_that_multiple_ciphers_discards_is_raised(client, name, tmp
     databases.check_transaction([], ["UPDATE areas SET min_x = 0 WHERE id = 99"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
-def test_a_failed_commit_of_two_virtual_tables_releases_its_snapshot(client, name, tmp_path):
+@pytest.mark.parametrize("open_connection", [open_plain, open_apsw])
+@pytest.mark.parametrize("last_statement", ["SELECT 1", "CREATE TABLE other(id)"])
+def test_a_failed_commit_of_two_virtual_tables_releases_its_snapshot(
+    client, name, tmp_path, open_connection, last_statement
+):
     """If FTS5 fails first, the blob handle of the R-tree keeps SQLite from unlocking the file."""
-    databases = Databases(client, name, tmp_path, open_apsw, 4096)
+    databases = Databases(client, name, tmp_path, open_connection, 4096)
     statements = ["BEGIN", "DELETE FROM texts5 WHERE rowid = 95", "DELETE FROM areas WHERE id = 95"]
     for count in itertools.count(1):
         with databases.connect(databases.uri) as connection:
-            fetch_rows(connection, "; ".join(statements))
+            for sql in ["PRAGMA user_version", *statements, last_statement]:
+                fetch_rows(connection, sql)
             databases.arm_failpoint(count)
             with suppress(*ERRORS):
                 connection.execute("COMMIT")
             if databases.arm_failpoint(0) > 0:
                 break
             with databases.connect(databases.uri) as writer:
-                writer.set_busy_timeout(120_000)
+                fetch_rows(writer, "PRAGMA busy_timeout = 120000")
                 writer.execute(f"PRAGMA user_version = {count}")
             with suppress(*ERRORS):
                 assert fetch_rows(connection, "PRAGMA user_version") == [(count,)]
+
+
+@pytest.mark.parametrize("open_connection", DRIVERS)
+@pytest.mark.parametrize("begin", [[], ["BEGIN"], ["BEGIN IMMEDIATE"]], ids=str)
+def test_a_violated_constraint_of_an_rtree_releases_its_snapshot(
+    client, name, tmp_path, open_connection, begin
+):
+    databases = Databases(client, name, tmp_path, open_connection, 4096)
+    settings, query = ["PRAGMA busy_timeout = 120000"], "SELECT rank FROM items WHERE id = 1"
+    with (
+        databases.connect(databases.uri, settings) as connection,
+        databases.connect(databases.uri, settings) as writer,
+    ):
+        for rank in 100, 101:
+            with pytest.raises(ERRORS, match="constraint failed"):
+                connection.execute("UPDATE areas SET min_x = 999 WHERE id = 1")
+            writer.execute(f"UPDATE items SET rank = {rank}")
+            assert run_transaction(connection, [*begin, query])[-1] == [(rank,)]

@@ -14,6 +14,14 @@ pub enum Error {
     /// Its result code makes `sqlite3_step` prepare and run the statement again.
     #[error("another connection has created the database since this statement began")]
     ConcurrentCreation,
+    /// Its result code makes `sqlite3_blob_open` end the transaction, and start another.
+    #[error("a failed statement has left its read transaction open")]
+    BlobOnLeakedLock,
+    #[error(
+        "a failed statement on a virtual table has left its read transaction open, and the \
+         database has changed since; run any statement before the backup"
+    )]
+    BackupOnLeakedLock,
     /// [`SessionError::Fenced`], at a point where SQLite must discard the transaction.
     #[error("{}", SessionError::Fenced(*.0))]
     FencedWithRollback(Lsn),
@@ -174,7 +182,7 @@ impl Error {
             | Self::FailedNestedStatement { result_code, .. } => *result_code,
             Self::FailedRtreeConnection(_) => ffi::SQLITE_IOERR_NOMEM,
             Self::SkippedStatistics(_) => ffi::SQLITE_ERROR,
-            Self::ConcurrentCreation => ffi::SQLITE_SCHEMA,
+            Self::ConcurrentCreation | Self::BlobOnLeakedLock => ffi::SQLITE_SCHEMA,
             Self::RefusedToken(_) => ffi::SQLITE_PERM,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
             Self::Session(SessionError::UnknownCommitOutcome { .. })
@@ -204,6 +212,7 @@ impl Error {
         matches!(
             self,
             Self::ConcurrentCreation
+                | Self::BlobOnLeakedLock
                 | Self::Session(
                     SessionError::Locked | SessionError::StaleSnapshot | SessionError::Interrupted
                 )

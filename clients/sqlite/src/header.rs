@@ -114,6 +114,8 @@ pub struct HeaderAdapter {
     may_have_dropped_schema: bool,
     /// Whether the last version with pages was opaque.
     pub was_opaque: bool,
+    /// Whether a version has had, or may have had, another schema than the one before. Its user resets it.
+    pub has_new_schema: bool,
     /// SQLite sees the stored schema cookie plus this.
     cookie_offset: u32,
 }
@@ -132,6 +134,9 @@ impl HeaderAdapter {
         let version = SchemaVersion { snapshot, cookie, schema: Some(schema) };
         let previous = self.schema_version.replace(version);
         let previous_cookie = previous.as_ref().map_or(0, |previous| previous.cookie);
+        let previous_schema = previous.as_ref().and_then(|previous| previous.schema.as_ref());
+        self.has_new_schema |=
+            previous_cookie != cookie || previous_schema.is_none_or(|it| it.hash != hash);
         // SQLite may not look at a lower cookie before it has risen again.
         let may_repeat_cookie = previous.is_some_and(|previous| {
             previous.snapshot.history != snapshot.history
@@ -152,13 +157,13 @@ impl HeaderAdapter {
     }
 
     pub fn record_opaque_version(&mut self, snapshot: Snapshot) {
-        (self.was_empty, self.was_opaque) = (false, true);
+        (self.was_empty, self.was_opaque, self.has_new_schema) = (false, true, true);
         self.schema_version = Some(SchemaVersion { snapshot, cookie: 0, schema: None });
     }
 
     /// Is called for a version without pages, after which SQLite counts its cookie from zero.
     pub fn record_empty_version(&mut self) {
-        self.was_empty = true;
+        (self.was_empty, self.has_new_schema) = (true, true);
         if let Some(version) = &mut self.schema_version {
             version.schema = None;
             self.may_have_dropped_schema = true;

@@ -81,8 +81,10 @@ pub trait VirtualFile {
         error
     }
 
-    /// Discards any writes that have not been committed.
-    fn end_write(&mut self) {}
+    /// Discards any writes that have not been committed. Returns false if reads must fail until `end_read`.
+    fn end_write(&mut self) -> bool {
+        true
+    }
 
     fn end_read(&mut self) {}
 

@@ -53,17 +53,16 @@ impl DatabaseFile {
             let failure = Error::FailedNestedStatement { result_code, message };
             self.connection_state.record_unreported_failure(failure);
         }
-        // An interrupt lasts until no statement is running. Only a rollback closes the blob handle of an R-tree.
-        let needs_interrupt = match connection.is_checking_integrity() {
-            // The check would report the page as damaged, and causes no rollback.
-            true => connection.has_only_integrity_checks(),
-            false => {
-                is_transaction_lost
-                    && nesting == Nesting::Certain
-                    && connection.is_in_step() != Some(false)
+        if connection.is_checking_integrity() {
+            connection.fail_integrity_check();
+        } else if is_transaction_lost
+            && nesting == Nesting::Certain
+            && connection.is_in_step() != Some(false)
+        {
+            // This may be a commit, and the interrupt would prevent that call during its rollback.
+            if connection.is_autocommit() {
+                self.prevent_leaked_lock();
             }
-        };
-        if needs_interrupt {
             connection.interrupt_statements();
         }
         error

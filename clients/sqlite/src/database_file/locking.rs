@@ -13,6 +13,7 @@ use crate::{
     error::{Error, Result, SessionError},
     failpoint::check_failpoint,
     header::{self, HEADER_BYTES, HashedSchema},
+    interface::Connection,
     prefetch::SnapshotReader,
     schema_hash::SchemaHasher,
     virtual_file::VirtualFile,
@@ -81,6 +82,16 @@ impl DatabaseFile {
     pub(super) fn raise_commit_lsn(&mut self) {
         let lsn = self.reader.as_ref().map_or(Lsn::ZERO, |reader| reader.snapshot.lsn);
         self.last_commit_lsn = self.last_commit_lsn.max(lsn);
+        self.header.has_new_schema = false;
+    }
+
+    /// Covers the schema on which a `CREATE ... IF NOT EXISTS` or `DROP ... IF EXISTS` has had nothing to do.
+    /// It takes no write lock, and causes no call at all if its transaction has read before.
+    pub(super) fn raise_commit_lsn_to_schema(&mut self, may_have_run: fn(Connection) -> bool) {
+        if self.header.has_new_schema && !self.options.is_read_only && may_have_run(self.connection)
+        {
+            self.raise_commit_lsn();
+        }
     }
 
     fn enter_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
@@ -196,7 +207,7 @@ impl DatabaseFile {
             }
             None => Changes::NewFile(Default::default()),
         };
-        self.snapshot_copy = None;
+        (self.snapshot_copy, self.scheduled_rollback) = (None, None);
         let registration = self.connection_state.register_write(self.connection);
         let transaction = WriteTransaction {
             changes,
@@ -204,6 +215,7 @@ impl DatabaseFile {
             registration,
             new_temporary_databases: Vec::new(),
             is_overwrite: false,
+            is_committed_without_changes: false,
         };
         self.write_state = WriteState::Writing(Box::new(transaction));
         Ok(())
@@ -347,6 +359,7 @@ impl DatabaseFile {
                 hash_schema(reader, first_page[..].into()).ok()
             });
         }
+        self.header.has_new_schema = false;
         Ok(())
     }
 }

@@ -11,6 +11,7 @@
 
 mod creation;
 mod failures;
+mod leaked_lock;
 mod locking;
 mod opaque;
 mod opening;
@@ -36,7 +37,7 @@ use crate::{
     error::{Error, Result, SessionError},
     failpoint::check_failpoint,
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
-    interface::{Connection, NewDatabase},
+    interface::{Connection, NewDatabase, ScheduledRollback},
     options::OpenOptions,
     prefetch::SnapshotReader,
     virtual_file::{Operation, PageSizeStep, PragmaResult, VirtualFile},
@@ -63,6 +64,7 @@ struct WriteTransaction {
     new_temporary_databases: Vec<NewDatabase>,
     /// Whether `VACUUM` replaces the whole file, including any preallocated pages at its end.
     is_overwrite: bool,
+    is_committed_without_changes: bool,
 }
 
 #[derive(Default)]
@@ -124,6 +126,8 @@ pub struct DatabaseFile {
     write_state: WriteState,
     /// The temporary databases that were empty before a failed commit, and have kept its changes.
     databases_to_clear: Vec<NewDatabase>,
+    /// From a rollback that may leak the `SHARED` lock until the next lock or unlock.
+    scheduled_rollback: Option<Arc<ScheduledRollback>>,
 }
 
 impl DatabaseFile {
@@ -244,6 +248,7 @@ impl VirtualFile for DatabaseFile {
         {
             return Ok(file.content.read_at(buffer, offset)?);
         }
+        self.check_leaked_lock(offset == buffer.len() as u64)?;
         match self.first_page_copy.take().filter(|copy| offset == 0 && buffer.len() <= copy.len()) {
             Some(copy) => buffer.copy_from_slice(&copy[..buffer.len()]),
             None => self.read_bytes(buffer, offset)?,
@@ -321,6 +326,9 @@ impl VirtualFile for DatabaseFile {
             self.write_state = WriteState::Unlocked;
         }
         result.map(|()| self.register_read_transaction())?;
+        self.raise_commit_lsn_to_schema(|it| {
+            !it.is_autocommit() || it.is_running_schema_statement()
+        });
         if !self.connection.may_ignore_read_errors() {
             return Ok(());
         }
@@ -377,7 +385,10 @@ impl VirtualFile for DatabaseFile {
                 self.send_commit().inspect_err(|_| self.databases_to_clear = databases)
             }
             // Nothing may fail here, since another database may have stored the transaction.
-            _ => {
+            state => {
+                if let WriteState::Writing(transaction) = state {
+                    transaction.is_committed_without_changes = true;
+                }
                 // The rows that it has written may have had their values already.
                 self.raise_commit_lsn();
                 Ok(())
@@ -389,17 +400,23 @@ impl VirtualFile for DatabaseFile {
         self.process_failure(error, default_code, operation)
     }
 
-    fn end_write(&mut self) {
+    fn end_write(&mut self) -> bool {
         if matches!(self.write_state, WriteState::Writing(_)) {
             self.expire_prepared_pragmas();
+        }
+        let may_read = self.prevent_leaked_lock();
+        if self.scheduled_rollback.is_some() {
+            self.connection.release_cached_pages();
         }
         // SQLite's cache still has the discarded pages if its rollback has failed.
         self.header.is_page_cache_stale |=
             matches!(&self.write_state, WriteState::Writing(it) if it.changes.has_changed_pages());
         self.write_state = WriteState::Unlocked;
+        may_read
     }
 
     fn end_read(&mut self) {
+        self.scheduled_rollback = None;
         for database in std::mem::take(&mut self.databases_to_clear) {
             self.connection.clear_database(&database);
         }

@@ -9,7 +9,7 @@ use super::DatabaseFile;
 use crate::{
     error::{Error, Result},
     failpoint::arm_failpoint,
-    interface::get_last_error,
+    interface::{Connection, get_last_error},
     options::parse_value,
     sql_text::{contains_text, starts_with_keyword},
     virtual_file::PragmaResult,
@@ -40,6 +40,7 @@ impl DatabaseFile {
                 return Ok(PragmaResult::Value(self.commit_lsn.unwrap_or(lsn).to_string()));
             }
             ("pagestore_commit_lsn", None) => {
+                self.raise_commit_lsn_to_schema(Connection::has_used_schema_statement);
                 self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 return Ok(PragmaResult::Value(self.last_commit_lsn.to_string()));
             }

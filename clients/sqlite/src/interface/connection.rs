@@ -146,6 +146,18 @@ impl Connection {
         self.find_own_schema().is_some_and(|schema| get_state(schema) != ffi::SQLITE_TXN_NONE)
     }
 
+    /// Returns whether no `BEGIN` or `SAVEPOINT` is in effect. SQLite ends them before it commits.
+    pub fn is_autocommit(self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe { self.host.api.get_autocommit()(self.pointer) != 0 }
+    }
+
+    /// Makes SQLite read each page again that no cursor refers to.
+    pub fn release_cached_pages(self) {
+        // SAFETY: the connection is open.
+        unsafe { self.host.api.db_release_memory()(self.pointer) };
+    }
+
     /// Returns whether another VFS wraps this file.
     pub fn has_vfs_shim(self) -> bool {
         self.find_own_schema().is_some_and(|schema| {

@@ -14,6 +14,7 @@ pub const SQLITE_OK: c_int = 0;
 pub const SQLITE_ERROR: c_int = 1;
 pub const SQLITE_PERM: c_int = 3;
 pub const SQLITE_BUSY: c_int = 5;
+pub const SQLITE_NOMEM: c_int = 7;
 pub const SQLITE_READONLY: c_int = 8;
 pub const SQLITE_INTERRUPT: c_int = 9;
 pub const SQLITE_IOERR: c_int = 10;
@@ -30,6 +31,7 @@ pub const SQLITE_IOERR_SHORT_READ: c_int = SQLITE_IOERR | 2 << 8;
 pub const SQLITE_IOERR_WRITE: c_int = SQLITE_IOERR | 3 << 8;
 pub const SQLITE_IOERR_FSYNC: c_int = SQLITE_IOERR | 4 << 8;
 pub const SQLITE_IOERR_TRUNCATE: c_int = SQLITE_IOERR | 6 << 8;
+pub const SQLITE_IOERR_UNLOCK: c_int = SQLITE_IOERR | 8 << 8;
 pub const SQLITE_IOERR_NOMEM: c_int = SQLITE_IOERR | 12 << 8;
 pub const SQLITE_IOERR_LOCK: c_int = SQLITE_IOERR | 15 << 8;
 pub const SQLITE_IOERR_COMMIT_ATOMIC: c_int = SQLITE_IOERR | 30 << 8;
@@ -58,9 +60,11 @@ pub const SQLITE_FCNTL_PDB: c_int = 30;
 pub const SQLITE_FCNTL_DATA_VERSION: c_int = 35;
 
 pub const SQLITE_DENY: c_int = 1;
+pub const SQLITE_LIMIT_SQL_LENGTH: c_int = 1;
 pub const SQLITE_STMTSTATUS_RUN: c_int = 6;
 pub const SQLITE_TRANSIENT: isize = -1;
 pub const SQLITE_TXN_NONE: c_int = 0;
+pub const SQLITE_TXN_READ: c_int = 1;
 pub const SQLITE_TXN_WRITE: c_int = 2;
 pub const SQLITE_UTF8: c_int = 1;
 
@@ -85,6 +89,7 @@ pub struct Value([u8; 0]);
 
 pub type EntryPoint = unsafe extern "C" fn(*mut Sqlite, *mut *mut c_char, ApiRoutines) -> c_int;
 pub type SqlFunction = unsafe extern "C" fn(*mut Context, c_int, *mut *mut Value);
+pub type Destructor = unsafe extern "C" fn(*mut c_void);
 type Text = *const c_char;
 pub type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Text) -> c_int;
 
@@ -168,6 +173,7 @@ declare_routines! {
         OpaqueFunction
     ) -> c_int;
     48 => fn data_count(*mut Statement) -> c_int;
+    50 => fn declare_vtab(*mut Sqlite, *const c_char) -> c_int;
     57 => fn finalize(*mut Statement) -> c_int;
     58 => fn free(*mut c_void);
     60 => fn get_autocommit(*mut Sqlite) -> c_int;
@@ -185,10 +191,16 @@ declare_routines! {
     116 => fn prepare_v2(
         *mut Sqlite, *const c_char, c_int, *mut *mut Statement, *mut *const c_char
     ) -> c_int;
+    119 => fn create_module_v2(
+        *mut Sqlite, *const c_char, *const Module, *mut c_void, Option<Destructor>
+    ) -> c_int;
+    123 => fn blob_open(*mut Sqlite, Text, Text, Text, i64, c_int, *mut *mut c_void) -> c_int;
     127 => fn file_control(*mut Sqlite, *const c_char, c_int, *mut c_void) -> c_int;
+    137 => fn result_error_nomem(*mut Context);
     141 => fn vfs_find(*const c_char) -> *mut Vfs;
     142 => fn vfs_register(*mut Vfs, c_int) -> c_int;
     149 => fn context_db_handle(*mut Context) -> *mut Sqlite;
+    151 => fn limit(*mut Sqlite, c_int, c_int) -> c_int;
     152 => fn next_stmt(*mut Sqlite, *mut Statement) -> *mut Statement;
     153 => fn sql(*mut Statement) -> *const c_char;
     155 => fn backup_finish(*mut c_void) -> c_int;
@@ -197,6 +209,7 @@ declare_routines! {
     167 => fn log(c_int, *const c_char, ...);
     170 => fn stmt_status(*mut Statement, c_int, c_int) -> c_int;
     180 => fn db_filename(*mut Sqlite, *const c_char) -> *const c_char;
+    182 => fn db_release_memory(*mut Sqlite) -> c_int;
     184 => fn stmt_busy(*mut Statement) -> c_int;
     185 => fn stmt_readonly(*mut Statement) -> c_int;
     187 => fn uri_boolean(*const c_char, *const c_char, c_int) -> c_int;
@@ -228,6 +241,33 @@ pub struct Vfs {
     pub sleep: unsafe extern "C" fn(*mut Vfs, c_int) -> c_int,
     /// `xCurrentTime` through `xNextSystemCall`.
     pub system_functions: [OpaqueFunction; 6],
+}
+
+/// `sqlite3_vtab`.
+#[repr(C)]
+pub struct VirtualTable {
+    module: *const Module,
+    reference_count: c_int,
+    error_message: *mut c_char,
+}
+
+/// `sqlite3_module`, version 1.
+#[repr(C)]
+pub struct Module {
+    pub version: c_int,
+    pub create: OpaqueFunction,
+    pub connect: unsafe extern "C" fn(
+        *mut Sqlite,
+        *mut c_void,
+        c_int,
+        *const *const c_char,
+        *mut *mut VirtualTable,
+        *mut *mut c_char,
+    ) -> c_int,
+    pub best_index: unsafe extern "C" fn(*mut VirtualTable, *mut c_void) -> c_int,
+    pub disconnect: unsafe extern "C" fn(*mut VirtualTable) -> c_int,
+    /// `xDestroy` through `xRename`.
+    pub other_functions: [OpaqueFunction; 15],
 }
 
 /// `sqlite3_file`.

@@ -1,5 +1,5 @@
 //! The SQL functions `pagestore_lsn([schema])`, `pagestore_commit_lsn([schema])` and
-//! `pagestore_last_error()`, and one for the VFS itself.
+//! `pagestore_last_error()`, and two for the VFS itself.
 
 use std::{
     ffi::{CStr, c_int},
@@ -19,12 +19,18 @@ const MAX_HOST_COUNT: usize = 4;
 /// instance of the functions, with an index in this array.
 static HOSTS: [OnceLock<&'static Host>; MAX_HOST_COUNT] =
     [const { OnceLock::new() }; MAX_HOST_COUNT];
-const FUNCTIONS: [[ffi::SqlFunction; 4]; MAX_HOST_COUNT] = [
-    [return_lsn::<0, false>, return_lsn::<0, true>, return_last_error::<0>, return_is_nested::<0>],
-    [return_lsn::<1, false>, return_lsn::<1, true>, return_last_error::<1>, return_is_nested::<1>],
-    [return_lsn::<2, false>, return_lsn::<2, true>, return_last_error::<2>, return_is_nested::<2>],
-    [return_lsn::<3, false>, return_lsn::<3, true>, return_last_error::<3>, return_is_nested::<3>],
-];
+const FUNCTIONS: [[ffi::SqlFunction; 5]; MAX_HOST_COUNT] =
+    [list_functions::<0>(), list_functions::<1>(), list_functions::<2>(), list_functions::<3>()];
+
+const fn list_functions<const HOST_INDEX: usize>() -> [ffi::SqlFunction; 5] {
+    [
+        return_lsn::<HOST_INDEX, false>,
+        return_lsn::<HOST_INDEX, true>,
+        return_last_error::<HOST_INDEX>,
+        return_is_nested::<HOST_INDEX>,
+        fail_allocation::<HOST_INDEX>,
+    ]
+}
 
 /// # Safety
 ///
@@ -34,8 +40,13 @@ pub unsafe fn register_functions(host: &'static Host, connection: *mut ffi::Sqli
     else {
         return;
     };
-    let [lsn_function, commit_lsn_function, last_error_function, is_nested_function] =
-        FUNCTIONS[index];
+    let [
+        lsn_function,
+        commit_lsn_function,
+        last_error_function,
+        is_nested_function,
+        failing_function,
+    ] = FUNCTIONS[index];
     for (name, argument_count, function) in [
         (c"pagestore_lsn", 0, lsn_function),
         (c"pagestore_lsn", 1, lsn_function),
@@ -43,6 +54,7 @@ pub unsafe fn register_functions(host: &'static Host, connection: *mut ffi::Sqli
         (c"pagestore_commit_lsn", 1, commit_lsn_function),
         (c"pagestore_last_error", 0, last_error_function),
         (c"pagestore_is_nested", 0, is_nested_function),
+        (c"pagestore_fail_allocation", 0, failing_function),
     ] {
         // SAFETY: guaranteed by the caller.
         unsafe {
@@ -114,6 +126,17 @@ unsafe extern "C" fn return_is_nested<const HOST_INDEX: usize>(
         if let Some(is_nested) = connection.is_nesting_query_nested() {
             host.api.result_int64()(context, is_nested.into());
         }
+    }
+}
+
+unsafe extern "C" fn fail_allocation<const HOST_INDEX: usize>(
+    context: *mut ffi::Context,
+    _argument_count: c_int,
+    _arguments: *mut *mut ffi::Value,
+) {
+    if let Some(host) = HOSTS[HOST_INDEX].get() {
+        // SAFETY: SQLite passes a valid context.
+        unsafe { host.api.result_error_nomem()(context) };
     }
 }
 

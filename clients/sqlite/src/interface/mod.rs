@@ -11,4 +11,6 @@ mod workarounds;
 
 pub use connection::Connection;
 pub use host::get_last_error;
-pub use workarounds::{LocalFileObserver, Nesting, NewDatabase, OtherDatabase, can_cause_rollback};
+pub use workarounds::{
+    LocalFileObserver, Nesting, NewDatabase, OtherDatabase, ScheduledRollback, can_cause_rollback,
+};

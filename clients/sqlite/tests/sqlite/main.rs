@@ -23,3 +23,4 @@ mod routes;
 mod stock;
 mod support;
 mod versions;
+mod virtual_tables;

@@ -73,3 +73,35 @@ fn the_commit_lsn_covers_a_write_that_changes_no_page() {
         assert_eq!(query_value::<i64>(&second, "SELECT pagestore_commit_lsn()"), expected_lsn);
     }
 }
+
+#[test]
+fn the_commit_lsn_covers_a_schema_statement_that_has_nothing_to_do() {
+    let cluster = TestCluster::start(1);
+    let [first, second] = [(); 2].map(|()| cluster.open_connection("items", ""));
+    first.execute_batch("CREATE TABLE items AS SELECT 0 AS value").unwrap();
+    let get_commit_lsn = || query_value::<i64>(&second, "SELECT pagestore_commit_lsn()") as u64;
+    assert_eq!((query_value::<i64>(&second, SELECT), get_commit_lsn()), (0, 0));
+    let statements = [
+        "CREATE TABLE IF NOT EXISTS notes(text)",
+        "CREATE TRIGGER IF NOT EXISTS audit AFTER DELETE ON notes BEGIN SELECT 1; END",
+        "DROP TRIGGER IF EXISTS audit",
+        "DROP TABLE IF EXISTS notes",
+    ];
+    for sql in statements {
+        first.execute_batch(sql).unwrap();
+        query_value::<i64>(&second, SELECT);
+        second.execute_batch(sql).unwrap();
+        assert_eq!(get_commit_lsn(), get_lsn(&first), "{sql}");
+    }
+    for sql in statements {
+        first.execute_batch(sql).unwrap();
+        second.execute_batch(&format!("BEGIN; SELECT count(*) FROM items; {sql}; END")).unwrap();
+        assert_eq!(get_commit_lsn(), get_lsn(&first), "{sql} in a transaction");
+    }
+    for sql in statements {
+        first.execute_batch(sql).unwrap();
+        let execute = |_: &rusqlite::Row<'_>| second.prepare_cached(sql)?.execute([]);
+        second.query_row(SELECT, [], execute).unwrap();
+        assert_eq!(get_commit_lsn(), get_lsn(&first), "{sql} beside a query");
+    }
+}

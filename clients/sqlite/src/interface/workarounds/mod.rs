@@ -4,6 +4,7 @@
 mod call_stack;
 pub mod default_vfs;
 mod journal_handle;
+mod leaked_transaction;
 mod local_files;
 mod multiple_ciphers;
 mod nesting;
@@ -12,6 +13,7 @@ pub mod shell;
 mod statements;
 
 pub use journal_handle::JournalHandle;
+pub use leaked_transaction::ScheduledRollback;
 pub use local_files::LocalFileObserver;
 pub use nesting::{Nesting, can_cause_rollback};
 pub use other_databases::{NewDatabase, OtherDatabase};

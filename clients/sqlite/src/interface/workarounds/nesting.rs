@@ -52,14 +52,29 @@ impl Connection {
         }
     }
 
-    /// SQLite's modules name their tables with a schema in single quotes.
     fn has_internal_query(self) -> bool {
         self.list_schema_query_columns().next().is_some()
-            || self.list_running_statements().any(|(sql, _)| {
-                sql.starts_with(b"SELECT ")
-                    && contains_text(sql, " FROM '")
-                    && contains_text(sql, "'.")
-            })
+            || self.list_running_statements().any(|(sql, _)| is_module_query(sql))
+    }
+
+    /// Like [`Self::list_running_statements`], with those whose last step has or has not returned a row.
+    fn list_statements_by_row(&self, has_row: bool) -> impl Iterator<Item = (&[u8], bool)> {
+        let api = self.host.api;
+        // SAFETY: each statement belongs to this connection.
+        self.list_statements().filter_map(move |statement| unsafe {
+            (api.stmt_busy()(statement) != 0 && (api.data_count()(statement) != 0) == has_row)
+                .then(|| (self.get_sql(statement), api.stmt_readonly()(statement) != 0))
+        })
+    }
+
+    /// Returns whether a blob handle is open, and no `ROLLBACK` or query will end the transaction after it.
+    pub fn can_leak_read_transaction(self) -> bool {
+        let is_paused_query = |(sql, is_read_only): (&[u8], bool)| {
+            is_read_only && !sql.is_empty() && !is_module_query(sql)
+        };
+        self.list_running_statements().any(|(sql, _)| sql.is_empty())
+            && !self.list_running_statements().any(|(sql, _)| starts_with_keyword(sql, "rollback"))
+            && !self.list_statements_by_row(true).any(is_paused_query)
     }
 
     /// Returns the name of the first column of each running query that loads a schema or its statistics.
@@ -96,20 +111,26 @@ impl Connection {
     }
 
     pub fn is_checking_integrity(self) -> bool {
-        let mut statements = self.list_running_statements();
+        let mut statements = self.list_statements_by_row(false);
         statements.any(|(sql, _)| starts_with_keyword(sql, "pragma") && names_check(sql))
     }
 
-    /// The table-valued function of a check runs the pragma as a second statement.
-    pub fn has_only_integrity_checks(self) -> bool {
-        self.list_running_statements().all(|(sql, _)| names_check(sql))
+    /// Makes the running check fail, which would report an unread page as damaged.
+    pub fn fail_integrity_check(self) {
+        // The table-valued function of a check runs the pragma as a second statement.
+        let is_alone = self.list_running_statements().all(|(sql, _)| names_check(sql));
+        // An interrupt lasts until the others end, which the blob handle of an R-tree does only in a rollback.
+        // A failed allocation is an interrupt that ends with the outermost step.
+        let fail_allocation = || self.start_statement("SELECT pagestore_fail_allocation()");
+        if is_alone || fail_allocation().result_code != ffi::SQLITE_NOMEM {
+            self.interrupt_statements();
+        }
     }
 
     /// Returns whether a rollback would end an explicit transaction, or undo a running statement.
     pub fn has_transaction_to_lose(self) -> bool {
-        // SAFETY: the connection is open.
-        let is_autocommit = unsafe { self.host.api.get_autocommit()(self.pointer) } != 0;
-        !is_autocommit || self.list_running_statements().any(|(_, is_read_only)| !is_read_only)
+        !self.is_autocommit()
+            || self.list_running_statements().any(|(_, is_read_only)| !is_read_only)
     }
 
     /// Fails each running statement at its next loop or nested statement, unless it fails earlier.
@@ -117,6 +138,11 @@ impl Connection {
         // SAFETY: the connection is open.
         unsafe { self.host.api.interrupt()(self.pointer) };
     }
+}
+
+/// SQLite's modules name their tables with a schema in single quotes.
+fn is_module_query(sql: &[u8]) -> bool {
+    sql.starts_with(b"SELECT ") && contains_text(sql, " FROM '") && contains_text(sql, "'.")
 }
 
 fn names_check(sql: &[u8]) -> bool {

@@ -113,9 +113,7 @@ impl Connection {
     /// Returns whether a commit includes `file`. SQLite turns autocommit on before a commit, but after a
     /// `ROLLBACK`. It recovers a hot journal before the file has a transaction.
     pub fn is_committing(self, file: *mut ffi::File) -> bool {
-        // SAFETY: the connection is open.
-        let is_autocommit = unsafe { self.host.api.get_autocommit()(self.pointer) } != 0;
-        is_autocommit
+        self.is_autocommit()
             && self.list_databases().any(|(schema, it)| it == file && self.is_write_locked(schema))
     }
 

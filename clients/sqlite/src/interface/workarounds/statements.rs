@@ -8,7 +8,7 @@ use crate::{
         ffi,
         host::{copy_string, create_c_string},
     },
-    sql_text::contains_text,
+    sql_text::{contains_text, starts_with_keyword},
 };
 
 /// Returns 1 if it runs inside the `sqlite3_step` of another statement, and otherwise 0.
@@ -79,10 +79,7 @@ impl Connection {
     pub fn may_be_committing_in_reset(self, is_page_access: bool) -> bool {
         let list_writes =
             || self.list_running_statements().filter(|(_, is_read_only)| !is_read_only);
-        // SAFETY: the connection is open.
-        if unsafe { self.host.api.get_autocommit()(self.pointer) } == 0
-            || list_writes().count() == 0
-        {
+        if !self.is_autocommit() || list_writes().count() == 0 {
             return false;
         }
         let has_returning = |sql| contains_text(sql, "returning");
@@ -123,6 +120,24 @@ impl Connection {
         has_caller(unsafe { self.host.api.backup_step() } as usize)
     }
 
+    pub fn is_opening_blob(self) -> bool {
+        // SAFETY: every supported version has the routine.
+        has_caller(unsafe { self.host.api.blob_open() } as usize)
+    }
+
+    pub fn is_running_schema_statement(self) -> bool {
+        self.list_running_statements().any(|(sql, _)| is_schema_statement(sql))
+    }
+
+    /// Returns whether a `CREATE` or `DROP` statement has run, and is still prepared.
+    pub fn has_used_schema_statement(self) -> bool {
+        self.list_statements().any(|statement| {
+            is_schema_statement(self.get_sql(statement))
+                // SAFETY: the statement belongs to this connection.
+                && unsafe { self.host.api.stmt_status()(statement, ffi::SQLITE_STMTSTATUS_RUN, 0) } > 0
+        })
+    }
+
     pub fn is_in_rekey_function(self) -> bool {
         has_exported_caller(c"sqlite3_rekey_v2")
     }
@@ -139,4 +154,8 @@ impl Connection {
             is_nested
         }
     }
+}
+
+fn is_schema_statement(sql: &[u8]) -> bool {
+    starts_with_keyword(sql, "create") || starts_with_keyword(sql, "drop")
 }

@@ -1,0 +1,206 @@
+//! Failures beside the blob handle that an R-tree keeps during a write transaction.
+
+use std::time::Duration;
+
+use rusqlite::{
+    Connection, MAIN_DB,
+    backup::Backup,
+    hooks::{AuthAction, AuthContext, Authorization},
+};
+
+use crate::support::*;
+
+const SCHEMA: &str = "CREATE VIRTUAL TABLE areas USING rtree(id, min_x, max_x);
+    CREATE VIRTUAL TABLE texts USING fts5(body);
+    CREATE TABLE counter AS SELECT 0 AS value, x'00' AS content;
+    INSERT INTO areas VALUES (1, 1, 2); INSERT INTO texts VALUES ('first')";
+const DUPLICATE_INSERT: &str = "INSERT INTO areas VALUES (2, 1, 2), (1, 1, 2)";
+const FAILING_SCRIPTS: [&str; 4] = [
+    DUPLICATE_INSERT,
+    "UPDATE areas SET min_x = 5 WHERE id = 1",
+    "BEGIN; INSERT INTO areas VALUES (2, 1, 2); INSERT OR ROLLBACK INTO areas VALUES (1, 1, 2)",
+    "BEGIN; CREATE TABLE other(id); INSERT OR ROLLBACK INTO areas VALUES (2, 1, 2), (1, 1, 2)",
+];
+const SELECT: &str = "SELECT value FROM counter";
+
+fn open_connections(cluster: &TestCluster) -> [Connection; 2] {
+    let connections = [(); 2].map(|()| cluster.open_connection("map", ""));
+    connections[0].execute_batch(SCHEMA).unwrap();
+    connections.iter().for_each(|it| it.busy_timeout(Duration::from_secs(120)).unwrap());
+    connections
+}
+
+fn store_value(connection: &Connection, value: u8) {
+    let sql = format!(
+        "UPDATE counter SET value = {value}, content = x'{value:02x}';
+         PRAGMA user_version = {value}; CREATE TABLE table_{value} AS SELECT {value}"
+    );
+    connection.execute_batch(&sql).unwrap();
+}
+
+fn read_blob(connection: &Connection) -> u8 {
+    let mut content = [0];
+    let blob = connection.blob_open(MAIN_DB, "counter", "content", 1, true).unwrap();
+    blob.read_at_exact(&mut content, 0).unwrap();
+    content[0]
+}
+
+fn read_backup(connection: &Connection) -> rusqlite::Result<u8> {
+    let mut copy = Connection::open_in_memory()?;
+    Backup::new(connection, &mut copy)?.step(-1)?;
+    Ok(query_value(&copy, SELECT))
+}
+
+#[test]
+fn the_transaction_after_a_violated_constraint_of_an_rtree_reads_the_latest_version() {
+    let cluster = TestCluster::start(1);
+    let [connection, writer] = open_connections(&cluster);
+    let read_in_transaction = |begin| {
+        connection.prepare_cached(begin).unwrap().execute([]).unwrap();
+        let value = query_value(&connection, SELECT);
+        connection.execute_batch("COMMIT").unwrap();
+        value
+    };
+    let readers: [&dyn Fn(u8) -> u8; 6] = [
+        &|_| query_value(&connection, SELECT),
+        &|_| query_value(&connection, "PRAGMA user_version"),
+        &|value| query_value(&connection, &format!("SELECT * FROM table_{value}")),
+        &|_| read_in_transaction("BEGIN"),
+        &|_| read_in_transaction("BEGIN IMMEDIATE"),
+        &|_| read_blob(&connection),
+    ];
+    let mut value = 0;
+    for script in FAILING_SCRIPTS {
+        for (index, read_value) in readers.iter().enumerate() {
+            // The reader's statements are prepared, and its pages are cached.
+            store_value(&writer, value + 1);
+            assert_eq!(read_value(value + 1), value + 1);
+            value += 2;
+            connection.execute_batch(script).unwrap_err();
+            store_value(&writer, value);
+            assert_eq!(read_value(value), value, "reader {index} after {script}");
+        }
+    }
+}
+
+/// A known issue: the VFS gets no call if its database is only read.
+#[test]
+#[should_panic(expected = "the query has the old version")]
+fn a_violated_constraint_of_a_temporary_rtree_releases_the_snapshot() {
+    let cluster = TestCluster::start(1);
+    let [connection, writer] = open_connections(&cluster);
+    connection.execute_batch("CREATE VIRTUAL TABLE temp.copy USING rtree(id, a, b)").unwrap();
+    let sql = "INSERT INTO copy SELECT * FROM areas UNION ALL SELECT * FROM areas";
+    connection.execute_batch(sql).unwrap_err();
+    store_value(&writer, 1);
+    assert_eq!(query_value::<u8>(&connection, SELECT), 1, "the query has the old version");
+}
+
+#[test]
+fn a_backup_after_a_violated_constraint_of_an_rtree_copies_no_old_version() {
+    let cluster = TestCluster::start(1);
+    let [connection, writer] = open_connections(&cluster);
+    connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+    assert_eq!(read_backup(&connection).unwrap(), 0);
+
+    connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+    store_value(&writer, 1);
+    read_backup(&connection).expect_err("the backup has the old version");
+    assert_last_error(&connection, "run any statement");
+    assert_eq!(read_backup(&connection).unwrap(), 1);
+}
+
+#[test]
+fn a_blob_and_a_query_keep_their_snapshot_beside_a_violated_constraint() {
+    let cluster = TestCluster::start(1);
+    let [connection, writer] = open_connections(&cluster);
+    let blob = connection.blob_open(MAIN_DB, "counter", "content", 1, true).unwrap();
+    connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+    store_value(&writer, 1);
+    let mut content = [9];
+    blob.read_at_exact(&mut content, 0).unwrap();
+    assert_eq!([content[0], read_blob(&connection), query_value(&connection, SELECT)], [0; 3]);
+    drop(blob);
+
+    let sql = format!("{SELECT} UNION ALL SELECT id FROM areas UNION ALL {SELECT}");
+    let mut statement = connection.prepare(&sql).unwrap();
+    let mut values = statement.query_map([], |row| row.get::<_, u8>(0)).unwrap();
+    assert_eq!(values.next().unwrap().unwrap(), 1);
+    connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+    store_value(&writer, 2);
+    assert_eq!(Vec::from_iter(values.map(Result::unwrap)), [1, 1]);
+    assert_eq!(query_value::<u8>(&connection, SELECT), 2);
+}
+
+#[test]
+fn a_query_after_a_violated_constraint_reads_no_old_version_if_the_authorizer_denies_pragmas() {
+    let cluster = TestCluster::start(1);
+    let [mut connection, writer] = open_connections(&cluster);
+    let authorize = |context: AuthContext<'_>| match context.action {
+        AuthAction::Pragma { .. } => Authorization::Deny,
+        _ => Authorization::Allow,
+    };
+    connection.authorizer(Some(authorize)).unwrap();
+    let mut statement = connection.prepare(SELECT).unwrap();
+    connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+    store_value(&writer, 1);
+    let mut read_value = || statement.query_row([], |row| row.get::<_, u8>(0));
+    assert_eq!(read_value().or_else(|_| read_value()).unwrap(), 1);
+}
+
+#[test]
+fn a_connection_closes_after_a_violated_constraint_without_a_statement() {
+    let cluster = TestCluster::start(1);
+    let [mut connection, _] = open_connections(&cluster);
+    let (sender, actions) = std::sync::mpsc::channel();
+    let authorize = move |context: AuthContext<'_>| {
+        let _ = sender.send(format!("{:?}", context.action));
+        Authorization::Allow
+    };
+    connection.authorizer(Some(authorize)).unwrap();
+    connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+    actions.try_iter().for_each(drop);
+    // A driver may have freed its callbacks by then.
+    // SAFETY: the handle is closed once, since its owner is forgotten.
+    assert_eq!(unsafe { rusqlite::ffi::sqlite3_close(connection.handle()) }, 0);
+    std::mem::forget(connection);
+    assert_eq!(Vec::from_iter(actions.try_iter()), [""; 0]);
+}
+
+/// Returns the result of `PRAGMA integrity_check` for each of its reads that can fail.
+#[cfg(debug_assertions)]
+fn list_results_of_failing_checks(cluster: &TestCluster, sql: &str) -> Vec<String> {
+    let mut results = Vec::new();
+    for count in 1.. {
+        let connection = cluster.open_connection("map", "");
+        connection.busy_timeout(Duration::from_secs(120)).unwrap();
+        connection.execute_batch(sql).unwrap();
+        let mut statement = connection.prepare("VALUES (1), (2)").unwrap();
+        let mut rows = statement.query([]).unwrap();
+        if sql == "BEGIN" {
+            rows.next().unwrap();
+        }
+        let mut check = connection.prepare("PRAGMA integrity_check").unwrap();
+        connection.pragma_update(None, "pagestore_failpoint", count).unwrap();
+        let result = check.query_row([], |row| row.get::<_, String>(0));
+        // An interrupt would also fail this statement.
+        if query_value::<String>(&connection, "PRAGMA pagestore_failpoint = 0") != "0" {
+            break;
+        }
+        results.push(result.unwrap_or_else(|_| "error".to_owned()));
+    }
+    results
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn an_integrity_check_beside_another_statement_reports_no_damage_after_a_failed_read() {
+    let cluster = TestCluster::start(1);
+    let [connection, _] = open_connections(&cluster);
+    connection.execute_batch("UPDATE counter SET content = zeroblob(10000)").unwrap();
+    for sql in ["BEGIN", "BEGIN; INSERT INTO areas VALUES (2, 1, 2)"] {
+        let results = list_results_of_failing_checks(&cluster, sql);
+        assert!(results.len() > 3, "{results:?}");
+        assert!(results.iter().all(|it| it == "error"), "{results:?} after {sql}");
+    }
+}
