@@ -6,5 +6,8 @@
 - **Cause:** each handle of a prefix token had a new pool of connections, and each call opens a handle. The HTTP API keeps a client per token text.
 - **Fix:** a client keeps the pools of its last 64 databases. A signature has one spelling.
 - **Cost:** A client with a prefix token keeps up to 64 connections per server without a handle.
-- **Remains:** calls that are spread evenly over many more databases still open a connection each.
-- **Test:** `successive_handles_of_a_prefix_token_share_a_connection`, `a_token_has_one_spelling`.
+- **Many databases:** calls that are spread evenly over more databases, or over more than 1,024 tokens, still open a connection each. So a closed connection
+  keeps no port: with `TCP_LINGER2` at -1, the kernel resets it once the peer has acknowledged all data and the `FIN`, and skips `TIME_WAIT`. Such a call still costs a handshake.
+- **Rejected:** a larger cache only moves the threshold, and lets one token take the controller's descriptors. Forwarding with the admin token would repeat the server's
+  authorization in the controller. `SO_LINGER` at 0 discards unsent data, such as the release of a lock.
+- **Test:** `a_closed_tcp_connection_delivers_its_content_and_keeps_no_port`, `successive_handles_of_a_prefix_token_share_a_connection`, `a_token_has_one_spelling`.

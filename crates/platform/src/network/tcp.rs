@@ -1,6 +1,6 @@
 //! The network of the operating system.
 
-use std::{io, net::SocketAddr};
+use std::{ffi::c_int, io, net::SocketAddr, os::fd::AsRawFd};
 
 use async_trait::async_trait;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -26,7 +26,7 @@ impl Network for TcpNetwork {
         let socket_addresses = self.resolver.resolve_address(address).await?;
         let mut last_error = None;
         for &socket_address in socket_addresses.iter() {
-            match async { create_socket(socket_address)?.connect(socket_address).await }.await {
+            match connect_socket(socket_address).await {
                 Ok(stream) => return configure_stream(stream),
                 Err(error) => last_error = Some(error),
             }
@@ -65,6 +65,26 @@ fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     };
     replace_bbr(&socket);
     Ok(socket)
+}
+
+async fn connect_socket(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = create_socket(address)?;
+    release_port_at_close(&socket);
+    socket.connect(address).await
+}
+
+/// Makes a closed socket reset its connection once the peer has acknowledged all data and the `FIN`. In
+/// `TIME_WAIT` it would keep its ephemeral port for a minute, and a connection has only one token, so a
+/// process with many tokens can close more connections in that time than it has ports.
+fn release_port_at_close(socket: &TcpSocket) {
+    let (timeout_s, length): (c_int, _) = (-1, size_of::<c_int>() as libc::socklen_t);
+    let (descriptor, value) = (socket.as_raw_fd(), (&raw const timeout_s).cast());
+    // SAFETY: the descriptor is open, and `value` has `length` bytes.
+    if unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_LINGER2, value, length) }
+        != 0
+    {
+        tracing::debug!(error = %io::Error::last_os_error(), "TCP_LINGER2 is not set");
+    }
 }
 
 fn configure_stream(stream: TcpStream) -> io::Result<Box<dyn Stream>> {

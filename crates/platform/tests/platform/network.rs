@@ -44,6 +44,34 @@ async fn tcp_transfers_content() {
     transfer_content(open_connection(&environment, &mut *listener).await).await;
 }
 
+#[tokio::test]
+async fn a_closed_tcp_connection_delivers_its_content_and_keeps_no_port() {
+    let environment = Environment::system();
+    // No other test uses this host, so the kernel's table has only these connections to it.
+    let mut listener = environment.network.listen("127.83.1.1:0").await.unwrap();
+    let port: u16 = listener.get_local_address().rsplit(':').next().unwrap().parse().unwrap();
+    let peer = format!("{:08X}:{port:04X}", u32::from_ne_bytes([127, 83, 1, 1]));
+    for byte_count in [0, 1, 4_000_000] {
+        let (mut sender, mut receiver) = open_connection(&environment, &mut *listener).await;
+        let (expected, mut actual) = (vec![7; byte_count], Vec::new());
+        let content = &expected;
+        let send = async move { sender.write_all(content).await };
+        tokio::try_join!(send, receiver.read_to_end(&mut actual)).unwrap();
+        assert!(actual == expected);
+    }
+    // `TIME_WAIT`, which is state 06, follows the states of a close that is still under way.
+    loop {
+        let table = std::fs::read_to_string("/proc/net/tcp").unwrap();
+        let rows = table.lines().map(|line| Vec::from_iter(line.split_whitespace()));
+        let states = Vec::from_iter(rows.filter(|row| row[2] == peer).map(|row| row[3]));
+        assert!(!states.contains(&"06"), "a closed connection keeps its port: {states:?}");
+        if states.is_empty() {
+            break;
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn seed_determines_timing_and_random_values() {
     let run_transfer = async |seed| {
