@@ -22,12 +22,12 @@ use pagestore_types::{
 };
 use tokio::{sync::oneshot, time::Instant};
 
-use crate::followers::directory::FollowerDirectory;
-
-use crate::retry::describe_timeout;
+use crate::{
+    backlog_limit::BacklogLimit, followers::directory::FollowerDirectory, retry::describe_timeout,
+};
 
 /// What an entry costs besides its records, so that empty commits are bounded too.
-const ENTRY_OVERHEAD_BYTES: usize = 256;
+pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 256;
 pub(crate) const MAX_BATCH_BYTES: usize = MAX_REQUEST_FRAME_BYTES / 2;
 
 /// Validates the records of a commit, and splits batches that exceed `max_batch_bytes`.
@@ -114,6 +114,9 @@ pub(crate) enum PendingStream {
 pub(crate) struct CommitQueue {
     entries: VecDeque<Entry>,
     buffered_bytes: usize,
+    pub backlog_limit: BacklogLimit,
+    /// Whether `wait_for_capacity` has returned since the last submission. A lower limit must not refute it.
+    pub has_promised_capacity: bool,
     pub durable_lsn: Lsn,
     pub submitted_lsn: Lsn,
     /// The last commit that was submitted as an entry.
@@ -135,6 +138,8 @@ impl CommitQueue {
         Self {
             entries: VecDeque::new(),
             buffered_bytes: 0,
+            backlog_limit: BacklogLimit::default(),
+            has_promised_capacity: false,
             durable_lsn,
             submitted_lsn: durable_lsn,
             queued_lsn: durable_lsn,
@@ -184,6 +189,7 @@ impl CommitQueue {
         let (sender, receiver) = oneshot::channel();
         (self.submitted_lsn, self.queued_lsn) = (commit.lsn, commit.lsn);
         self.buffered_bytes += commit.get_byte_count() + ENTRY_OVERHEAD_BYTES;
+        self.has_promised_capacity = false;
         let submit_time = Instant::now();
         self.entries.push_back(Entry { commit, submit_time, acknowledgement: Some(sender) });
         Ok(CommitAcknowledgement(receiver))

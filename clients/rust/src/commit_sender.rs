@@ -20,7 +20,10 @@ use tokio::{
 
 use crate::{
     Database,
-    commit_queue::{CommitQueue, create_stopped_error, decode_acknowledgement},
+    backlog_limit::{BacklogLimit, BacklogSample},
+    commit_queue::{
+        CommitQueue, ENTRY_OVERHEAD_BYTES, create_stopped_error, decode_acknowledgement,
+    },
     config::MAX_TIMEOUT,
     retry::Retry,
     route::Route,
@@ -133,6 +136,10 @@ impl CommitSender {
                 };
                 let Err(error) = result else { break };
                 pipeline.abandon_commits(&error);
+                self.update_queue(|queue| match error.code {
+                    ErrorCode::Throttled => self.record_response(queue, &pipeline, 0),
+                    _ => queue.backlog_limit = BacklogLimit::default(),
+                });
                 // A server with a higher limit may have stored an earlier attempt.
                 if error.code == ErrorCode::TooLarge {
                     let durable_lsn = self.queue.lock().durable_lsn;
@@ -157,6 +164,22 @@ impl CommitSender {
             }
         }
         Ok(())
+    }
+
+    fn record_response(
+        &self,
+        queue: &mut CommitQueue,
+        pipeline: &Pipeline,
+        acknowledged_bytes: usize,
+    ) {
+        if let Some(max_delay) = self.database.get_config().max_writer_queue_delay {
+            let sample = BacklogSample {
+                acknowledged_bytes,
+                sent_bytes: pipeline.record_bytes + pipeline.commits.len() * ENTRY_OVERHEAD_BYTES,
+                buffered_bytes: queue.get_buffered_bytes(),
+            };
+            queue.backlog_limit.record_response(sample, max_delay);
+        }
     }
 
     fn has_large_backlog(&self) -> bool {
@@ -251,7 +274,8 @@ impl CommitSender {
                     return Err(CommitRequest::convert_refusal(oldest.is_pipelined, error));
                 }
             }
-            self.update_queue(|queue| queue.acknowledge_through(oldest.lsn));
+            let (lsn, acknowledged_bytes) =
+                (oldest.lsn, oldest.record_bytes + ENTRY_OVERHEAD_BYTES);
             pipeline.record_bytes -= oldest.record_bytes;
             // A prompt acknowledgement shows that the server has no queue, and doubles the window.
             let is_prompt = oldest.send_time.elapsed() < MAX_UNQUEUED_LATENCY;
@@ -259,6 +283,10 @@ impl CommitSender {
                 oldest.record_bytes / if is_prompt { 1 } else { WINDOW_GROWTH_DIVISOR };
             pipeline.window_bytes = pipeline.window_bytes.saturating_add(growth_bytes);
             pipeline.commits.pop_front();
+            self.update_queue(|queue| {
+                queue.acknowledge_through(lsn);
+                self.record_response(queue, pipeline, acknowledged_bytes);
+            });
             route.record_success();
             if retry.failure_count > 0 {
                 *retry = Retry::new(MAX_TIMEOUT, MAX_TIMEOUT);

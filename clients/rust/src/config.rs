@@ -25,6 +25,9 @@ pub struct ClientConfig {
     pub databases_per_connection: usize,
     /// A writer refuses further commits while its unacknowledged ones hold this much memory.
     pub max_writer_buffer_bytes: usize,
+    /// A writer that keeps submitting faster than its server accepts refuses the commits that it could
+    /// not send within this time.
+    pub max_writer_queue_delay: Option<Duration>,
     /// The network, which provides TLS, and the source of jitter and writer tokens.
     pub environment: Environment,
 }
@@ -40,6 +43,7 @@ impl ClientConfig {
             controller_idle_timeout: Duration::from_millis(100),
             databases_per_connection: 64,
             max_writer_buffer_bytes: 256 << 20,
+            max_writer_queue_delay: Some(Duration::from_secs(1)),
             environment: Environment::system(),
         }
     }

@@ -9,6 +9,7 @@
 //! which excess reads end with `throttled` at once. Tasks run on the runtime that first needs them,
 //! so a thread-per-core program creates one [`Client`] per thread.
 
+mod backlog_limit;
 mod client;
 mod commit_queue;
 mod commit_sender;

@@ -69,8 +69,8 @@ impl Writer {
 
     /// Queues a commit without waiting. Commits become durable in call order.
     ///
-    /// After an error, nothing has been queued. The error is `throttled` while the buffer is full;
-    /// see [`Self::wait_for_capacity`].
+    /// After an error, nothing has been queued. The error is `throttled` while the buffer is full,
+    /// or exceeds `max_writer_queue_delay`; see [`Self::wait_for_capacity`].
     pub fn submit_commit(&self, commit: Commit) -> Result<CommitAcknowledgement, ApiError> {
         commit.validate_lsns()?;
         let commit = prepare_commit(commit, self.0.database.get_page_size(), MAX_BATCH_BYTES)?;
@@ -78,11 +78,18 @@ impl Writer {
         queue.check_no_stream()?;
         self.0.check_usable(&queue)?;
         if !self.has_capacity(&queue) {
-            return Err(ApiError::throttled(format!(
-                "the writer holds {} unacknowledged bytes; max_writer_buffer_bytes is {}",
-                queue.get_buffered_bytes(),
-                self.0.database.get_config().max_writer_buffer_bytes
-            )));
+            queue.backlog_limit.has_refusal = true;
+            let (byte_count, config) = (queue.get_buffered_bytes(), self.0.database.get_config());
+            let limit = match config.max_writer_queue_delay {
+                Some(delay) if byte_count < config.max_writer_buffer_bytes => {
+                    format!(
+                        "the server would not accept more within max_writer_queue_delay {delay:?}"
+                    )
+                }
+                _ => format!("max_writer_buffer_bytes is {}", config.max_writer_buffer_bytes),
+            };
+            let message = format!("the writer holds {byte_count} unacknowledged bytes; {limit}");
+            return Err(ApiError::throttled(message));
         }
         let acknowledgement = queue.push_commit(commit)?;
         drop(queue);
@@ -148,7 +155,10 @@ impl Writer {
     pub async fn wait_for_capacity(&self) -> Result<(), ApiError> {
         self.wait_until(|queue| {
             queue.check_stream_failure()?;
-            Ok(queue.failure.is_none() && queue.stream.is_none() && self.has_capacity(queue))
+            let has_capacity = self.has_capacity(queue);
+            queue.backlog_limit.has_refusal |= !has_capacity;
+            queue.has_promised_capacity = has_capacity;
+            Ok(queue.failure.is_none() && queue.stream.is_none() && has_capacity)
         })
         .await
     }
@@ -199,18 +209,20 @@ impl Writer {
     }
 
     fn has_capacity(&self, queue: &CommitQueue) -> bool {
-        queue.get_buffered_bytes() < self.0.database.get_config().max_writer_buffer_bytes.max(1)
+        let backlog_limit = queue.backlog_limit.max_bytes.filter(|_| !queue.has_promised_capacity);
+        let max_bytes = self.0.database.get_config().max_writer_buffer_bytes;
+        queue.get_buffered_bytes() < max_bytes.min(backlog_limit.unwrap_or(usize::MAX)).max(1)
     }
 
     async fn wait_until(
         &self,
-        condition: impl Fn(&CommitQueue) -> Result<bool, ApiError>,
+        condition: impl Fn(&mut CommitQueue) -> Result<bool, ApiError>,
     ) -> Result<(), ApiError> {
         loop {
             let progress = self.0.progress_signal.notified();
             {
-                let queue = self.0.queue.lock();
-                if condition(&queue)? {
+                let mut queue = self.0.queue.lock();
+                if condition(&mut queue)? {
                     return Ok(());
                 }
                 self.0.check_usable(&queue)?;

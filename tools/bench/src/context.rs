@@ -41,6 +41,7 @@ impl RunContext {
             Duration::from_secs_f64(workload.request_timeout_s).max(MIN_CLIENT_TIMEOUT);
         config.operation_timeout = config.request_timeout;
         config.max_writer_buffer_bytes = MAX_WRITER_BUFFER_BYTES;
+        config.max_writer_queue_delay = None;
         config.databases_per_connection = workload.databases_per_connection;
         config
     }

@@ -55,6 +55,11 @@ pub struct Model {
     pub connection_counts: BTreeMap<&'static str, usize>,
     pub open_connection_counts: BTreeMap<&'static str, usize>,
     pub received_commit_count: usize,
+    /// Commits are stored one at a time, and each takes this long.
+    pub commit_service_time: Duration,
+    pub last_commit_end: Option<Instant>,
+    /// The further delay of each acknowledgement.
+    pub commit_latency: Duration,
     /// Reads are served one at a time, and each takes this long.
     pub read_service_time: Duration,
     pub last_read_end: Option<Instant>,
@@ -363,6 +368,16 @@ impl MockCluster {
                     model.unfinished_operation_count -= 1;
                     let answer = |()| Err(ApiError::unavailable("not finished within 60s"));
                     sleep(Duration::from_secs(60)).map(answer).boxed()
+                }
+                Request::Commit(_)
+                    if !(model.commit_service_time + model.commit_latency).is_zero() =>
+                {
+                    let start =
+                        model.last_commit_end.map_or(Instant::now(), |end| end.max(Instant::now()));
+                    let end = start + model.commit_service_time;
+                    model.last_commit_end = Some(end);
+                    let result = model.handle_request(host, call_id, request);
+                    sleep_until(end + model.commit_latency).map(|()| result).boxed()
                 }
                 Request::ReadPages(read) => self.serve_read(host, read).boxed(),
                 Request::Controller(request)

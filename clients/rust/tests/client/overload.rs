@@ -296,9 +296,7 @@ async fn backlog_uses_the_shared_connection_if_the_server_accepts_no_other() {
     assert_eq!(cluster.lock_model().connection_counts["server-a"], 2);
 }
 
-/// A known issue: only `max_writer_buffer_bytes` limits the wait.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the commit has waited for seconds")]
 async fn excess_commits_are_refused_before_they_wait_for_seconds() {
     let cluster = MockCluster::start(1).await;
     let writer = cluster.open_database().await.open_writer().await.unwrap();
@@ -313,4 +311,79 @@ async fn excess_commits_are_refused_before_they_wait_for_seconds() {
     }
     let (submit_time, _) = last_acknowledgement.unwrap();
     assert!(submit_time.elapsed() > Duration::from_secs(2), "the commit has waited for seconds");
+}
+
+/// Submits `rate` commits per second for `duration_s`. Returns the latency of each, or `None` for a refusal.
+async fn offer_commits(
+    writer: &Writer,
+    rate: u64,
+    duration_s: u64,
+) -> Vec<JoinHandle<Option<Duration>>> {
+    let mut outcomes = Vec::new();
+    for tick in 0..duration_s * 100 {
+        for _ in tick * rate / 100..(tick + 1) * rate / 100 {
+            let (start_time, result) =
+                (Instant::now(), writer.submit(writer.get_submitted_lsn().next(), 1, vec![]));
+            assert!(result.as_ref().err().is_none_or(|error| error.code == ErrorCode::Throttled));
+            outcomes.push(tokio::spawn(async move {
+                result.ok()?.await.unwrap();
+                Some(start_time.elapsed())
+            }));
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    outcomes
+}
+
+/// Opens a writer whose server stores 500 commits per second.
+async fn open_writer_of_slow_server(cluster: &MockCluster) -> Writer {
+    cluster.lock_model().commit_service_time = Duration::from_millis(2);
+    cluster.open_database().await.open_writer().await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_outruns_its_server_refuses_only_the_excess() {
+    let cluster = MockCluster::start(1).await;
+    let writer = open_writer_of_slow_server(&cluster).await;
+    let latencies = try_join_all(offer_commits(&writer, 1000, 30).await).await.unwrap();
+    let late_latencies = Vec::from_iter(latencies[10_000..].iter().flatten());
+    assert!(late_latencies.iter().all(|it| it.as_millis() < 2000), "{:?}", late_latencies.last());
+    assert!(late_latencies.len() >= 20 * 490, "{} commits in 20 s", late_latencies.len());
+
+    // The limit ends with the excess.
+    let latencies = try_join_all(offer_commits(&writer, 400, 5).await).await.unwrap();
+    assert!(latencies.iter().all(Option::is_some));
+    for _ in 0..10_000 {
+        writer.submit(writer.get_submitted_lsn().next(), 1, vec![]).unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_refuses_nothing_after_a_burst_or_a_stall_or_with_a_slow_store() {
+    for (burst_count, stall_s, latency_ms) in [(3000, 0, 0), (0, 5, 0), (0, 0, 3000)] {
+        let cluster = MockCluster::start(1).await;
+        let writer = open_writer_of_slow_server(&cluster).await;
+        cluster.lock_model().commit_latency = Duration::from_millis(latency_ms);
+        let mut outcomes = offer_commits(&writer, 10, 3).await;
+        for _ in 0..burst_count {
+            writer.submit(writer.get_submitted_lsn().next(), 1, vec![]).unwrap();
+        }
+        cluster.lock_model().last_commit_end = Some(Instant::now() + Duration::from_secs(stall_s));
+        outcomes.extend(offer_commits(&writer, if latency_ms > 0 { 10 } else { 400 }, 30).await);
+        let latencies = try_join_all(outcomes).await.unwrap();
+        assert!(latencies.iter().all(Option::is_some), "{burst_count} {stall_s} {latency_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_submission_after_wait_for_capacity_succeeds_although_the_limit_has_fallen() {
+    let cluster = MockCluster::start(1).await;
+    let writer = open_writer_of_slow_server(&cluster).await;
+    offer_commits(&writer, 1000, 10).await;
+    writer.wait_for_capacity().await.unwrap();
+    cluster.lock_model().commit_service_time = Duration::from_millis(100);
+    sleep(Duration::from_secs(5)).await;
+    let submit = || writer.submit(writer.get_submitted_lsn().next(), 1, vec![]);
+    submit().unwrap();
+    assert!(submit().unwrap_err().message.contains("max_writer_queue_delay"));
 }
