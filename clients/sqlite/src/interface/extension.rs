@@ -12,7 +12,7 @@ use super::{
     functions::register_functions,
     host::Host,
     vfs::{create_vfs, find_host},
-    workarounds::default_vfs::guard_default_vfs,
+    workarounds::{default_vfs::guard_default_vfs, super_journal::observe_deletions},
 };
 use crate::{
     error::{Error, Result},
@@ -60,6 +60,7 @@ unsafe extern "C" fn sqlite3_extension_init(
             let host = Box::leak(Box::new(Host { api, version_number, system_vfs, is_shell }));
             host_addresses.push(ptr::from_ref(host).addr());
             api.vfs_register()(Box::leak(Box::new(create_vfs(host))), 0);
+            observe_deletions(host);
             guard_default_vfs(host);
             host
         });

@@ -89,6 +89,7 @@ pub struct Value([u8; 0]);
 
 pub type EntryPoint = unsafe extern "C" fn(*mut Sqlite, *mut *mut c_char, ApiRoutines) -> c_int;
 pub type SqlFunction = unsafe extern "C" fn(*mut Context, c_int, *mut *mut Value);
+pub type DeleteFunction = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int) -> c_int;
 pub type Destructor = unsafe extern "C" fn(*mut c_void);
 type Text = *const c_char;
 pub type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Text) -> c_int;
@@ -233,7 +234,7 @@ pub struct Vfs {
     pub name: *const c_char,
     pub application_data: *mut c_void,
     pub open: unsafe extern "C" fn(*mut Vfs, *const c_char, *mut File, c_int, *mut c_int) -> c_int,
-    pub delete: unsafe extern "C" fn(*mut Vfs, *const c_char, c_int) -> c_int,
+    pub delete: DeleteFunction,
     pub access: unsafe extern "C" fn(*mut Vfs, *const c_char, c_int, *mut c_int) -> c_int,
     pub full_pathname: unsafe extern "C" fn(*mut Vfs, *const c_char, c_int, *mut c_char) -> c_int,
     /// `xDlOpen`, `xDlError`, `xDlSym`, `xDlClose` and `xRandomness`.

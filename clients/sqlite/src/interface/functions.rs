@@ -9,11 +9,9 @@ use std::{
 
 use super::{
     Connection, ffi,
-    host::{Host, create_c_string, get_last_error},
+    host::{Host, MAX_HOST_COUNT, create_c_string, get_last_error},
 };
 use crate::{error::Error, virtual_file::PragmaResult};
-
-const MAX_HOST_COUNT: usize = 4;
 
 /// A function needs its copy of SQLite even to read its user data. Each copy therefore gets its own
 /// instance of the functions, with an index in this array.

@@ -11,6 +11,9 @@ use std::{
 use super::ffi;
 use crate::error::{Error, Result};
 
+/// The copies of SQLite in one process that get callbacks without client data.
+pub const MAX_HOST_COUNT: usize = 4;
+
 thread_local! {
     static LAST_ERROR: RefCell<String> = const { RefCell::new(String::new()) };
 }

@@ -305,8 +305,19 @@ fn assert_commit_count(cluster: &TestCluster, connection: &Connection, expected_
 
 #[test]
 fn an_unchanged_local_main_database_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
+    check_commits_beside_later_files("");
+}
+
+#[test]
+fn a_main_database_of_another_vfs_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
+    check_commits_beside_later_files("?vfs=unix");
+    check_commits_beside_later_files("?vfs=unix-excl");
+}
+
+fn check_commits_beside_later_files(main_parameters: &str) {
     let cluster = TestCluster::start(1);
-    let connection = open_with_later_files(&cluster, &create_main_uri(&cluster), "DELETE");
+    let main_uri = create_main_uri(&cluster) + main_parameters;
+    let connection = open_with_later_files(&cluster, &main_uri, "DELETE");
     connection.execute_batch(INSERT_WITH_STAGING).unwrap();
     connection.execute_batch("COMMIT").expect("the commit is refused");
     connection.execute_batch(INSERT_WITH_STAGING).unwrap();
@@ -330,17 +341,6 @@ fn the_rollback_of_a_temporary_table_does_not_send_a_refused_commit() {
     assert_failure(&connection, "COMMIT", SQLITE_IOERR_COMMIT_ATOMIC);
     assert_commit_count(&cluster, &connection, 0);
     assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM last.outbox"), 0);
-}
-
-/// A known issue: the super-journal of that main database does not pass through the extension.
-#[test]
-#[should_panic(expected = "the commit is refused")]
-fn a_main_database_of_another_vfs_gets_no_commit_refused_if_the_authorizer_denies_pragmas() {
-    let cluster = TestCluster::start(1);
-    let main_uri = create_main_uri(&cluster) + "?vfs=unix";
-    let connection = open_with_later_files(&cluster, &main_uri, "DELETE");
-    connection.execute_batch(INSERT_WITH_STAGING).unwrap();
-    connection.execute_batch("COMMIT").expect("the commit is refused");
 }
 
 #[test]

@@ -1,6 +1,5 @@
 //! Keeps a driver that does not parse URIs from creating a local file whose name is a pagestore
-//! URI. The default `unix` VFS is replaced by a copy that refuses such names. That copy also
-//! reports the deletion of a super-journal, for which a commit may be waiting.
+//! URI. The default `unix` VFS is replaced by a copy that refuses such names.
 
 use std::{
     ffi::{CStr, c_char, c_int},
@@ -12,12 +11,12 @@ use crate::{
     interface::{
         ffi,
         host::{Host, copy_string},
-        vfs::{report_deletion, sleep_until_lock_result},
+        vfs::sleep_until_lock_result,
     },
     open_request::is_unparsed_uri,
 };
 
-pub const GUARDED_VFS_NAME: &CStr = c"unix-checked";
+const GUARDED_VFS_NAME: &CStr = c"unix-checked";
 
 #[repr(C)]
 struct GuardedVfs {
@@ -34,28 +33,12 @@ pub fn guard_default_vfs(host: &'static Host) {
             let base = ffi::Vfs {
                 next: ptr::null_mut(),
                 name: GUARDED_VFS_NAME.as_ptr(),
-                delete: delete_file,
                 full_pathname: resolve_path,
                 sleep: sleep_until_lock_result,
                 ..*host.system_vfs
             };
             host.api.vfs_register()(Box::into_raw(Box::new(GuardedVfs { base, host })).cast(), 1);
         }
-    }
-}
-
-unsafe extern "C" fn delete_file(
-    vfs: *mut ffi::Vfs,
-    path: *const c_char,
-    must_sync: c_int,
-) -> c_int {
-    // SAFETY: `vfs` is the registered `GuardedVfs`, and the other arguments are SQLite's.
-    unsafe {
-        let host = (*vfs.cast::<GuardedVfs>()).host;
-        let commit_code = report_deletion(host, CStr::from_ptr(path));
-        // No journal names the super-journal of such a commit, so its rollback would not delete it.
-        let deletion_code = ((*host.system_vfs).delete)(vfs, path, must_sync);
-        if commit_code == ffi::SQLITE_OK { deletion_code } else { commit_code }
     }
 }
 

@@ -11,6 +11,7 @@ mod nesting;
 mod other_databases;
 pub mod shell;
 mod statements;
+pub mod super_journal;
 
 pub use journal_handle::JournalHandle;
 pub use leaked_transaction::ScheduledRollback;

@@ -10,7 +10,6 @@ use std::{
 
 use super::{
     JournalHandle,
-    default_vfs::GUARDED_VFS_NAME,
     local_files::{
         FileRole, LocalFileObserver, is_journal_mode_known, mark_journal_mode_known, observe_file,
         read_wal_flag,
@@ -42,11 +41,6 @@ pub struct NewDatabase {
 }
 
 impl Connection {
-    /// Returns whether SQLite deletes the connection's super-journals through this library.
-    pub fn reports_super_journal_deletion(self) -> bool {
-        self.has_pagestore_vfs() || self.has_vfs(c"main", GUARDED_VFS_NAME)
-    }
-
     /// Runs `body` on each file of this VFS that is in a write transaction.
     pub fn use_write_locked_files(
         self,

@@ -1,0 +1,27 @@
+# SQLite refused valid work: under an authorizer, after a rename, and above the size limit
+
+Found by the SQLite testers, models.
+
+## Fixed: a main database of another VFS
+
+**Symptom.** Under an authorizer that denies pragmas, `BEGIN IMMEDIATE` was refused beside an unchanged local file, if the main database named a VFS or was opened before the extension was loaded.
+
+**Cause.** Without the local file's journal mode, the commit must wait for the deletion of the super-journal. That goes through the main database's VFS, and only the extension's copy of `unix` reported it.
+
+**Fix.** The extension replaces `xDelete` in SQLite's own `unix` VFSs. **Cost:** two string comparisons for each deleted journal of the process.
+
+**Test.** `a_main_database_of_another_vfs_gets_no_commit_refused_if_the_authorizer_denies_pragmas`.
+
+## Not fixed
+
+Each is a clear refusal that loses nothing, and has a test that is expected to fail.
+
+| Refusal | Why it stays |
+|---|---|
+| The same, if the main database is in memory and has changed | SQLite then has no super-journal, so no call follows the first phases that could still fail. The local file shows a change only by a write, after the commit would have been sent. An authorizer is skipped while a schema loads, but `journal_mode` then reaches only the main database. `sqlite3_db_cacheflush` omits a changed first page. |
+| A renamed database without a controller | The client and the server see the same whether the name is free or another database has taken it, and in the second case a commit would go to the wrong database. Only a creation that waits for the server of the name's former holder could [change that](../sqlite-renamed-databases.md). |
+| A deletion from FTS5, or with a trigger, above the size limit | See below. |
+
+Such a deletion adds pages: FTS5 writes a segment of delete markers, and a trigger can insert any amount. To the server it is an insertion, so "a commit that grows the database gets `too_large`" and "a tenant can always delete"
+cannot both hold for it. An allowance on the client's word would raise every tenant's limit, and must be stored, or each move would renew it. The limit was kept.
+A tenant can still delete without an operator, since only the result of a commit counts: it deletes in a local copy, and restores that (`a_database_above_its_size_limit_is_restored_from_a_smaller_local_copy`).
