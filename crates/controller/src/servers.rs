@@ -239,6 +239,7 @@ impl ServerAdministration {
                     && (load.reads_per_s > 0 || load.ingested_bytes_per_s > 0)
                 {
                     databases.push(DatabaseRates {
+                        id: Some(id),
                         name: record.name.clone(),
                         server: server.id.clone(),
                         load,

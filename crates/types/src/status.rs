@@ -44,10 +44,13 @@ pub enum VersionQuery {
     Time(Timestamp),
 }
 
-/// Load counters of one attachment. The first two count from the start of the attachment.
+/// Load counters of one attachment. All but `stored_bytes` count from the start of the attachment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatabaseLoad {
     pub read_count: u64,
+    /// The pages that its followers have served.
+    #[serde(default)]
+    pub follower_read_count: u64,
     pub ingested_bytes: u64,
     pub stored_bytes: u64,
 }

@@ -99,9 +99,12 @@ async fn status_page_shows_data_only_while_it_has_an_accepted_token() {
     cluster.call("PUT /v1/databases/orders", Value::Null).await;
     let browser = Browser::open_page(&cluster, "").await;
     let state = "[isVisible('status'), getElement('token').value, sessionStorage.length]";
-    let sign_in = format!("(submitText('token', 'wrong'), {state})");
-    assert_eq!(browser.evaluate_script(&sign_in).await, json!([false, "", 0]));
+    let sign_in = format!("(submitText('token', 'wrong'), [{state}, getText('sign-in')])");
+    let result = browser.evaluate_script(&sign_in).await;
+    assert_eq!(result[0], json!([false, "", 0]));
+    assert!(result[1].as_str().unwrap().contains("Waiting for the controller"), "{result}");
     browser.wait_for_text("error", "unauthenticated").await;
+    assert_eq!(browser.evaluate_script("getText('sign-in-state')").await, "");
     browser.evaluate_script("submitText('token', 'wrong…')").await;
     browser.wait_for_text("error", "not printable ASCII").await;
 
@@ -146,7 +149,8 @@ async fn status_page_draws_layers_with_exact_lsns() {
 
     wait_until("the page shows the database's load", async || {
         cluster.read_page("orders", 0, 1 << 62).await;
-        let is_listed = "isVisible('load') && getText('busiest-databases').includes('orders')";
+        // With the id, the link also opens during an outage of the object store.
+        let is_listed = "isVisible('load') && /=orders&id=\\w{32}$/.test(document.querySelector('#busiest-databases a')?.href)";
         (browser.evaluate_script(is_listed).await == true).then_some(())
     })
     .await;
@@ -174,9 +178,69 @@ async fn status_page_searches_and_pages_through_long_names() {
         ("submitText('search-text', 'part10')", 6),
         ("submitText('search-text', 'PART')", 100),
         ("getElement('next-page').click()", 5),
+        ("getElement('next-page').click()", 5),
+        ("submitText('search-text', 'part10')", 6),
+        (
+            "getElement('search-text').value = '', getElement('search-text').dispatchEvent(new Event('input'))",
+            100,
+        ),
+        // A browser drops the focus of a disabled button at its next frame.
+        ("getElement('next-page').focus(), getElement('next-page').click()", 5),
+        (
+            "new Promise((resolve) => requestAnimationFrame(() => requestAnimationFrame(resolve)))",
+            5,
+        ),
     ] {
         browser.evaluate_script(action).await;
         browser.wait_until(&format!("listNames().length === {expected_count}")).await;
+    }
+    assert_eq!(browser.evaluate_script("document.activeElement.id").await, "next-page");
+}
+
+#[tokio::test]
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_shows_the_followers_of_a_database() {
+    let cluster = TestCluster::start(2).await;
+    cluster.call("PUT /v1/databases/orders", json!({"server": "server-0"})).await;
+    let epoch =
+        cluster.call("POST /v1/databases/orders/writers", Value::Null).await["epoch"].take();
+    let commit =
+        json!({"epoch": epoch, "previous_lsn": 0, "lsn": 1, "page_count": 1, "records": []});
+    cluster.call("POST /v1/databases/orders/commits", commit).await;
+    let browser = Browser::open_page(&cluster, &format!("token={}", cluster.token)).await;
+    wait_until("the page shows a follower", async || {
+        cluster.read_page("orders", 0, 1).await;
+        let is_shown = "/Followersserver-\\d \\(\\w+\\)/.test(getText('database-facts'))";
+        (browser.evaluate_script(is_shown).await == true).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs ChromeDriver; scripts/test runs it"]
+async fn status_page_pauses_after_slow_searches_but_not_after_an_outage() {
+    let cluster = TestCluster::start(1).await;
+    let browser = Browser::open_page(&cluster, "").await;
+    // The script runs the timer and the clock, and returns the pause after each call in seconds.
+    let measure_pauses = "(async (durations) => {
+        const { PolledResource } = await import('/status/api.js');
+        let [time, tick, pauses, endTime] = [0, null, [], 0];
+        [performance.now, window.setInterval] = [() => time, (callback) => { tick = callback; }];
+        new PolledResource(() => {}).startPolling(async () => {
+            pauses.push((time - endTime) / 1000);
+            endTime = time += durations.shift();
+        }, 10);
+        await new Promise((resolve) => setTimeout(resolve));
+        for (; durations.length; await tick()) time += 1000;
+        return pauses.slice(1);
+    })";
+    for (durations_ms, expected_pauses) in [
+        ([5, 5, 9000, 9000, 5], [1, 1, 1, 1]),
+        ([9000, 9000, 5, 5, 5], [1, 1, 1, 1]),
+        ([500; 5], [1, 1, 5, 5]),
+    ] {
+        let pauses = browser.evaluate_script(&format!("{measure_pauses}({durations_ms:?})")).await;
+        assert_eq!(pauses, json!(expected_pauses), "{durations_ms:?}");
     }
 }
 

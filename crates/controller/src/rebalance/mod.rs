@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pagestore_platform::TimeBounds;
+use pagestore_protocol::control::LoadRates;
 use pagestore_types::{ApiError, ServerId, Timestamp};
 use planner::{Load, PlannedMove, ServerModel, plan_moves};
 use tokio::time::{sleep, timeout};
@@ -107,7 +108,9 @@ impl Rebalancer {
                 server.load.add_scaled(Load::from(load.total), weight);
                 for &(database_id, rates) in condition.busiest_databases.iter() {
                     let database = server.databases.entry(database_id).or_default();
-                    database.add_scaled(Load::from(rates), weight);
+                    // A move takes only the owner's own reads along.
+                    let reads_per_s = rates.reads_per_s.saturating_sub(rates.follower_reads_per_s);
+                    database.add_scaled(Load::from(LoadRates { reads_per_s, ..rates }), weight);
                 }
             }
         }

@@ -105,6 +105,24 @@ async fn reads_of_the_last_commit_continue_while_the_follower_replaces_a_lost_ow
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_reads_of_a_follower_count_for_its_server_and_for_the_database() {
+    let (cluster, counter, follower_index) = start_followed_counter(2).await;
+    let (follower, lsn) =
+        (cluster.connect("server-1").await.unwrap(), counter.database.get_known_durable_lsn());
+    let mut interval = tokio::time::interval(Duration::from_millis(10));
+    for _ in 0..500 {
+        interval.tick().await;
+        read_replica(&follower, &counter, lsn).await.unwrap();
+    }
+    let info = cluster.client.get_cluster().await.unwrap();
+    let rates = Vec::from_iter(info.servers.iter().map(|server| server.load.total.reads_per_s));
+    assert!(rates[0] == 0 && (90..=110).contains(&rates[follower_index]), "{rates:?}");
+    let [database] = &info.busiest_databases[..] else { panic!("{:?}", info.busiest_databases) };
+    assert!((50..=150).contains(&database.load.reads_per_s), "{database:?}");
+    assert_eq!(database.id, Some(counter.id));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_follower_does_not_serve_a_commit_that_is_not_durable() {
     let (cluster, mut counter, _) = start_followed_counter(2).await;
     let (follower, lsn) =

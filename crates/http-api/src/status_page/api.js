@@ -50,12 +50,15 @@ export class PolledResource {
   }
 
   // Discards the result, and calls `fetchValue(signal)` from now on. After each call, it pauses for
-  // `pauseFactor` times the duration of that call.
+  // `pauseFactor` times the duration of the fastest successful one. An outage prolongs only the
+  // pending calls, so there is no pause until more than those have succeeded.
   startPolling(fetchValue, pauseFactor = 0) {
     this.stopPolling();
     const { signal } = (this.#abortController = new AbortController());
     let pendingCount = 0;
     let pauseEndTime = 0;
+    let successCount = 0;
+    let minDuration = Infinity;
     const refreshValue = async () => {
       const startTime = performance.now();
       if (pendingCount >= MAX_PENDING_REQUESTS || startTime < pauseEndTime) return;
@@ -65,7 +68,8 @@ export class PolledResource {
       ]);
       pendingCount -= 1;
       const endTime = performance.now();
-      pauseEndTime = endTime + Math.min(pauseFactor * (endTime - startTime), MAX_PAUSE_MS);
+      if (result.status === "fulfilled") [successCount, minDuration] = [successCount + 1, Math.min(minDuration, endTime - startTime)];
+      if (successCount > MAX_PENDING_REQUESTS) pauseEndTime = endTime + Math.min(pauseFactor * minDuration, MAX_PAUSE_MS);
       if (signal.aborted || startTime < this.#valueTime) return;
       this.error = result.reason ?? null;
       // Status 404 is a current answer, unlike an outage.

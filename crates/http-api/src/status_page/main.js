@@ -147,6 +147,7 @@ function listDatabaseFacts(diagnostics) {
   return [
     ["State", createDatabaseState(diagnostics)],
     ["Server", diagnostics.server],
+    ["Followers", diagnostics.followers?.map(({ server, state }) => `${server.id} (${state})`).join(", ") || "none"],
     ["Pages", `${formatNumber(status.page_count)} × ${formatBytes(status.page_size)}`],
     ["Durable LSN", formatNumber(status.durable_lsn)],
     ["Flushed LSN", formatNumber(diagnostics.flushed_lsn)],
@@ -175,14 +176,16 @@ function renderPage() {
   updateChildren("error", problem);
   getElement("error").hidden = !problem;
   getElement("sign-in").hidden = isSignedIn;
+  updateChildren("sign-in-state", token && !isSignedIn ? "Waiting for the controller…" : "");
   getElement("sign-out").hidden = !token;
   getElement("status").hidden = !isSignedIn;
   getElement("status").classList.toggle("stale", cluster.isStale());
   renderCluster();
   const emptyText = listing.value ? "None" : listing.error ? "Unknown" : "Loading…";
   renderTable("databases", DATABASE_COLUMNS, listing.value?.databases ?? [], emptyText);
-  getElement("previous-page").disabled = !cursors.length;
-  getElement("next-page").disabled = !listing.value?.next_cursor;
+  // A button with the attribute `disabled` would lose the focus.
+  getElement("previous-page").ariaDisabled = !cursors.length;
+  getElement("next-page").ariaDisabled = !listing.value?.next_cursor;
   renderSelection();
   renderProblem("listing", listing);
   renderProblem("selection", selection);
@@ -295,6 +298,7 @@ function applyFragment() {
 function handleEvent(id, type, changeState) {
   getElement(id).addEventListener(type, (event) => {
     event.preventDefault();
+    if (event.currentTarget.ariaDisabled === "true") return;
     changeState();
     renderPage();
   });
@@ -303,6 +307,7 @@ function handleEvent(id, type, changeState) {
 handleEvent("sign-in", "submit", () => setToken(getElement("token").value.trim()));
 handleEvent("sign-out", "click", () => setToken(null));
 handleEvent("search", "submit", () => showPage(getElement("search-text").value.trim(), []));
+handleEvent("search-text", "input", () => searchText && !getElement("search-text").value.trim() && showPage("", []));
 handleEvent("previous-page", "click", () => showPage(searchText, cursors.slice(0, -1)));
 handleEvent("next-page", "click", () => showPage(searchText, [...cursors, listing.value.next_cursor]));
 addEventListener("hashchange", applyFragment);

@@ -529,6 +529,9 @@ impl Heartbeat {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DatabaseRates {
+    /// `None` from a controller of release 0.4.0 or earlier.
+    #[serde(default)]
+    pub id: Option<DatabaseId>,
     pub name: DatabaseName,
     pub server: ServerId,
     pub load: LoadRates,
@@ -538,6 +541,9 @@ pub struct DatabaseRates {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoadRates {
     pub reads_per_s: u64,
+    /// The part of `reads_per_s` that followers serve: those of the database, or those on the server.
+    #[serde(default)]
+    pub follower_reads_per_s: u64,
     pub ingested_bytes_per_s: u64,
     pub stored_bytes: u64,
 }
@@ -551,7 +557,7 @@ impl LoadRates {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ServerLoad {
-    /// The sum over all attached databases.
+    /// What the server itself serves and stores, for attached and followed databases.
     pub total: LoadRates,
     pub attached_database_count: usize,
     /// The databases of other servers that have a follower on this one.

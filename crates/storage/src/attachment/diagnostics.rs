@@ -42,6 +42,7 @@ impl Attachment {
     pub fn get_load(&self) -> DatabaseLoad {
         DatabaseLoad {
             read_count: self.view.get_traffic().read_count.get(),
+            follower_read_count: self.view.get_traffic().follower_read_count.get(),
             ingested_bytes: self.view.get_traffic().ingested_bytes.get(),
             stored_bytes: self.view.peek_map().as_ref().map_or(0, |map| map.get_stored_bytes()),
         }

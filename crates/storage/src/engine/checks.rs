@@ -25,6 +25,8 @@ pub struct DatabaseLoads {
     pub databases: Vec<(DatabaseId, DatabaseLoad)>,
     /// The size of all attached databases.
     pub stored_bytes: u64,
+    /// The pages that the followers on this server have served since its start.
+    pub follower_read_count: u64,
 }
 
 impl StorageEngine {
@@ -37,7 +39,9 @@ impl StorageEngine {
             databases.extend(self.registry.lock().sample_load(id).map(|load| (id, load)));
             yield_after_time_slice().await;
         }
-        DatabaseLoads { databases, stored_bytes: self.registry.lock().stored_bytes }
+        let follower_read_count = self.attachments.followers.count_served_pages().await;
+        let stored_bytes = self.registry.lock().stored_bytes;
+        DatabaseLoads { databases, stored_bytes, follower_read_count }
     }
 
     async fn list_busy_ids(&self) -> BTreeSet<DatabaseId> {

@@ -145,6 +145,7 @@ impl Registry {
         let previous = std::mem::replace(&mut entry.sampled_load, load);
         Some(DatabaseLoad {
             read_count: load.read_count - previous.read_count,
+            follower_read_count: load.follower_read_count - previous.follower_read_count,
             ingested_bytes: load.ingested_bytes - previous.ingested_bytes,
             ..load
         })

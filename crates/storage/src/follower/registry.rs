@@ -175,6 +175,16 @@ impl FollowerRegistry {
         }
     }
 
+    /// Returns the number of pages that all followers so far have served.
+    pub async fn count_served_pages(&self) -> u64 {
+        let followers = Vec::from_iter(self.table.read().followers.values().cloned());
+        for follower in followers {
+            follower.count_served_pages(&mut follower.state.lock());
+            yield_after_time_slice().await;
+        }
+        self.files.counters.follower_page_reads.get()
+    }
+
     /// Ends all followers. Their files stay for the next process.
     pub async fn shut_down(&self) {
         let closed = Table { is_closed: true, ..Table::default() };

@@ -117,6 +117,7 @@ impl DatabaseView {
     /// Counts pages that a follower has sent to clients.
     pub(crate) fn count_follower_reads(&self, page_count: u64) {
         self.traffic.served_page_count.add(page_count);
+        self.traffic.follower_read_count.add(page_count);
         self.store.activity.record_request();
     }
 

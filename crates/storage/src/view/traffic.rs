@@ -15,6 +15,8 @@ pub(crate) struct Traffic {
     pub read_count: Counter,
     /// Unlike `read_count`, it excludes the lookups of reads that were repeated or refused.
     pub served_page_count: Counter,
+    /// The part of `served_page_count` that followers have reported.
+    pub follower_read_count: Counter,
     /// It excludes the commits that an attach has replayed.
     pub ingested_bytes: Counter,
     /// The value of `read_count` at the last sample.

@@ -71,13 +71,18 @@ impl LoadSampler {
         let loads = current.loads.databases.iter();
         let rates = Vec::from_iter(loads.map(|&(id, load)| (id, compute_rates(load, elapsed))));
         let sum_rates =
-            |select: fn(&LoadRates) -> u64| rates.iter().map(|(_, it)| select(it)).sum();
+            |select: fn(&LoadRates) -> u64| rates.iter().map(|(_, it)| select(it)).sum::<u64>();
+        let follower_read_count =
+            current.loads.follower_read_count - previous.loads.follower_read_count;
+        let follower_reads_per_s = compute_rate(follower_read_count, elapsed);
         let statistics = self.engine.get_statistics();
         let read_latency = current.read_latency.subtract_snapshot(&previous.read_latency);
         let commit_latency = current.commit_latency.subtract_snapshot(&previous.commit_latency);
         let load = ServerLoad {
             total: LoadRates {
-                reads_per_s: sum_rates(|rates| rates.reads_per_s),
+                reads_per_s: sum_rates(|rates| rates.reads_per_s - rates.follower_reads_per_s)
+                    + follower_reads_per_s,
+                follower_reads_per_s,
                 ingested_bytes_per_s: sum_rates(|rates| rates.ingested_bytes_per_s),
                 stored_bytes: current.loads.stored_bytes,
             },
@@ -107,12 +112,16 @@ impl LoadSampler {
 }
 
 /// Rates are rounded up, so that a single request counts as traffic.
+fn compute_rate(count: u64, elapsed: Duration) -> u64 {
+    (count as f64 / elapsed.max(SAMPLE_INTERVAL).as_secs_f64()).ceil() as u64
+}
+
 fn compute_rates(load: DatabaseLoad, elapsed: Duration) -> LoadRates {
-    let elapsed_s = elapsed.max(SAMPLE_INTERVAL).as_secs_f64();
-    let compute_rate = |count: u64| (count as f64 / elapsed_s).ceil() as u64;
+    let follower_reads_per_s = compute_rate(load.follower_read_count, elapsed);
     LoadRates {
-        reads_per_s: compute_rate(load.read_count),
-        ingested_bytes_per_s: compute_rate(load.ingested_bytes),
+        reads_per_s: compute_rate(load.read_count, elapsed) + follower_reads_per_s,
+        follower_reads_per_s,
+        ingested_bytes_per_s: compute_rate(load.ingested_bytes, elapsed),
         stored_bytes: load.stored_bytes,
     }
 }
@@ -146,7 +155,15 @@ mod tests {
             .into_iter()
             .zip(0..)
             .map(|((reads_per_s, ingested_bytes_per_s, stored_bytes), id)| {
-                (DatabaseId(id), LoadRates { reads_per_s, ingested_bytes_per_s, stored_bytes })
+                (
+                    DatabaseId(id),
+                    LoadRates {
+                        reads_per_s,
+                        follower_reads_per_s: 0,
+                        ingested_bytes_per_s,
+                        stored_bytes,
+                    },
+                )
             });
         let selected = select_busiest(rates.collect(), 3);
         assert_eq!(selected.iter().map(|(id, _)| id.0).collect::<Vec<_>>(), [1, 3, 4]);
