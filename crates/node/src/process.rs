@@ -2,39 +2,27 @@
 
 use std::{env, io, path::Path, time::Duration};
 
+use futures::StreamExt;
 use pagestore_platform::replace_process_image;
-use tokio::{
-    signal::unix::{Signal, SignalKind, signal},
-    time::timeout,
-};
+use signal_hook_tokio::Signals;
+use tokio::time::timeout;
 
 use crate::LogQueue;
 
 /// Receives SIGTERM and SIGINT.
-pub struct ProcessSignals {
-    terminate: Signal,
-    interrupt: Signal,
-}
+pub struct ProcessSignals(Signals);
 
 impl ProcessSignals {
     /// Replaces the default actions of both signals. Must be called inside a tokio runtime.
     pub fn install() -> io::Result<Self> {
         // Tools send SIGHUP to request a reload. Nodes reload by themselves, so it must only not end
-        // them. The handler stays installed after the drop.
-        drop(signal(SignalKind::hangup())?);
-        Ok(Self {
-            terminate: signal(SignalKind::terminate())?,
-            interrupt: signal(SignalKind::interrupt())?,
-        })
+        // them.
+        Signals::new([libc::SIGTERM, libc::SIGINT, libc::SIGHUP]).map(Self)
     }
 
     /// Waits for either signal. Cancel-safe.
     pub async fn wait_for_termination(&mut self) {
-        tokio::select! {
-            biased;
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
-        }
+        while self.0.next().await == Some(libc::SIGHUP) {}
     }
 
     /// Executes `executable` with the arguments and the process id of this process, and with `variables` added.

@@ -7,8 +7,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use futures::StreamExt;
+use rustix::process::Signal;
 use serde::Serialize;
-use tokio::signal::unix::{SignalKind, signal};
+use signal_hook_tokio::Signals;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -120,9 +122,7 @@ fn cancel_on_signal(stop: CancellationToken) -> io::Result<tokio::runtime::Runti
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_io().build()?;
     let _context = runtime.enter();
-    for kind in [SignalKind::interrupt(), SignalKind::terminate()] {
-        let (mut signals, stop) = (signal(kind)?, stop.clone());
-        runtime.spawn(async move { signals.recv().await.inspect(|()| stop.cancel()) });
-    }
+    let mut signals = Signals::new([Signal::INT.as_raw(), Signal::TERM.as_raw()])?;
+    runtime.spawn(async move { signals.next().await.inspect(|_| stop.cancel()) });
     Ok(runtime)
 }

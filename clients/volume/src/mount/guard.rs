@@ -30,11 +30,7 @@ use nix::{
     unistd::{ForkResult, Pid, User, fork, getpid},
 };
 use rustix::io::{FdFlags, fcntl_setfd};
-use tokio::{
-    signal::unix::{SignalKind, signal},
-    task::JoinSet,
-    time::sleep,
-};
+use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     kernel_cache::KernelCache,
@@ -108,7 +104,7 @@ pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command
         let signals = Signals::install_handlers()?;
         // The terminal's stop signal does not reach processes in other sessions, so it must not stop the watchdog.
         let _stop_signals =
-            signal(SignalKind::from_raw(Signal::SIGTSTP as i32)).map_err(wrap_error())?;
+            signal_hook_tokio::Signals::new([Signal::SIGTSTP as i32]).map_err(wrap_error())?;
         // The lease can have expired since the instance stored its record.
         watchdog.enforce_deadline();
         thread::Builder::new().spawn(|| run_watchdog(watchdog)).map_err(wrap_error())?;

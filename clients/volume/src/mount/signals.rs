@@ -1,9 +1,9 @@
 //! Receives the signals that are forwarded to the command, and those that report the end of a process.
 
-use std::{future::poll_fn, io, task::Poll};
+use std::io;
 
+use futures::StreamExt;
 use nix::sys::signal::Signal;
-use tokio::signal::unix::{self, SignalKind};
 
 use crate::{Result, VolumeError};
 
@@ -12,16 +12,16 @@ const OTHER_SIGNALS: [Signal; 5] =
     [Signal::SIGHUP, Signal::SIGUSR1, Signal::SIGUSR2, Signal::SIGCHLD, Signal::SIGCONT];
 
 pub struct Signals {
-    signal_streams: Vec<(Signal, unix::Signal)>,
+    stream: signal_hook_tokio::Signals,
 }
 
 impl Signals {
     pub fn install_handlers() -> Result<Self> {
-        let signal_streams = (TERMINATION_SIGNALS.into_iter().chain(OTHER_SIGNALS))
-            .map(|signal| Ok((signal, unix::signal(SignalKind::from_raw(signal as i32))?)))
-            .collect::<io::Result<_>>()
+        let numbers =
+            TERMINATION_SIGNALS.into_iter().chain(OTHER_SIGNALS).map(|signal| signal as i32);
+        let stream = signal_hook_tokio::Signals::new(numbers)
             .map_err(VolumeError::wrap_io("install the signal handlers"))?;
-        Ok(Self { signal_streams })
+        Ok(Self { stream })
     }
 
     /// Runs `task`, unless a termination signal arrives first.
@@ -40,13 +40,7 @@ impl Signals {
     }
 
     pub async fn receive_signal(&mut self) -> Signal {
-        poll_fn(|context| {
-            (self.signal_streams.iter_mut())
-                .find_map(|(signal, stream)| {
-                    stream.poll_recv(context).is_ready().then_some(*signal)
-                })
-                .map_or(Poll::Pending, Poll::Ready)
-        })
-        .await
+        let signal = self.stream.next().await.and_then(|number| Signal::try_from(number).ok());
+        signal.expect("the stream is never closed, and has only its registered signals")
     }
 }

@@ -19,9 +19,10 @@ use pagestore_transfer::{
     export_to_file, export_to_stream, list_page_files, load_database, verify_pages,
     verify_stored_pages,
 };
+use rustix::process::Signal;
 use serde::Serialize;
 use serde_json::json;
-use tokio::signal::unix::{SignalKind, signal};
+use signal_hook_tokio::Signals;
 
 use super::arguments::{DatabaseArgument, SettingsArguments, VersionArguments};
 use crate::output::{Output, format_bytes};
@@ -308,11 +309,12 @@ fn create_progress_bar(byte_count: u64) -> Result<ProgressBar> {
 
 /// Drops `operation` on SIGINT or SIGTERM, which removes its temporary file.
 async fn run_until_interrupted<T>(operation: impl Future<Output = Result<T>>) -> Result<T> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    let mut signals = Signals::new([Signal::INT.as_raw(), Signal::TERM.as_raw()])?;
     tokio::select! {
         result = operation => result,
-        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
-        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+        number = signals.next() => match number == Some(Signal::INT.as_raw()) {
+            true => bail!("interrupted by SIGINT"),
+            false => bail!("interrupted by SIGTERM"),
+        },
     }
 }
