@@ -266,7 +266,7 @@ def test_a_read_error_that_multiple_ciphers_discards_is_raised(client, name, tmp
 
 
 @pytest.mark.parametrize("open_connection", [open_plain, open_apsw])
-@pytest.mark.parametrize("last_statement", ["SELECT 1", "CREATE TABLE other(id)"])
+@pytest.mark.parametrize("last_statement", ["SELECT 1", "CREATE TABLE IF NOT EXISTS other(id)"])
 def test_a_failed_commit_of_two_virtual_tables_releases_its_snapshot(
     client, name, tmp_path, open_connection, last_statement
 ):

@@ -19,8 +19,6 @@ use crate::interface::{Connection, ffi, host::create_c_string};
 
 /// Each `sqlite3_prepare` or schema reset before the end of the failed statement uses up one table.
 const TABLE_COUNT: usize = 8;
-/// Admits the declaration of a table here, and not that of `sqlite_schema`, with which a schema load starts.
-const MAX_SQL_LENGTH: c_int = 32;
 
 /// The end of a leaked transaction, which precedes the connection's next statement.
 pub struct ScheduledRollback {
@@ -78,8 +76,8 @@ impl Connection {
         // SAFETY: the names are NUL-terminated, and SQLite passes `client_data` to `drop_id` once.
         unsafe {
             api.create_module_v2()(self.pointer, name, &MODULE, client_data, Some(drop_id));
-            // A schema must not be loaded during a rollback.
-            let limit = api.limit()(self.pointer, ffi::SQLITE_LIMIT_SQL_LENGTH, MAX_SQL_LENGTH);
+            // A schema must not be loaded during a rollback. `connect_table` follows that check, and lifts the limit.
+            let limit = api.limit()(self.pointer, ffi::SQLITE_LIMIT_SQL_LENGTH, 1);
             // This connects the table without a statement, and then fails because it is virtual.
             api.blob_open()(self.pointer, c"main".as_ptr(), name, c"".as_ptr(), 0, 0, &mut blob);
             api.limit()(self.pointer, ffi::SQLITE_LIMIT_SQL_LENGTH, limit);
@@ -159,6 +157,7 @@ unsafe extern "C" fn connect_table(
     unsafe {
         let id = (*client_data.cast::<TableId>()).clone();
         let api = id.0.connection.host.api;
+        api.limit()(pointer, ffi::SQLITE_LIMIT_SQL_LENGTH, c_int::MAX);
         let result_code = api.declare_vtab()(pointer, c"CREATE TABLE x(a)".as_ptr());
         if result_code == ffi::SQLITE_OK {
             id.0.connected_count.fetch_add(1, Relaxed);
