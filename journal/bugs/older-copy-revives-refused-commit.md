@@ -4,5 +4,4 @@
 - **Symptom:** the main bucket returned to before a release that had refused LSN 2. The database continued with that commit, in place of the next writer's.
 - **Cause:** only a rebuild without a copy read the final LSN that the release had logged.
 - **Fix:** the owner's stream of any manifest ends where its own log begins a later generation. An inherited stream does not, because a later owner may have continued it.
-- **Limit:** nodes that start on the copy before the recovery replay those commits.
 - **Test:** `a_commit_that_a_release_has_refused_does_not_return`.

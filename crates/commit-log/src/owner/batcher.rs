@@ -13,6 +13,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use pagestore_types::Generation;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -94,8 +95,9 @@ struct StreamBacklog {
     quantum_bytes: usize,
     /// The index, among all packs ever cut, of the last one with a fragment of this stream.
     last_pack_index: Option<u64>,
-    /// `Coverage::All` arrived, and must be applied again once the backlog is durable.
-    is_covered: bool,
+    /// The highest generation of the database for which `Coverage::All` has arrived. That must be applied
+    /// again once the backlog is durable.
+    covered_generation: Option<Generation>,
 }
 
 pub(super) struct Batcher {
@@ -332,8 +334,8 @@ impl Batcher {
         self.fill_window(now);
     }
 
-    /// Records that a segment with `fragments` is durable. Returns the streams that were marked by
-    /// [`Self::mark_covered`] and now have no backlog.
+    /// Records that a segment with `fragments` is durable. For each covered backlog that has ended, returns
+    /// what [`Self::mark_covered`] then does.
     pub fn complete_segment(
         &mut self,
         fragments: &[PendingFragment],
@@ -348,19 +350,30 @@ impl Batcher {
             backlog.entry_count -= usize::from(completer.is_some());
             backlog.byte_count -= fragment.estimate_byte_count();
             if backlog.byte_count == 0 {
-                covered_streams.extend(backlog.is_covered.then_some(*stream));
+                let covered_generation = backlog.covered_generation;
                 self.backlogs.remove(stream);
+                if let Some(generation) = covered_generation {
+                    covered_streams.push(self.mark_covered(StreamId { generation, ..*stream }));
+                }
             }
         }
         self.fill_window(now);
         covered_streams
     }
 
-    /// Marks the backlogs of `stream` and its lower generations as covered.
-    pub fn mark_covered(&mut self, stream: StreamId) {
+    /// Marks the backlogs of `stream` and its lower generations as covered, and returns the last stream whose
+    /// runs may be removed. The generations after one with a backlog stay, because the entry that records
+    /// a refusal must not leave the log before the refused commits.
+    pub fn mark_covered(&mut self, stream: StreamId) -> StreamId {
+        let mut removable_stream = stream;
         for (other, backlog) in &mut self.backlogs {
-            backlog.is_covered |= stream.get_generation_range().contains(other);
+            if stream.get_generation_range().contains(other) {
+                backlog.covered_generation =
+                    backlog.covered_generation.max(Some(stream.generation));
+                removable_stream = removable_stream.min(*other);
+            }
         }
+        removable_stream
     }
 
     pub fn has_backlog(&self, stream: StreamId) -> bool {
@@ -368,7 +381,7 @@ impl Batcher {
     }
 
     pub fn has_uncovered_backlog(&self) -> bool {
-        self.backlogs.values().any(|backlog| !backlog.is_covered)
+        self.backlogs.values().any(|backlog| backlog.covered_generation.is_none())
     }
 
     pub fn count_backlog_bytes(&self) -> usize {

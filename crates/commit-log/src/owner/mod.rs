@@ -175,10 +175,10 @@ impl CommitLog {
         generation: Generation,
         coverage: Coverage,
     ) {
-        let (shared, stream) = (&self.0.shared, StreamId { database_id, generation });
+        let (shared, mut stream) = (&self.0.shared, StreamId { database_id, generation });
         // The batcher comes first, because runs move from it to the ledger.
         if coverage == Coverage::All {
-            shared.update_batcher(|batcher| batcher.mark_covered(stream));
+            stream = shared.update_batcher(|it| it.mark_covered(stream)).unwrap_or(stream);
         }
         shared.remove_covered_runs(stream, coverage);
     }

@@ -32,6 +32,7 @@ pub struct EntryReader {
     downloader: Downloader,
     runs: Vec<Run>,
     above_lsn: Lsn,
+    end_lsn: Lsn,
 }
 
 impl EntryReader {
@@ -43,7 +44,8 @@ impl EntryReader {
         above_lsn: Lsn,
     ) -> Self {
         let downloader = Downloader { recovery, log_id, source, is_windowed: false };
-        let mut reader = Self { downloader, runs: runs.into_iter().cloned().collect(), above_lsn };
+        let runs = runs.into_iter().cloned().collect();
+        let mut reader = Self { downloader, runs, above_lsn, end_lsn: Lsn::MAX };
         reader.skip_through(above_lsn);
         reader
     }
@@ -54,6 +56,11 @@ impl EntryReader {
         let coverage = Coverage::Through { flushed_lsn: lsn, writer_epoch: WriterEpoch::ZERO };
         self.runs.retain(|run| !run.bounds.is_covered_by(coverage));
         self.downloader.is_windowed = self.get_byte_count() <= MAX_WINDOWED_STREAM_BYTES;
+    }
+
+    /// Omits the commits above `lsn`, and the writer epochs that follow them.
+    pub fn end_at(&mut self, lsn: Lsn) {
+        self.end_lsn = lsn;
     }
 
     /// Returns the LSN of the last commit, which may be incomplete.
@@ -87,7 +94,7 @@ impl EntryReader {
         self,
         batch_bytes: u64,
     ) -> impl Stream<Item = Result<Vec<RecoveredEntry>, LogError>> + Send {
-        let Self { downloader, runs, above_lsn } = self;
+        let Self { downloader, runs, above_lsn, end_lsn } = self;
         let last_run = runs.last().cloned();
         let batch_downloader = downloader.clone();
         let downloads = stream::iter(split_runs(runs, batch_bytes))
@@ -95,7 +102,7 @@ impl EntryReader {
             .buffered(MAX_CONCURRENT_BATCHES)
             .boxed();
         let decoder = EntryDecoder::new(above_lsn);
-        let parts = PartStream { downloader, downloads, decoder, last_run, batch_bytes };
+        let parts = PartStream { downloader, downloads, decoder, last_run, batch_bytes, end_lsn };
         stream::try_unfold(parts, |mut parts| async move {
             Ok(parts.read_batch().await?.map(|entries| (entries, parts)))
         })
@@ -108,6 +115,7 @@ struct PartStream {
     decoder: EntryDecoder,
     last_run: Option<Run>,
     batch_bytes: u64,
+    end_lsn: Lsn,
 }
 
 impl PartStream {
@@ -124,6 +132,10 @@ impl PartStream {
                     entries.extend(self.decoder.take_open_part());
                 }
             }
+            entries.retain(|entry| match entry {
+                RecoveredEntry::CommitPart(part) => part.commit.lsn <= self.end_lsn,
+                RecoveredEntry::WriterEpoch(start) => start.start_lsn <= self.end_lsn,
+            });
             if !entries.is_empty() {
                 return Ok(Some(entries));
             }

@@ -17,7 +17,7 @@ mod window_cache;
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::{Bucket, LOG_PREFIX};
 use pagestore_platform::Environment;
 use pagestore_protocol::SharedSecret;
@@ -41,7 +41,7 @@ use self::{
     window_cache::MAX_WINDOW_COUNT,
 };
 use crate::{
-    LogError, LogHeader,
+    LogError, LogHeader, RecoveredEntry,
     fetch::RunFetcher,
     format::{StoredHeader, StreamId},
 };
@@ -153,6 +153,30 @@ impl LogRecovery {
         let runs = log.runs.iter_stream_runs(StreamId { database_id, generation });
         let source = RunSource::SealedLog(log.clone());
         Ok(EntryReader::new(self.clone(), log_id, source, runs, above_lsn))
+    }
+
+    /// Returns the LSN above which a release has refused the commits of `generation`, if the log has that.
+    /// A manifest that still lists the generation is then older than the release.
+    pub async fn find_release_lsn(
+        &self,
+        log_id: LogId,
+        database_id: DatabaseId,
+        generation: Generation,
+    ) -> Result<Option<Lsn>, LogError> {
+        let generation = generation.skip_refused_commits();
+        let reader = self.find_entries(log_id, database_id, generation, Lsn::MAX).await?;
+        match pin!(reader.read_parts(1)).try_next().await {
+            // The stream has been erased, which counts as a trim.
+            Err(LogError::Corrupt { .. })
+                if self.has_stream_ended(log_id, database_id, generation).await? =>
+            {
+                Ok(None)
+            }
+            batch => Ok(match batch?.unwrap_or_default().first() {
+                Some(RecoveredEntry::WriterEpoch(start)) => Some(start.start_lsn),
+                _ => None,
+            }),
+        }
     }
 
     /// Returns the sorted generations of databases that have entries in a sealed log.

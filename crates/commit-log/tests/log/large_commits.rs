@@ -4,7 +4,9 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use pagestore_bucket::{Interception, RequestKind};
-use pagestore_commit_log::{CommitPart, EntryReader, LogConfig, LogPayload, RecoveredEntry};
+use pagestore_commit_log::{
+    CommitPart, Coverage, EntryReader, LogConfig, LogEntry, LogPayload, RecoveredEntry,
+};
 use pagestore_types::Lsn;
 
 use crate::fixture::*;
@@ -112,4 +114,24 @@ async fn scan_does_not_keep_a_long_tail_in_memory() {
     assert_eq!(read_payloads(reader).await.unwrap(), payloads);
     let cached_segment_count = payloads.len() - count_reads(&fixture, ".segment");
     assert!((1..=(64 << 10) / 500).contains(&cached_segment_count), "{cached_segment_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn final_lsn_of_a_release_stays_until_its_refused_commit_has_left_the_log() {
+    let fixture = Fixture::new().await;
+    let stall = fixture.intercept_owner_puts(".pack", Interception::Stall);
+    let refused_commit = fixture.append(FIRST, create_commit(1, &[BULK_BYTES]));
+    let generation = GENERATION.skip_refused_commits();
+    let payload = LogPayload::WriterEpoch(create_epoch_start(1));
+    let release = fixture.log.append(LogEntry { database_id: FIRST, generation, payload });
+    fixture.log.mark_covered(FIRST, generation, Coverage::All);
+    release.await.unwrap();
+    advance_until_idle().await;
+    stall.release();
+    refused_commit.await.unwrap();
+
+    let (recovery, log_id) = (fixture.create_recovery(), fixture.log.get_id());
+    recovery.seal(log_id).await.unwrap();
+    let streams = recovery.list_streams(log_id).await.unwrap();
+    assert_eq!(streams, [(FIRST, GENERATION), (FIRST, generation)]);
 }

@@ -47,6 +47,9 @@ use crate::{
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(11);
 /// A slow or stuck release gives up its permit after this long, so that it delays no other.
 const RELEASE_PERMIT_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a release waits for the log entry of a refusal, which a closing log would drop. The log may
+/// be stalled.
+const REFUSAL_LOGGING_TIMEOUT: Duration = Duration::from_millis(250);
 /// A final flush that borrows from the cache gives it this long to shrink.
 const CACHE_SHRINK_DURATION: Duration = Duration::from_millis(100);
 /// A final flush of more than this would delay other databases' commits in the foreground.
@@ -389,8 +392,9 @@ impl Attachment {
             may_have_orphans = true;
             flushed = Some((start_lsn, layers));
         }
-        // The log has the refused commits until its next checkpoint. This entry ends them for a recovery
-        // that finds no manifest. It opens no epoch, and is covered at once.
+        // The log has the refused commits until its next checkpoint. This entry ends them for an attach
+        // or a recovery that finds no current manifest. It opens no epoch, and is covered at once.
+        let mut refusal = None;
         if let Manifest { ownership: Ownership::Released { .. }, generation, .. } = current.manifest
             && has_refused_commit
             && generation == store.generation.skip_refused_commits()
@@ -398,10 +402,13 @@ impl Attachment {
         {
             let start = WriterEpochStart { start_lsn: current.manifest.flushed.lsn, ..start };
             let (database_id, payload) = (self.get_id(), LogPayload::WriterEpoch(start));
-            drop(self.services.log.append(LogEntry { database_id, generation, payload }));
+            refusal = Some(self.services.log.append(LogEntry { database_id, generation, payload }));
         }
         // Either a release has landed, or a failover has begun. That may still need this log's entries.
         self.services.log.mark_covered_by(&current.manifest);
+        if let Some(ticket) = refusal {
+            _ = timeout(REFUSAL_LOGGING_TIMEOUT, ticket).await;
+        }
         Ok(())
     }
 

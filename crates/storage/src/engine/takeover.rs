@@ -370,6 +370,10 @@ impl Takeover {
             readers = self.find_log_entries(previous, priority).await?;
         }
 
+        let has_refused_commits =
+            self.omit_refused_commits(database_id, &streams, &mut readers, priority).await?;
+        // Only this attach is certain to find the refusal in the log.
+        let may_inherit = may_inherit && !has_refused_commits;
         let select_nonempty =
             |(stream, reader): (_, &EntryReader)| (reader.get_byte_count() > 0).then_some(stream);
         manifest.inherited_logs =
@@ -398,7 +402,8 @@ impl Takeover {
                 || may_have_missed_renewal(previous, get_time())
         };
         let stored = match claimed {
-            Some(stored) if !has_entries || unflushed_memory.is_some() => stored,
+            Some(stored) if !has_entries && !has_refused_commits => stored,
+            Some(stored) if unflushed_memory.is_some() => stored,
             _ => {
                 if claimed.is_none() {
                     verify_manifest(durable.commit.lsn).await?;
@@ -575,6 +580,27 @@ impl Takeover {
             }
             _ => error.into(),
         })
+    }
+
+    /// Ends the last stream that has entries where a release has refused its commits, and returns whether
+    /// one has. The manifest that lists the stream is then from an older copy of the store, or outdated.
+    async fn omit_refused_commits(
+        &self,
+        database_id: DatabaseId,
+        streams: &[LogStream],
+        readers: &mut [EntryReader],
+        priority: Priority,
+    ) -> Result<bool, AttemptError> {
+        let last = streams.iter().zip(readers).rfind(|(_, reader)| reader.get_byte_count() > 0);
+        let Some((stream, reader)) =
+            last.filter(|(stream, _)| stream.log_id != self.attachments.log.get_id())
+        else {
+            return Ok(false);
+        };
+        let recovery = self.get_recovery(priority);
+        let lsn = recovery.find_release_lsn(stream.log_id, database_id, stream.generation).await?;
+        let end_lsn = lsn.filter(|&lsn| lsn < reader.get_max_lsn());
+        Ok(end_lsn.map(|lsn| reader.end_at(lsn)).is_some())
     }
 
     /// Returns the durable commits above the layers of `manifest` that this server has as a follower.

@@ -1,13 +1,32 @@
-//! Recovery without the current manifest, while a log still has the commits that a release has refused.
+//! Attaches and recoveries without the current manifest, while a log still has the commits that a release has refused.
 
 use futures::future::join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
+use pagestore_client::Database;
 use pagestore_manifest::Ownership;
-use pagestore_types::{Commit, Lsn, Operation, RecordBatchBuilder, WriterToken};
+use pagestore_types::{Commit, Lsn, Operation, RecordBatchBuilder, WriterEpoch, WriterToken};
 use tokio::time::{Duration, sleep, timeout};
 
-use super::{Snapshot, copy_objects};
+use super::{Snapshot, copy_objects, mixed_cluster::read_version, snapshot::Objects};
 use crate::{branches::add_value, harness::*};
+
+/// Sends a commit for each of `lsns`, none of which may be acknowledged.
+async fn send_stalled_commits(database: &Database, epoch: WriterEpoch, lsns: &[u64]) {
+    let send_commit = |&lsn: &u64| {
+        let mut records = RecordBatchBuilder::default();
+        records.push(0, Operation::Add { offset: 0, value: 100 });
+        let (previous_lsn, lsn) = (Lsn(lsn - 1), Lsn(lsn));
+        let commit = Commit { previous_lsn, lsn, page_count: 1, batches: records.finish() };
+        database.commit(epoch, commit)
+    };
+    timeout(Duration::from_millis(100), join_all(lsns.iter().map(send_commit))).await.unwrap_err();
+}
+
+fn copy_log_objects(cluster: &Cluster) -> Objects {
+    let mut objects = copy_objects(&cluster.store);
+    objects.retain(|key, _| key.starts_with("logs/"));
+    objects
+}
 
 #[tokio::test(start_paused = true)]
 async fn a_commit_that_a_release_has_refused_does_not_return() {
@@ -18,22 +37,12 @@ async fn a_commit_that_a_release_has_refused_does_not_return() {
         let older_objects = copy_objects(&cluster.store);
         let filter = RequestFilter::new(RequestKind::Put, ".copy");
         let stall = cluster.store.intercept_requests(filter, Interception::StallResponse);
-        let send_commit = |lsn: u64| {
-            let mut records = RecordBatchBuilder::default();
-            records.push(0, Operation::Add { offset: 0, value: 100 });
-            let (previous_lsn, lsn) = (Lsn(lsn - 1), Lsn(lsn));
-            database.commit(
-                epoch,
-                Commit { previous_lsn, lsn, page_count: 1, batches: records.finish() },
-            )
-        };
-        timeout(Duration::from_millis(100), join_all([2, 3].map(send_commit))).await.unwrap_err();
+        send_stalled_commits(&database, epoch, &[2, 3]).await;
         database.detach().await.unwrap();
         assert!(matches!(cluster.get_manifest(id).await.ownership, Ownership::Released { .. }));
         sleep(Duration::from_millis(100)).await;
         // The log stays like this if its owner crashes before its next checkpoint.
-        let mut log_objects = copy_objects(&cluster.store);
-        log_objects.retain(|key, _| key.starts_with("logs/"));
+        let log_objects = copy_log_objects(&cluster);
         stall.release();
         for is_manifest_lost in [false, true] {
             let mut snapshot =
@@ -61,4 +70,78 @@ async fn a_commit_that_a_release_has_refused_does_not_return() {
         snapshot.run_recovery(false).await.unwrap();
         assert_eq!(snapshot.read_version(id).await, Ok(1 + later_commit_count));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_on_an_older_copy_do_not_replay_a_refused_commit() {
+    for is_flushed in [false, true] {
+        let cluster = Cluster::start(2).await;
+        let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+        let epoch = database.open_epoch(WriterToken(2)).await.unwrap().epoch;
+        if is_flushed {
+            database.flush().await.unwrap();
+        }
+        let mut objects = copy_objects(&cluster.store);
+        let filter = RequestFilter::new(RequestKind::Put, ".copy");
+        let _stall = cluster.store.intercept_requests(filter, Interception::StallResponse);
+        send_stalled_commits(&database, epoch, &[2, 3]).await;
+        database.detach().await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        objects.extend(copy_log_objects(&cluster));
+
+        // Server 0 attaches its own database, and server 1 claims it in a failover.
+        for (index, crashes_after_claim) in [(0, false), (1, false), (1, true)] {
+            let mut snapshot =
+                Snapshot { objects: objects.clone(), start_count: 1, ..Snapshot::default() };
+            let mut cluster = snapshot.create_cluster();
+            cluster.start_controller(CONTROLLER).await;
+            if crashes_after_claim {
+                let filter = RequestFilter::new(RequestKind::Put, "/header");
+                cluster.start_server(index);
+                sleep(Duration::from_millis(200)).await;
+                let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+                wait_until(async || !cluster.get_manifest(id).await.inherited_logs.is_empty())
+                    .await;
+                cluster.kill_server(index).await;
+            }
+            for _ in 0..2 {
+                cluster.start_server(index);
+                sleep(Duration::from_secs(5)).await;
+                let case = (is_flushed, index, crashes_after_claim);
+                assert_eq!(read_version(&cluster, id).await, Ok(1), "{case:?}");
+                cluster.kill_server(index).await;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the database has the refused commit")]
+async fn a_refused_commit_does_not_return_if_only_the_lost_manifest_had_the_refusal() {
+    let mut cluster = Cluster::start(1).await;
+    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+    let epoch = database.open_epoch(WriterToken(2)).await.unwrap().epoch;
+    let filter = RequestFilter::new(RequestKind::Put, ".copy");
+    let stall = cluster.store.intercept_requests(filter, Interception::StallResponse);
+    send_stalled_commits(&database, epoch, &[2]).await;
+    // The log stays like this if its owner crashes directly after the release.
+    let log_objects = copy_log_objects(&cluster);
+    let log_prefix = format!("logs/{}/", cluster.list_processes().await[0].1);
+    database.detach().await.unwrap();
+    stall.release();
+    cluster.terminate_server(0).await;
+    cluster.start_server(0);
+    assert_eq!(database.open_writer().await.unwrap().get_durable_lsn(), Lsn(1));
+    cluster.crash_controller(CONTROLLER);
+    cluster.terminate_server(0).await;
+
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.retain(|key, _| !key.ends_with("manifest") && !key.starts_with(&log_prefix));
+    snapshot.objects.extend(log_objects);
+    snapshot.run_recovery(false).await.unwrap();
+    let mut cluster = snapshot.create_cluster();
+    snapshot.start_nodes(&mut cluster).await.unwrap();
+    let status = cluster.client.open_database(id).await.unwrap().get_status().await.unwrap();
+    assert_eq!(status.durable_lsn, Lsn(1), "the database has the refused commit");
 }
