@@ -18,8 +18,8 @@ use pagestore_types::{ApiError, EnsembleMembers};
 pub use self::{
     connection::MemberConnection,
     messages::{
-        MAX_SEGMENT_BYTES, MemberError, MemberRequest, MemberResponse, MemberResult,
-        ReplicaSummary, Standing, push_member_result,
+        JOURNAL_BLOCK_BYTES, MAX_SEGMENT_BYTES, MemberError, MemberRequest, MemberResponse,
+        MemberResult, ReplicaSummary, Standing, estimate_journal_bytes, push_member_result,
     },
     server_record::{LogServerRecord, find_current_address},
 };

@@ -13,6 +13,15 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 /// The largest segment that a log server accepts.
 pub const MAX_SEGMENT_BYTES: usize = MAX_REQUEST_FRAME_BYTES - 64;
 
+/// Each sync of a log server's journal writes a multiple of this.
+pub const JOURNAL_BLOCK_BYTES: usize = 4096;
+
+/// Returns the journal space of a segment of about `byte_count` bytes that has a sync of its own.
+pub fn estimate_journal_bytes(byte_count: usize) -> usize {
+    // The headers and the checksums of the sectors
+    (byte_count + 128 + byte_count / 127).next_multiple_of(JOURNAL_BLOCK_BYTES)
+}
+
 const REQUEST_KIND: u32 = 64;
 const RESPONSE_KIND: u32 = 192;
 /// The index of [`MemberRequest::Append`].

@@ -14,7 +14,7 @@ use crate::sectors::{PAYLOAD_BYTES, SECTOR_BYTES, encode_sectors, extract_payloa
 /// The size of each journal file. It holds the largest segment.
 pub const JOURNAL_FILE_BYTES: usize = 8 << 20;
 /// Batches start at multiples of this, so a torn write cannot damage an earlier batch.
-pub(crate) const BLOCK_BYTES: usize = 4096;
+pub(crate) const BLOCK_BYTES: usize = pagestore_log_protocol::JOURNAL_BLOCK_BYTES;
 /// They are written alternately, so one of them survives a torn write.
 pub(crate) const STATE_FILE_NAMES: [&str; 2] = ["state-0", "state-1"];
 

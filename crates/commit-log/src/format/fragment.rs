@@ -47,7 +47,7 @@ pub(crate) struct Fragment {
 
 impl Fragment {
     /// A tag and seven 64-bit varints.
-    pub(super) const MAX_HEADER_BYTES: usize = 71;
+    pub const MAX_HEADER_BYTES: usize = 71;
 
     /// Returns an upper bound on the encoded size. It is never zero.
     pub fn estimate_byte_count(&self) -> usize {

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::{
     large_window::LargeWindow,
     pacer::Pacer,
-    senders::{Arrival, DestinationStatus, EntryClass, SenderClassifier},
+    senders::{Arrival, DestinationStatus, EntryClass, SenderClassifier, TailSpace},
     ticket::TicketCompleter,
 };
 use crate::{
@@ -127,7 +127,10 @@ impl Batcher {
             senders: SenderClassifier::new(config),
             destination: DestinationStatus {
                 store_queueing_delay: Some(Duration::ZERO),
-                free_tail_bytes: config.max_tail_bytes,
+                free_space: TailSpace {
+                    memory_bytes: config.max_tail_bytes,
+                    journal_bytes: u64::MAX,
+                },
                 ..DestinationStatus::default()
             },
             backlogs: FxHashMap::default(),
@@ -165,6 +168,7 @@ impl Batcher {
         let backlog = self.backlogs.entry(stream).or_default();
         let arrival = Arrival {
             byte_count,
+            record_bytes: byte_count - fragment_count * Fragment::MAX_HEADER_BYTES,
             max_fragment_bytes,
             stream_backlog_count: backlog.entry_count,
             stream_backlog_bytes: backlog.byte_count,
@@ -344,6 +348,7 @@ impl Batcher {
         let latency = self.segment_pacer.complete_write(now);
         let window_bytes = count_bytes(fragments.iter().filter(|pending| pending.is_in_window));
         self.large_window.complete_segment(window_bytes, latency, now);
+        self.senders.record_segment(fragments.iter().map(|it| it.stream), count_bytes(fragments));
         let mut covered_streams = Vec::new();
         for PendingFragment { stream, fragment, completer, .. } in fragments {
             let backlog = self.backlogs.get_mut(stream).expect("a pending stream has a backlog");

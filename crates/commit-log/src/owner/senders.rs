@@ -7,10 +7,12 @@
 
 use std::time::Duration;
 
+use pagestore_log_protocol::estimate_journal_bytes;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::{LogConfig, format::StreamId};
+use super::replication::BYTES_PER_SEGMENT;
+use crate::{LogConfig, format::StreamId, run_table::MAX_INDEX_BYTES_PER_RUN};
 
 /// The time constant of the average byte rate.
 const RATE_WINDOW: Duration = Duration::from_millis(125);
@@ -40,13 +42,24 @@ pub(super) enum EntryClass {
     Bulk,
 }
 
+/// Space for the tail. A tiny commit takes far more of both than its size.
+#[derive(Clone, Copy, Default)]
+pub(super) struct TailSpace {
+    pub memory_bytes: u64,
+    pub journal_bytes: u64,
+}
+
 struct SenderUsage {
     /// All appended bytes, each weighted by `exp(-age / RATE_WINDOW)` as of `append_time`.
     recent_bytes: f64,
     append_time: Instant,
     /// The bytes that went into segments since the trim with the number `trim_count`.
     tail_bytes: u64,
+    /// What those segments occupy for this sender beyond `tail_bytes`.
+    overhead: TailSpace,
     trim_count: u64,
+    /// The number of the last segment with a run of this sender.
+    segment_number: u64,
     /// The last entry was bulk data only because of the number of commits in flight.
     is_pipelined: bool,
     exemption_end: Instant,
@@ -59,11 +72,21 @@ impl SenderUsage {
             recent_bytes: 0.0,
             append_time: now,
             tail_bytes: 0,
+            overhead: TailSpace::default(),
             trim_count: 0,
+            segment_number: 0,
             is_pipelined: false,
             exemption_end: now,
             next_exemption_period: MIN_EXEMPTION_PERIOD,
         }
+    }
+
+    /// With their index, its entries may take as much memory as is still free.
+    fn exceeds_share(&self, free: TailSpace) -> bool {
+        self.tail_bytes > free.memory_bytes / TAIL_SHARE_DIVISOR
+            || self.tail_bytes + self.overhead.memory_bytes > free.memory_bytes
+            || self.tail_bytes + self.overhead.journal_bytes
+                > free.journal_bytes / TAIL_SHARE_DIVISOR
     }
 
     /// Returns whether the rate before this append exceeds `max_bytes_per_s`.
@@ -82,6 +105,8 @@ impl SenderUsage {
 #[derive(Clone, Copy)]
 pub(super) struct Arrival {
     pub byte_count: usize,
+    /// The part of `byte_count` that the sender knows as the size of its commit.
+    pub record_bytes: usize,
     pub max_fragment_bytes: usize,
     /// The earlier entries of the stream that are not durable, and their bytes.
     pub stream_backlog_count: usize,
@@ -97,8 +122,8 @@ pub(super) struct DestinationStatus {
     pub store_queueing_delay: Option<Duration>,
     pub is_store_failing: bool,
     pub tail_bytes: u64,
-    /// What the tail can grow by, in this process's memory and in the journals.
-    pub free_tail_bytes: u64,
+    /// What the tail can grow by.
+    pub free_space: TailSpace,
 }
 
 impl DestinationStatus {
@@ -111,6 +136,7 @@ pub(super) struct SenderClassifier {
     config: LogConfig,
     senders: FxHashMap<StreamId, SenderUsage>,
     trim_count: u64,
+    segment_count: u64,
     /// Idle streams are removed whenever the number of streams has doubled.
     retained_count: usize,
 }
@@ -121,6 +147,7 @@ impl SenderClassifier {
             config: config.clone(),
             senders: FxHashMap::default(),
             trim_count: 0,
+            segment_count: 0,
             retained_count: 0,
         }
     }
@@ -136,7 +163,8 @@ impl SenderClassifier {
         let (config, byte_count) = (&self.config, arrival.byte_count);
         let usage = self.senders.entry(stream).or_insert_with(|| SenderUsage::new(now));
         if usage.trim_count != self.trim_count {
-            (usage.tail_bytes, usage.trim_count) = (0, self.trim_count);
+            (usage.tail_bytes, usage.overhead) = (0, TailSpace::default());
+            usage.trim_count = self.trim_count;
         }
         let is_busy = usage.record_append(byte_count, config.max_inline_bytes_per_s, now)
             || (arrival.segment_backlog_bytes > config.segment_policy.target_bytes
@@ -148,11 +176,12 @@ impl SenderClassifier {
             (usage.exemption_end, usage.next_exemption_period) = (now, MIN_EXEMPTION_PERIOD);
         }
         let is_over_limit = has_deep_pipeline
-            || usage.tail_bytes > destination.free_tail_bytes / TAIL_SHARE_DIVISOR
+            || usage.exceeds_share(destination.free_space)
             || match destination.is_replicated() {
                 true => {
                     arrival.max_fragment_bytes > config.max_inline_commit_bytes
-                        || arrival.stream_backlog_bytes + byte_count > config.max_awaited_bytes
+                        || arrival.stream_backlog_bytes + arrival.record_bytes
+                            > config.max_awaited_bytes
                 }
                 false => is_busy || byte_count > config.max_inline_commit_bytes,
             };
@@ -168,6 +197,26 @@ impl SenderClassifier {
         match destination.is_replicated() && (is_busy || byte_count > config.large_fragment_bytes) {
             true => EntryClass::Large,
             false => EntryClass::Small,
+        }
+    }
+
+    /// Divides what a segment of `byte_count` bytes occupies beyond its fragments among their `streams`.
+    pub fn record_segment(
+        &mut self,
+        streams: impl ExactSizeIterator<Item = StreamId>,
+        byte_count: usize,
+    ) {
+        self.segment_count += 1;
+        let fragment_count = streams.len();
+        let padding_bytes = estimate_journal_bytes(byte_count) - byte_count;
+        for stream in streams {
+            let Some(usage) = self.senders.get_mut(&stream) else { continue };
+            usage.overhead.journal_bytes += (padding_bytes / fragment_count) as u64;
+            usage.overhead.memory_bytes += (BYTES_PER_SEGMENT / fragment_count) as u64;
+            if std::mem::replace(&mut usage.segment_number, self.segment_count) < self.segment_count
+            {
+                usage.overhead.memory_bytes += MAX_INDEX_BYTES_PER_RUN as u64;
+            }
         }
     }
 
@@ -206,10 +255,11 @@ mod tests {
     fn classify_after_pause(commit_count: usize, is_store_failing: bool) -> EntryClass {
         let mut classifier = SenderClassifier::new(&LogConfig::default());
         let stream = StreamId { database_id: DatabaseId(1), generation: Generation::ZERO };
-        let destination =
-            DestinationStatus { free_tail_bytes: 1 << 30, is_store_failing, ..Default::default() };
+        let free_space = TailSpace { memory_bytes: 1 << 30, journal_bytes: 1 << 30 };
+        let destination = DestinationStatus { free_space, is_store_failing, ..Default::default() };
         let create_arrival = |stream_backlog_count| Arrival {
             byte_count: 8192,
+            record_bytes: 8192,
             max_fragment_bytes: 8192,
             stream_backlog_count,
             stream_backlog_bytes: stream_backlog_count * 8192,

@@ -25,6 +25,7 @@ pub(super) use self::{
     link::{LinkEvent, LinkSet, MemberLink},
     placement::run_placement,
     replicator::{Replicator, ReplicatorCommand},
+    tail::BYTES_PER_SEGMENT,
 };
 use crate::LogHeader;
 

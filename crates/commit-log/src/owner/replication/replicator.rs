@@ -15,7 +15,10 @@ use super::{
     Destination, LinkSet, RequiredDestinations, compute_quorum_value, member_writer::MemberWriter,
     store_writer::StoreWriter, tail::Tail,
 };
-use crate::owner::{senders::DestinationStatus, shared::SharedState};
+use crate::owner::{
+    senders::{DestinationStatus, TailSpace},
+    shared::SharedState,
+};
 
 pub(in crate::owner) enum ReplicatorCommand {
     /// Starts to write to `destination` as well.
@@ -75,7 +78,10 @@ impl Replicator {
             store_queueing_delay: self.estimate_store_queueing_delay(),
             is_store_failing: self.shared.store_check.is_failing(),
             tail_bytes,
-            free_tail_bytes: free_memory_bytes.min(free_journal_bytes.unwrap_or(u64::MAX)),
+            free_space: TailSpace {
+                memory_bytes: free_memory_bytes,
+                journal_bytes: free_journal_bytes.unwrap_or(u64::MAX),
+            },
         }
     }
 

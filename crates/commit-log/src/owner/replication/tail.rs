@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::run_table::MAX_INDEX_BYTES_PER_RUN;
 
 /// The entry in `segments`, with its unused capacity, and the reference count of the content.
-const BYTES_PER_SEGMENT: usize = 2 * size_of::<(Bytes, u64)>() + 32;
+pub(in crate::owner) const BYTES_PER_SEGMENT: usize = 2 * size_of::<(Bytes, u64)>() + 32;
 
 #[derive(Default)]
 pub(super) struct Tail {

@@ -100,6 +100,17 @@ async fn commit_above_max_awaited_bytes_goes_into_packs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn commit_of_max_awaited_bytes_does_not_wait_for_the_store() {
+    for batch_sizes in [&[32 << 10; 512][..], &[256 << 10; 64]] {
+        let cluster = Cluster::start().await;
+        cluster.store.set_outage(true);
+        let ticket = cluster.append(FIRST, create_commit(5, batch_sizes));
+        let deadline = Instant::now() + Duration::from_secs(20);
+        timeout_at(deadline, ticket).await.expect("the commit waits for the store").unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn small_commit_overtakes_a_large_one() {
     let cluster = Cluster::start().await;
     cluster.write_commits(FIRST, 1..=1).await;
@@ -174,15 +185,20 @@ async fn waiting_writer_commits_through_a_store_outage_until_it_has_its_share() 
     sender.assert_recovered(&cluster).await;
 }
 
-#[tokio::test(start_paused = true)]
-async fn filling_journal_stops_only_the_writers_that_fill_it() {
-    let mut cluster = Cluster::start_without_ensemble(LogConfig::default(), 0).await;
+async fn start_with_small_journals(config: LogConfig) -> Cluster {
+    let mut cluster = Cluster::start_without_ensemble(config, 0).await;
     cluster.disk_limit_bytes = Some(64 << 20);
     for index in 0..3 {
         cluster.restart_server(index).await;
     }
     cluster.advise_ensemble(Some([0, 1, 2]));
     cluster.wait_for_ensemble(Some([0, 1, 2])).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn filling_journal_stops_only_the_writers_that_fill_it() {
+    let cluster = start_with_small_journals(LogConfig::default()).await;
     cluster.store.set_outage(true);
     let mut senders = Vec::from_iter((10..20).map(|id| Sender::new(DatabaseId(id), 256 << 10)));
     let writers =
@@ -190,4 +206,24 @@ async fn filling_journal_stops_only_the_writers_that_fill_it() {
     let durable_bytes: usize = writers.await.iter().sum();
     assert!((32 << 20..56 << 20).contains(&durable_bytes), "{durable_bytes}");
     assert!(cluster.measure_commits(1..=100).await <= REPLICATED_LATENCY);
+}
+
+#[tokio::test(start_paused = true)]
+async fn tiny_commits_take_only_their_share_of_the_journals_and_of_the_memory() {
+    // A commit takes 4 KiB of a journal, and about 600 bytes of memory.
+    for (max_tail_bytes, expected_counts) in [(256 << 20, 2500..4000), (1 << 20, 600..1100)] {
+        let config = LogConfig { max_tail_bytes, ..LogConfig::default() };
+        let cluster = start_with_small_journals(config).await;
+        cluster.store.set_outage(true);
+        let mut commit_count = 0;
+        loop {
+            let ticket = cluster.append(SECOND, create_commit(commit_count + 1, &[8]));
+            match timeout_at(Instant::now() + Duration::from_secs(5), ticket).await {
+                Ok(_) => commit_count += 1,
+                Err(_) => break,
+            }
+        }
+        assert!(expected_counts.contains(&commit_count), "{commit_count} commits");
+        assert!(cluster.measure_commits(1..=100).await <= REPLICATED_LATENCY);
+    }
 }
