@@ -34,7 +34,8 @@ pub enum MemberRequest {
     ///
     /// `first_position` is the lowest position that the owner can send, and must not exceed the
     /// stored `trim_position`. The member reads the header from its object store, unless it has
-    /// opened the log before and has reached `first_position`.
+    /// opened the log before and has reached `first_position`. If it has read the header before and cannot
+    /// read it again, it continues at `first_position` and keeps its earlier segments.
     Open { log_id: LogId, incarnation: Incarnation, first_position: u64 },
     /// Has no response of its own. A repeated position is ignored, and a gap is refused. A position
     /// must always be sent with the same content.

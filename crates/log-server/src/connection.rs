@@ -36,6 +36,9 @@ use crate::{
 
 /// A connection is closed if it sends no request, or accepts no response, for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// How long a member that has missed segments waits for the header, before it continues without them.
+/// The owner replaces a connection that is silent for 3 s.
+const TRIM_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 const _: () = assert!(2 * MAX_SEGMENT_BYTES < JOURNAL_FILE_BYTES, "a file must hold any request");
 
@@ -88,13 +91,7 @@ impl Connection {
                 continue;
             };
             self.node.check_incarnation(incarnation)?;
-            // The first attempt needs no object store, so an owner can reconnect during an outage.
-            let mut result = self.node.replicas.lock().open_log(log_id, first_position);
-            if matches!(result, Err(MemberError::Failed(_))) {
-                refresh_header(&self.node, log_id).await?;
-                result = self.node.replicas.lock().open_log(log_id, first_position);
-            }
-            let (next_position, changes) = result?;
+            let (next_position, changes) = open_log(&self.node, log_id, first_position).await?;
             self.send_response(MemberResponse::Opened { next_position }).await?;
             return Ok((log_id, changes));
         }
@@ -184,6 +181,29 @@ impl Connection {
         push_member_result(&mut self.output, &Err(error));
         close_with_error(self.stream, self.output, &reason).await;
     }
+}
+
+/// Needs object storage only for a log whose header this process has not read, so an owner can reconnect
+/// during an outage. A readable header decides whether `first_position` is trimmed.
+async fn open_log(
+    node: &Node,
+    log_id: LogId,
+    first_position: u64,
+) -> Result<(u64, watch::Receiver<()>), MemberError> {
+    let result = node.replicas.lock().open_log(log_id, first_position);
+    if !matches!(result, Err(MemberError::Failed(_))) {
+        return result;
+    }
+    let has_header = || node.replicas.lock().has_header(log_id);
+    if !has_header() {
+        refresh_header(node, log_id).await?;
+    } else {
+        match timeout(TRIM_CHECK_TIMEOUT, refresh_header(node, log_id)).await {
+            Ok(result) if result.is_ok() || !has_header() => result?,
+            _ => node.replicas.lock().skip_trimmed_segments(log_id, first_position)?,
+        }
+    }
+    node.replicas.lock().open_log(log_id, first_position)
 }
 
 /// Answers a request that does not depend on the state of its connection.

@@ -1,8 +1,8 @@
 //! The protocol state of one incarnation. It performs no I/O, and one lock protects all of it.
 //!
 //! Invariants:
-//! - This incarnation has synced every segment from a log's `trim_position` to its `synced_end`.
-//!   Segments of earlier incarnations are supplied to sealers, but never acknowledged.
+//! - This incarnation has synced every segment from the stored header's `trim_position` to the log's
+//!   `synced_end`. Segments of earlier incarnations are supplied to sealers, but never acknowledged.
 //! - A fenced log stays fenced, and gets no acknowledgement or confirmation. The answer to a fence
 //!   therefore includes everything that this incarnation has acknowledged or ever will.
 //! - Only a header from this process's own object store fences or trims a log.
@@ -56,6 +56,13 @@ struct Replica {
 }
 
 impl Replica {
+    /// Continues at `position`, below which the stored header needs no segment.
+    fn skip_to(&mut self, position: u64) {
+        self.synced_end = self.synced_end.max(position);
+        self.next_position = self.next_position.max(position);
+        self.change_sender.send_replace(());
+    }
+
     /// Returns the end of the untrimmed segments that the disk should hold, if there are any.
     fn get_watermark(&self) -> Option<u64> {
         Some(self.synced_end.max(self.recovered_end)).filter(|&end| end > self.trim_position)
@@ -100,9 +107,7 @@ impl Replicas {
                 replica.has_header = true;
                 replica.is_fenced |= is_sealing;
                 replica.trim_position = replica.trim_position.max(trim_position);
-                replica.synced_end = replica.synced_end.max(trim_position);
-                replica.next_position = replica.next_position.max(trim_position);
-                replica.change_sender.send_replace(());
+                replica.skip_to(trim_position);
                 self.files.trim_log(log_id, trim_position);
             }
         }
@@ -146,6 +151,21 @@ impl Replicas {
         }
         let replica = self.logs.get_mut(&log_id).filter(|replica| replica.has_header);
         replica.ok_or_else(|| ApiError::unavailable(format!("log {log_id} is not open")).into())
+    }
+
+    /// Returns whether an earlier read has found the header of a log, and no later one has missed it.
+    pub fn has_header(&self, log_id: LogId) -> bool {
+        self.logs.get(&log_id).is_some_and(|replica| replica.has_header && !replica.is_headerless)
+    }
+
+    /// Takes the owner's word that the stored header has trimmed the log to `first_position`. No segment is
+    /// dropped, and a sealer with an earlier `trim_position` sees the gap.
+    pub fn skip_trimmed_segments(
+        &mut self,
+        log_id: LogId,
+        first_position: u64,
+    ) -> Result<(), MemberError> {
+        self.get_writable_replica(log_id).map(|replica| replica.skip_to(first_position))
     }
 
     /// Returns the next position that the owner must send, and a subscription to the progress.

@@ -11,6 +11,8 @@ pub enum MemberAction {
     AcceptAppend,
     SyncAppend,
     ReadHeader,
+    /// It cannot read the header, and continues at the first position that the owner still has.
+    SkipToOwnerPosition,
     /// Also a power loss: the unsynced append is gone.
     Restart,
     RestartWithEmptyDisk,
@@ -19,10 +21,11 @@ pub enum MemberAction {
 }
 
 impl MemberAction {
-    pub(super) const ALL: [Self; 7] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::AcceptAppend,
         Self::SyncAppend,
         Self::ReadHeader,
+        Self::SkipToOwnerPosition,
         Self::Restart,
         Self::RestartWithEmptyDisk,
         Self::RestartWithOldDisk(0),
@@ -65,6 +68,15 @@ impl ReplicationModel {
                 }
             }
             MemberAction::ReadHeader => self.apply_header(state, index),
+            MemberAction::SkipToOwnerPosition => {
+                let position = match self.has_mutation(SkipUntrimmedSegments) {
+                    true => state.owner.acknowledged_end,
+                    false => state.owner.header.trim_position,
+                };
+                require_condition(!server.is_fenced && server.next_position < position)?;
+                server.next_position = position;
+                server.send_acknowledgement(position);
+            }
             MemberAction::Restart => self.restart_server(state, index)?,
             MemberAction::RestartWithEmptyDisk => {
                 remaining.empty_disk_count = remaining.empty_disk_count.checked_sub(1)?;

@@ -20,6 +20,8 @@ pub enum Mutation {
     ForgetFenceAfterSeal,
     /// A member trims to the position in a header that the owner has sent, but that is not stored.
     TrimToUnstoredHeader,
+    /// A lagging member skips segments that no stored header has trimmed.
+    SkipUntrimmedSegments,
     /// A member deletes a log whose header is `sealing`.
     DeleteWhileSealing,
     /// A member deletes a log whose header does not name it.
@@ -27,6 +29,8 @@ pub enum Mutation {
 
     /// During a change, an acknowledgement needs only the old destination.
     AcknowledgeWithOldQuorum,
+    /// The same, but only while a read of the header would show that the change has not landed.
+    AcknowledgeBeforeChangeLands,
     /// During a change, an acknowledgement needs only the new destination.
     AcknowledgeWithNewQuorum,
     /// During a change, a confirmation needs only the old destination.

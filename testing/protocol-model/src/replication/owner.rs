@@ -65,7 +65,10 @@ impl ReplicationModel {
         match action {
             OwnerAction::Acknowledge => {
                 require_condition(!is_closed || self.has_mutation(AcknowledgeAfterClose))?;
-                let mutations = [AcknowledgeWithNewQuorum, AcknowledgeWithOldQuorum];
+                let mut mutations = [AcknowledgeWithNewQuorum, AcknowledgeWithOldQuorum];
+                if self.has_mutation(AcknowledgeBeforeChangeLands) && state.header == header {
+                    mutations[1] = AcknowledgeBeforeChangeLands;
+                }
                 require_condition(self.check_destinations(state, mutations, |destination| {
                     is_durable(state, destination, end)
                 }))?;

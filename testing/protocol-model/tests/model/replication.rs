@@ -71,6 +71,7 @@ fn ensemble_change_races_a_seal() {
             ChangeBeforeCopy,
             AcknowledgeAfterClose,
             TrimToUnstoredHeader,
+            SkipUntrimmedSegments,
             DeleteWhileUnnamed,
         ],
     );
@@ -86,6 +87,7 @@ fn log_moves_to_object_storage_and_back() {
             ConfirmWithOldQuorum,
             ConfirmWithNewQuorum,
             ChangeBeforeCopy,
+            AcknowledgeBeforeChangeLands,
             SkipStoreSeal,
             ExtendTailFromStore,
         ],

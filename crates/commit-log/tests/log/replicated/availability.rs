@@ -207,3 +207,35 @@ async fn memory_of_the_next_checkpoint_is_known_during_a_store_outage() {
     advance_until_idle().await;
     assert_eq!(cluster.log.estimate_checkpoint_bytes(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn member_that_has_missed_trimmed_segments_rejoins_during_a_store_outage() {
+    for (is_store_silent, restarts_member) in [(false, false), (true, false), (false, true)] {
+        let mut cluster = Cluster::start().await;
+        cluster.measure_commits(1..=5).await;
+        cluster.network.isolate_host(&get_host(0));
+        cluster.store.set_disconnected(&get_host(0), true);
+        cluster.measure_commits(6..=200).await;
+        assert!(cluster.get_stored_header().trim_position > 100);
+        let stall = is_store_silent.then(|| {
+            cluster.store.intercept_requests(RequestFilter::default(), Interception::Stall)
+        });
+        cluster.store.set_outage(!is_store_silent);
+        cluster.store.set_disconnected(&get_host(0), false);
+        cluster.network.heal_all();
+        sleep(Duration::from_secs(5)).await;
+        cluster.network.crash_host(&get_host(1));
+        assert!(cluster.measure_commits(201..=220).await <= REPLICATED_LATENCY);
+
+        // The member with the gap supplies the last commits, and does not report the gap as a loss.
+        cluster.isolate_owner();
+        cluster.store.set_outage(false);
+        drop(stall);
+        if restarts_member {
+            cluster.restart_server(0).await;
+            cluster.restart_server(1).await;
+            cluster.restart_on_disk(2, Default::default()).await;
+        }
+        assert_eq!(cluster.seal_and_read(FIRST).await.unwrap(), create_small_commits(1..=220));
+    }
+}
