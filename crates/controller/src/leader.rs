@@ -111,6 +111,7 @@ impl Leader {
         let orphans = OrphanScanner::new(term.clone(), fleet.clone(), marker);
         let purger = Purger::new(term.clone(), fleet.clone(), budget.clone());
         let retention = RetentionScanner::new(term.clone(), routes.clone(), budget.clone());
+        let recovery = term.recovery.clone();
         let _tasks = [
             spawn_task(fleet, Fleet::run_failure_detector),
             spawn_task(fleet, Fleet::supervise_link_probes),
@@ -122,6 +123,7 @@ impl Leader {
             spawn_task(routes, Routes::run_name_version_repairs),
             spawn_task(&logs, LogCleaner::supervise_retired_logs),
             spawn_task(&logs, LogCleaner::run_log_sweeps),
+            spawn_task(&self.log_servers, move |it| it.run_header_reads(recovery.clone())),
             spawn_task(&ImportCleaner::new(term.clone(), fleet.clone()), ImportCleaner::run_scans),
             spawn_task(&orphans, OrphanScanner::run_scans),
             spawn_task(&purger, Purger::run_purges),

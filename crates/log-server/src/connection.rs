@@ -238,6 +238,7 @@ async fn answer_query(node: &Node, request: MemberRequest) -> MemberResult {
 
 async fn fence_log(node: &Node, log_id: LogId) -> Result<(), MemberError> {
     if !node.replicas.lock().is_fenced(log_id) {
+        node.replicas.lock().pending_fences.insert(log_id);
         refresh_header(node, log_id).await?;
     }
     node.replicas.lock().check_sealing(log_id)

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use pagestore_commit_log::{LogError, LogHeader, LogState};
+use pagestore_protocol::control::HeaderReadFailure;
 use pagestore_types::{ApiError, LogId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -14,6 +15,9 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// For all logs, in order to forget the sealed ones.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(600);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+/// A sealer waits 5 s for a fence, which includes a header read.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 pub(crate) const MAX_CONCURRENT_READS: usize = 32;
 
 pub(crate) async fn refresh_header(node: &Node, log_id: LogId) -> Result<(), ApiError> {
@@ -65,5 +69,35 @@ pub(crate) async fn poll_headers(node: Arc<Node>) {
             })
             .await;
         sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Reads the headers in turn, also those of idle logs, and repeats a failed read until it succeeds. Only the
+/// controller can tell whether the store fails for other nodes too.
+pub(crate) async fn probe_store(node: Arc<Node>) {
+    let (mut log_id, mut failed_read_count) = (LogId(0), 0);
+    loop {
+        if node.store_failure.lock().is_some() {
+            sleep(POLL_INTERVAL).await;
+        } else {
+            sleep(PROBE_INTERVAL).await;
+            let log_ids = node.replicas.lock().list_logs();
+            // Without a log, the answer that a header does not exist shows the access too.
+            log_id =
+                *log_ids.iter().find(|&&id| id > log_id).or(log_ids.first()).unwrap_or(&log_id);
+        }
+        let cause = match timeout(PROBE_TIMEOUT, node.headers.get_header(log_id)).await {
+            Ok(Ok(_) | Err(LogError::Corrupt { .. })) => None,
+            Ok(Err(error)) => Some(error.to_string()),
+            Err(_) => Some(format!("no response within {PROBE_TIMEOUT:?}")),
+        };
+        failed_read_count += u64::from(cause.is_some());
+        let mut failure = node.store_failure.lock();
+        match (&*failure, &cause) {
+            (None, Some(cause)) => tracing::warn!(%log_id, cause, "cannot read a log header"),
+            (Some(_), None) => tracing::info!("log headers are readable again"),
+            _ => {}
+        }
+        *failure = cause.map(|cause| HeaderReadFailure { log_id, cause, failed_read_count });
     }
 }

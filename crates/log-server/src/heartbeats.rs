@@ -18,7 +18,7 @@ use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ApiError, ServerId, envelope::FormatLevel};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::node::Node;
+use crate::{node::Node, replicas::HeaderView};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -113,6 +113,8 @@ impl Heartbeats {
     async fn send_heartbeat(&self) -> Result<LogServerHeartbeatReply, ApiError> {
         let node = &self.node;
         let headerless_logs = node.replicas.lock().list_headerless_logs();
+        let pending_fences = node.replicas.lock().pending_fences.iter().copied().collect();
+        let store_failure = node.store_failure.lock().clone();
         let is_draining = node.is_draining.load(Relaxed);
         let has_unstored_drain_state = *node.stored_drain_state.lock() != Some(is_draining);
         // In this order, a concurrent trim shows in at least one of the two.
@@ -120,6 +122,8 @@ impl Heartbeats {
         let has_unerased_segments = node.replicas.lock().files.has_unerased_segments();
         let heartbeat = LogServerHeartbeat {
             headerless_logs,
+            store_failure,
+            pending_fences,
             member: node.member.clone(),
             zone: Some(node.settings.zone.clone()),
             is_draining,
@@ -141,6 +145,10 @@ impl Heartbeats {
             .abandoned_logs
             .iter()
             .for_each(|&log_id| node.replicas.lock().discard_abandoned_log(log_id));
+        for &log_id in &reply.sealing_logs {
+            let header = HeaderView::Unsealed { trim_position: 0, is_sealing: true };
+            node.replicas.lock().apply_header(log_id, header);
+        }
         self.identity.record_accepted_heartbeat(reply.catalog_version);
         self.is_registered.store(true, Relaxed);
         Ok(reply)

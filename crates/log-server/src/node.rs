@@ -9,7 +9,7 @@ use pagestore_bucket::Bucket;
 use pagestore_commit_log::LogRecovery;
 use pagestore_log_protocol::{MemberError, Standing};
 use pagestore_platform::Environment;
-use pagestore_protocol::control::LogServerLoad;
+use pagestore_protocol::control::{HeaderReadFailure, LogServerLoad};
 use pagestore_types::{ApiError, Incarnation, LogMember, ServerId, Zone};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -62,6 +62,7 @@ pub(crate) struct Node {
     pub headers: LogRecovery,
     pub disk: Arc<dyn JournalDisk>,
     pub replicas: Mutex<Replicas>,
+    pub store_failure: Mutex<Option<HeaderReadFailure>>,
     pub metrics: Metrics,
     pub is_draining: AtomicBool,
     /// The `is_draining` that a restart would read. `None` during a write that changes it.

@@ -5,7 +5,8 @@
 //!   `synced_end`. Segments of earlier incarnations are supplied to sealers, but never acknowledged.
 //! - A fenced log stays fenced, and gets no acknowledgement or confirmation. The answer to a fence
 //!   therefore includes everything that this incarnation has acknowledged or ever will.
-//! - Only a header from this process's own object store fences or trims a log.
+//! - Only a header from this process's own object store fences or trims a log. For a fence, the controller
+//!   may read it instead, because it has proved that it uses that store.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -81,6 +82,8 @@ pub(crate) struct Replicas {
     pub files: FileTable,
     logs: BTreeMap<LogId, Replica>,
     sealed_logs: BTreeSet<LogId>,
+    /// The logs whose header has not been read since a sealer's request.
+    pub pending_fences: BTreeSet<LogId>,
     /// The accepted records that are in no batch yet.
     queue: VecDeque<Record>,
     failures: BTreeMap<FailureKind, String>,
@@ -95,6 +98,7 @@ impl Replicas {
 
     /// Headers may be applied in any order, since every effect is monotonic.
     pub fn apply_header(&mut self, log_id: LogId, header: HeaderView) {
+        self.pending_fences.remove(&log_id);
         match header {
             _ if self.sealed_logs.contains(&log_id) => {}
             HeaderView::Sealed => {
@@ -114,6 +118,7 @@ impl Replicas {
     }
 
     pub fn set_headerless(&mut self, log_id: LogId, is_headerless: bool) {
+        self.pending_fences.remove(&log_id);
         if let Some(replica) = self.logs.get_mut(&log_id)
             && !std::mem::replace(&mut replica.is_headerless, is_headerless)
             && is_headerless

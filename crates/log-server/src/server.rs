@@ -20,7 +20,7 @@ use crate::{
     connection::serve_connection,
     drain::watch_drain,
     format::DiskState,
-    headers::poll_headers,
+    headers::{poll_headers, probe_store},
     heartbeats::{Heartbeats, fetch_last_report},
     journal::run_journal,
     maintenance::FileManager,
@@ -120,6 +120,7 @@ impl LogServer {
         let mut tasks = JoinSet::new();
         tasks.spawn_on(run_journal(node.clone()), &journal_runtime);
         tasks.spawn(poll_headers(node.clone()));
+        tasks.spawn(probe_store(node.clone()));
         let vetoed = CancellationToken::new();
         let veto_signal = vetoed.clone();
         tasks.spawn(async move {
@@ -210,6 +211,7 @@ async fn recover_node(
         headers: LogRecovery::new(bucket.clone(), environment.clone()),
         disk: disk.clone(),
         replicas: Mutex::new(replicas),
+        store_failure: Mutex::default(),
         metrics: Metrics::new(),
         is_draining: state.is_draining.into(),
         stored_drain_state: Mutex::new(Some(state.is_draining)),

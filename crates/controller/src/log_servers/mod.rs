@@ -8,11 +8,13 @@
 
 mod placement;
 mod registry;
+mod store_access;
 #[cfg(test)]
 mod tests;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use pagestore_commit_log::LogRecovery;
 use pagestore_protocol::{
     Fence, Response,
     control::{
@@ -24,13 +26,14 @@ use parking_lot::{Mutex, MutexGuard};
 use prometheus_client::metrics::{family::Family, gauge::Gauge};
 use tokio::time::{sleep, sleep_until};
 
-use self::registry::Registry;
+use self::{registry::Registry, store_access::read_headers};
 use crate::{
     catalog::{Catalog, CatalogState},
     setting::Setting,
 };
 
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const HEADER_READ_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct LogServers {
@@ -68,6 +71,16 @@ impl LogServers {
                 Response::encode_json(&self.begin_change(&server, fence)?.remove_server(&server)?)
             }
         })
+    }
+
+    /// Sends no request while all log servers can read the store.
+    pub async fn run_header_reads(self: Arc<Self>, recovery: LogRecovery) {
+        loop {
+            sleep(HEADER_READ_INTERVAL).await;
+            let log_ids = self.registry.lock().list_unread_logs();
+            let reads = read_headers(&recovery, log_ids).await;
+            self.registry.lock().record_header_reads(reads);
+        }
     }
 
     pub fn describe_server(&self, id: &ServerId) -> Result<LogServerInfo, ApiError> {

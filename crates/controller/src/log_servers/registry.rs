@@ -1,6 +1,9 @@
 //! What the controller has recently heard from log servers and from the owners of logs.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use pagestore_protocol::control::{
     EnsembleRequest, LogServerHeartbeat, LogServerHeartbeatReply, LogServerInfo, LogServerState,
@@ -11,7 +14,10 @@ use pagestore_types::{
 };
 use tokio::time::Instant;
 
-use super::placement::{Candidate, CurrentMember, MemberCondition, choose_members};
+use super::{
+    placement::{Candidate, CurrentMember, MemberCondition, choose_members},
+    store_access::{HeaderReads, StoreAccess},
+};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -35,6 +41,7 @@ struct RegisteredServer {
     is_drain_state_stored: bool,
     /// The first and the last time of the latest uninterrupted suspicion by owners.
     suspicion_times: Option<(Instant, Instant)>,
+    store_access: StoreAccess,
 }
 
 /// The latest request of one log's owner, and the answer.
@@ -48,11 +55,17 @@ pub(super) struct Registry {
     start_time: Instant,
     servers: BTreeMap<ServerId, RegisteredServer>,
     assignments: BTreeMap<LogId, Assignment>,
+    header_reads: HeaderReads,
 }
 
 impl Default for Registry {
     fn default() -> Self {
-        Self { start_time: Instant::now(), servers: BTreeMap::new(), assignments: BTreeMap::new() }
+        Self {
+            start_time: Instant::now(),
+            servers: BTreeMap::new(),
+            assignments: BTreeMap::new(),
+            header_reads: HeaderReads::new(),
+        }
     }
 }
 
@@ -84,8 +97,21 @@ impl RegisteredServer {
         }
     }
 
+    /// Such a log server cannot trim its journal, and needs the controller for a fence.
+    fn find_store_failure(&self) -> Option<String> {
+        let failure = self.heartbeat.store_failure.as_ref()?;
+        matches!(self.store_access, StoreAccess::Lost).then(|| {
+            format!(
+                "it cannot read the object store, although the controller can: {}",
+                failure.cause
+            )
+        })
+    }
+
     fn accepts_appends(&self) -> bool {
-        !self.heartbeat.is_stopping && self.heartbeat.failure.is_none()
+        !self.heartbeat.is_stopping
+            && self.heartbeat.failure.is_none()
+            && self.find_store_failure().is_none()
     }
 }
 
@@ -119,6 +145,10 @@ impl Registry {
             tracing::info!(%id, address, %disk_id, %incarnation, "a log server has registered");
         }
         let suspicion_times = same_process.and_then(|server| server.suspicion_times);
+        let store_access = (same_process.filter(|_| heartbeat.store_failure.is_some()))
+            .map_or_else(StoreAccess::default, |server| server.store_access);
+        let mut sealing_logs = heartbeat.pending_fences.clone();
+        sealing_logs.retain(|log_id| self.header_reads.get(log_id) == Some(&true));
         let heartbeat_time = Instant::now();
         // A log server with a failed disk can keep the state only in memory.
         let is_drain_state_stored = heartbeat.is_draining == is_draining
@@ -129,6 +159,7 @@ impl Registry {
             is_draining,
             is_drain_state_stored,
             suspicion_times,
+            store_access,
         };
         self.servers.insert(id.clone(), server);
         let leaving_log_count = (self.list_assignments())
@@ -141,7 +172,25 @@ impl Registry {
             leaving_log_count,
             catalog_version: 0,
             abandoned_logs: Vec::new(),
+            sealing_logs,
         })
+    }
+
+    /// Returns the logs whose headers a running log server has not been able to read.
+    pub fn list_unread_logs(&self) -> BTreeSet<LogId> {
+        let mut log_ids = BTreeSet::new();
+        for server in self.servers.values().filter(|server| !server.is_down()) {
+            log_ids.extend(&server.heartbeat.pending_fences);
+            log_ids.extend(server.heartbeat.store_failure.as_ref().map(|failure| failure.log_id));
+        }
+        log_ids
+    }
+
+    pub fn record_header_reads(&mut self, reads: HeaderReads) {
+        for server in self.servers.values_mut() {
+            server.store_access = server.store_access.apply_reads(&server.heartbeat, &reads);
+        }
+        self.header_reads = reads;
     }
 
     pub fn get_last_heartbeat(&self, id: &ServerId) -> Option<&LogServerHeartbeat> {
@@ -223,7 +272,7 @@ impl Registry {
         }
         (self.servers.iter())
             .filter(|(_, server)| !server.is_down() && !server.is_draining)
-            .filter(|(_, server)| server.accepts_appends())
+            .filter(|(_, it)| it.accepts_appends() && it.heartbeat.store_failure.is_none())
             .filter(|(_, server)| !request.suspected.contains(&server.heartbeat.member.incarnation))
             .filter_map(|(id, server)| {
                 Some(Candidate {
@@ -270,7 +319,8 @@ impl Registry {
         let server = self.servers.get(id).ok_or_else(|| create_unknown_server_error(id))?;
         let LogServerHeartbeat { member, zone, is_stopping, failure, load, .. } =
             server.heartbeat.clone();
-        let failure = failure.or_else(|| server.find_configuration_failure());
+        let failure = (failure.or_else(|| server.find_store_failure()))
+            .or_else(|| server.find_configuration_failure());
         let state = if server.is_down() {
             LogServerState::Down
         } else if is_stopping {

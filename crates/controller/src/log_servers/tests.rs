@@ -27,6 +27,8 @@ fn create_heartbeat(id: &str) -> LogServerHeartbeat {
         is_stopping: false,
         failure: None,
         headerless_logs: Vec::new(),
+        store_failure: None,
+        pending_fences: Vec::new(),
         state_version: 0,
         supported_format_level: Default::default(),
         load: LogServerLoad::default(),

@@ -1,7 +1,8 @@
-//! The drain and the activation of a log server are acknowledged only once it has stored them.
+//! The drain and the activation of a log server, and its loss of access to the store.
 
 use std::{sync::Arc, time::Duration};
 
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_log_server::{LogServer, SimulatedJournalDisk};
 use pagestore_protocol::control::LogServerState;
 use pagestore_types::ErrorCode;
@@ -64,4 +65,69 @@ async fn the_activation_of_a_stopped_log_server_is_not_acknowledged() {
     cluster.network.crash_host(HOST);
     let result = cluster.client.activate_log_server(HOST.parse().unwrap()).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
+}
+
+/// Returns two page servers whose logs are on three log servers.
+async fn start_replicated_cluster() -> (Cluster, Vec<LogServer>) {
+    let (cluster, mut servers) = (Cluster::start(2).await, Vec::new());
+    for index in 0..3 {
+        servers.push(cluster.start_log_server(&format!("log-{index}"), Arc::default()).await);
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(get_replication(&cluster).await, ([LogServerState::Active; 3].into(), 2));
+    (cluster, servers)
+}
+
+/// Returns the state of each log server, and the number of logs with three working copies.
+async fn get_replication(cluster: &Cluster) -> (Vec<LogServerState>, usize) {
+    let replication = cluster.client.get_cluster().await.unwrap().replication;
+    let states = replication.log_servers.iter().map(|server| server.state).collect();
+    (states, replication.replicated_log_count)
+}
+
+fn cut_store_access(cluster: &Cluster, interception: Interception) -> impl Sized + use<> {
+    ["log-0", "log-1"].map(|host| {
+        cluster.store.intercept_requests(RequestFilter::default().with_client(host), interception)
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_servers_without_store_access_are_failed_until_it_returns() {
+    use LogServerState::{Active, Failed};
+    for interception in [Interception::Reject, Interception::Stall] {
+        let (cluster, _servers) = start_replicated_cluster().await;
+        let fault = cut_store_access(&cluster, interception);
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(get_replication(&cluster).await, (vec![Failed, Failed, Active], 0));
+        drop(fault);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(get_replication(&cluster).await, (vec![Active; 3], 2));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn log_servers_without_store_access_do_not_block_a_failover() {
+    for interception in [Interception::Reject, Interception::Stall] {
+        let (mut cluster, _servers) = start_replicated_cluster().await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let _fault = cut_store_access(&cluster, interception);
+        counter.increment().await.unwrap();
+        cluster.kill_server(0).await;
+        sleep(Duration::from_secs(12)).await;
+        timeout(Duration::from_secs(1), counter.check_value()).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_of_the_log_bucket_fails_no_log_server() {
+    for interception in [Interception::Fail, Interception::Stall] {
+        let (cluster, _servers) = start_replicated_cluster().await;
+        let filter = RequestFilter::new(RequestKind::Get, "logs/");
+        let mut fault = Some(cluster.store.intercept_requests(filter, interception));
+        for index in 0..400 {
+            fault.take_if(|_| index == 300);
+            sleep(Duration::from_millis(100)).await;
+            assert_eq!(get_replication(&cluster).await, ([LogServerState::Active; 3].into(), 2));
+        }
+    }
 }

@@ -56,6 +56,12 @@ pub struct LogServerHeartbeat {
     /// The stored logs whose headers are missing or damaged in object storage.
     #[serde(default)]
     pub headerless_logs: Vec<LogId>,
+    /// Present while the log server cannot read log headers.
+    #[serde(default)]
+    pub store_failure: Option<HeaderReadFailure>,
+    /// The logs that a sealer wants fenced, and whose headers the log server has not been able to read.
+    #[serde(default)]
+    pub pending_fences: Vec<LogId>,
     /// A version that the data directory has reached. One with a lower version is an old copy.
     #[serde(default)]
     pub state_version: u64,
@@ -65,6 +71,15 @@ pub struct LogServerHeartbeat {
     /// The write time of the sender's sentinel files. `None` if it has none.
     #[serde(default)]
     pub sentinel_file_time: Option<Timestamp>,
+}
+
+/// Consecutive failed reads of one log header.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderReadFailure {
+    pub log_id: LogId,
+    pub cause: String,
+    /// The failed reads of the process. Each starts after the previous one has ended.
+    pub failed_read_count: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +104,9 @@ pub struct LogServerHeartbeatReply {
     /// The `headerless_logs` that the catalog does not need either. The log server erases them.
     #[serde(default)]
     pub abandoned_logs: Vec<LogId>,
+    /// The `pending_fences` whose headers are not open in the controller's store. The log server fences them.
+    #[serde(default)]
+    pub sealing_logs: Vec<LogId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
