@@ -163,8 +163,9 @@ impl FileTable {
         self.spare_files.push(SpareFile { number, idle_start, obsolete_time, reservation });
     }
 
+    /// The file is taken last, so that one which keeps failing delays no other.
     pub fn add_unusable_file(&mut self, number: FileNumber) {
-        self.unusable_files.push(number);
+        self.unusable_files.insert(0, number);
     }
 
     fn take_spare_file(&mut self, is_selected: impl Fn(&SpareFile) -> bool) -> Option<SpareFile> {

@@ -4,7 +4,7 @@
 //! Invariant: a file that a state file lists as writable is never created or removed. Its absence is
 //! thus evidence of damage, until a new state has recorded that.
 
-use std::{sync::Arc, time::Duration};
+use std::{io::ErrorKind, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use tokio::time::{Instant, timeout};
@@ -169,10 +169,13 @@ async fn overwrite_file(node: &Node, number: FileNumber, content: Bytes) -> Opti
 /// A removal leaves the content on the device, so it comes after the erasure.
 async fn remove_excess_file(node: &Node) {
     let unusable_number = node.replicas.lock().files.take_unusable_file();
-    if let Some(name) = unusable_number.map(|number| number.get_name())
-        && let Err(error) = node.disk.write_file(&name, BLANK_FILE.clone()).await
+    if let Some(number) = unusable_number
+        && let Err(error) = node.disk.write_file(&number.get_name(), BLANK_FILE.clone()).await
+        // Only the extension of a truncated file needs space.
+        && error.kind() != ErrorKind::StorageFull
     {
-        tracing::warn!(name, %error, "cannot erase a journal file before its removal");
+        tracing::warn!(name = number.get_name(), %error, "cannot erase a journal file before its removal");
+        return node.replicas.lock().files.add_unusable_file(number);
     }
     let number = unusable_number
         .or_else(|| node.replicas.lock().files.take_removable_file(MAX_SPARE_IDLE_TIME));

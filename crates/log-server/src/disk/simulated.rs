@@ -65,7 +65,7 @@ impl SimulatedJournalDisk {
         self.state.lock().sync_latency = sync_latency;
     }
 
-    /// Fails the batches within a journal file as if it could not be opened.
+    /// Fails the writes to journal files, except first batches, as if they could not be opened.
     pub fn set_descriptor_shortage(&self, lacks_descriptors: bool) {
         self.state.lock().lacks_descriptors = lacks_descriptors;
     }
@@ -128,6 +128,9 @@ impl JournalDisk for SimulatedJournalDisk {
         let required_bytes = self.count_bytes() + content.len();
         {
             let mut state = self.state.lock();
+            if state.lacks_descriptors && name.starts_with("journal") {
+                return Err(rustix::io::Errno::MFILE.into());
+            }
             let is_full = state.capacity_bytes.is_some_and(|capacity| required_bytes > capacity);
             if is_full && !state.files.contains_key(name) {
                 return Err(io::ErrorKind::StorageFull.into());

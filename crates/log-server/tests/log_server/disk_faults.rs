@@ -410,3 +410,20 @@ async fn a_batch_whose_file_cannot_be_opened_is_written_once_there_is_a_descript
     fixture.restart_server().await;
     assert_eq!(fixture.fence_log().await.ranges, [0..2]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_cannot_be_overwritten_is_kept_until_it_can() {
+    for is_descriptor_shortage in [true, false] {
+        let fixture = Fixture::start().await;
+        fixture.append_batches(0..6).await;
+        fixture.seal_log().await;
+        sleep(Duration::from_secs(10)).await;
+        for has_fault in [true, false] {
+            fixture.disk.set_descriptor_shortage(has_fault && is_descriptor_shortage);
+            fixture.disk.set_sync_failure(has_fault && !is_descriptor_shortage);
+            sleep(Duration::from_secs(60)).await;
+        }
+        assert_eq!(fixture.disk.count_unerased_removals(), 0);
+        assert!(!has_segment_content(&fixture.disk, 5).await);
+    }
+}
