@@ -115,6 +115,19 @@ impl LogIndex {
         Ok(spans)
     }
 
+    /// Returns whether damage to its log can have removed the entry of `stream` that continues `lsn`.
+    pub async fn may_have_lost_entry(
+        &self,
+        id: DatabaseId,
+        stream: LogStream,
+        lsn: Lsn,
+    ) -> Result<bool, LogError> {
+        match self.damaged_logs.get(&stream.log_id) {
+            Some(log) => Ok(log.find_undamaged_lsn(id, stream.generation).await? <= lsn),
+            None => Ok(!self.is_intact(stream.log_id)),
+        }
+    }
+
     /// Copies the objects of a log to `replaced/`, once. The controller deletes those whose entries a
     /// recovery has discarded.
     pub async fn keep_copy(

@@ -2,17 +2,20 @@
 
 use std::collections::BTreeSet;
 
+use pagestore_bucket::Bucket;
+
 use super::{
     LogRecovery,
     final_checkpoint::{FIRST_RANDOM_NUMBER, FIRST_SALVAGE_NUMBER, is_added_by_salvage},
     listing::LogListing,
     pack_scan::{prepend_pack_runs, read_pack_runs},
     salvage::DamageList,
-    sealed_log::read_container,
+    sealed_log::{read_container, read_runs},
 };
 use crate::{
     LogError, LogHeader,
     format::{Container, ContainerKind, ObjectName},
+    retry::Hedge,
     run_table::RunTable,
 };
 
@@ -102,4 +105,23 @@ impl RemainingObjects {
         }
         Ok(runs)
     }
+}
+
+/// Indexes the checkpoint that `header` names and the stored segments after it, up to the first object that
+/// is missing, corrupt or a seal.
+pub(super) async fn read_leading_runs(
+    bucket: &Bucket,
+    header: &LogHeader,
+) -> Result<RunTable, LogError> {
+    let (mut table, hedge) = (RunTable::default(), Hedge::for_reads());
+    let end = header.get_end().unwrap_or(u64::MAX);
+    let positions = (header.trim_position..end).take_while(|_| header.ensemble.is_none());
+    let checkpoint = header.checkpoint.map(ObjectName::Checkpoint);
+    for name in checkpoint.into_iter().chain(positions.map(ObjectName::Segment)) {
+        let result = read_runs(bucket, &hedge, header.log_id, name).await;
+        let Some(mut runs) = DamageList::default().record_corruption(result)? else { break };
+        runs.iter_mut().for_each(|run| run.content = None);
+        table.append_runs(runs);
+    }
+    Ok(table)
 }

@@ -18,8 +18,11 @@ use pagestore_types::{
 use serde::Serialize;
 
 use super::{
-    LogRecovery, final_checkpoint::FinalCheckpoint, remaining_objects::RemainingObjects,
-    replicas::FencedReplicas, seal::fence_store_writes,
+    LogRecovery,
+    final_checkpoint::FinalCheckpoint,
+    remaining_objects::{RemainingObjects, read_leading_runs},
+    replicas::FencedReplicas,
+    seal::fence_store_writes,
 };
 use crate::{
     Coverage, EntrySpan, LogError, LogHeader, LogPayload, LogState,
@@ -144,6 +147,8 @@ pub struct DamagedLog {
     end: u64,
     /// A stream can have an entry several times.
     candidates: RunTable,
+    /// The runs that the header leads to before the first object with a lost index.
+    leading_runs: RunTable,
     /// The segments of the log servers, by the key that they would have in the store.
     replica_segments: Vec<(String, Bytes)>,
     damage: BTreeMap<String, String>,
@@ -193,6 +198,25 @@ impl DamagedLog {
         }
         spans.sort_by_key(|span| (span.previous_lsn, span.lsn));
         Ok(spans)
+    }
+
+    /// Returns the highest LSN that an entry of a stream continues while no earlier entry can be lost.
+    /// Damage explains no gap below it.
+    pub async fn find_undamaged_lsn(
+        &self,
+        database_id: DatabaseId,
+        generation: Generation,
+    ) -> Result<Lsn, LogError> {
+        let mut lsn = Lsn::ZERO;
+        for run in self.leading_runs.iter_stream_runs(StreamId { database_id, generation }) {
+            let fragments = self.read_fragments(run, &mut DamageList::default()).await?;
+            lsn = match fragments.last().map(|fragment| fragment.header) {
+                Some(FragmentHeader::Batch { commit, .. }) => commit.previous_lsn,
+                Some(FragmentHeader::WriterEpoch(start)) => start.start_lsn,
+                None => break,
+            };
+        }
+        Ok(lsn)
     }
 
     /// Keeps, for each database, the commits that continue its manifest without a gap, and discards
@@ -341,8 +365,17 @@ impl LogRecovery {
                 index_replicas(log_id, replicas, header.trim_position, &mut objects.runs).await?;
         }
         let candidates = objects.add_unreferenced_packs(self, header, &mut damage).await?;
+        let leading_runs = read_leading_runs(&self.bucket, header).await?;
         let (recovery, damage) = (self.clone(), damage.0);
-        Ok(DamagedLog { recovery, current, end, candidates, replica_segments, damage })
+        Ok(DamagedLog {
+            recovery,
+            current,
+            end,
+            candidates,
+            leading_runs,
+            replica_segments,
+            damage,
+        })
     }
 
     /// Seals a log and reads all its uncovered entries. The error names the first damaged object.

@@ -188,6 +188,10 @@ impl DatabaseRecovery<'_> {
         if let Some(tombstone) = self.rebuild_purged_tombstone(current).await? {
             if self.is_only_in_logs().await? {
                 for stream in self.logs.list_streams(self.id) {
+                    // The tombstone changes no intact log, but a salvage drops what it covers.
+                    if !self.logs.is_intact(stream.log_id) {
+                        self.ensure_log_is_abandoned(stream.log_id)?;
+                    }
                     self.logs.keep_copy(self.cluster, stream.log_id).await?;
                 }
                 let detail = "the catalog lacks the database, so it is purged or newer than the store; \

@@ -43,15 +43,19 @@ impl DatabaseRecovery<'_> {
         let salvaged_ids = self.read_unreported_damage().await?;
         for prefix in prefixes {
             let (stream, log_id) = (prefix.stream, prefix.stream.log_id);
-            is_gap_explained |= salvaged_ids.contains(&log_id) || !logs.is_intact(log_id);
+            is_gap_explained |= salvaged_ids.contains(&log_id);
+            if prefix.has_later_entries
+                && !is_gap_explained
+                && !logs.may_have_lost_entry(self.id, stream, *prefix.lsns.end()).await?
+            {
+                self.ensure_log_is_abandoned(log_id)?;
+            }
+            is_gap_explained |= !logs.is_intact(log_id);
             if salvaged_ids.contains(&log_id) {
                 add_cause(log_id, "it was damaged while the manifest was unusable");
             }
             if logs.is_intact(log_id) {
                 if prefix.has_later_entries {
-                    if !is_gap_explained {
-                        self.ensure_log_is_abandoned(log_id)?;
-                    }
                     add_cause(log_id, "its entries do not continue the database without a gap");
                     repair.cuts.push((stream, Some(*prefix.lsns.end())));
                 }
@@ -87,9 +91,9 @@ impl DatabaseRecovery<'_> {
         Ok(())
     }
 
-    /// A log that is newer than the manifests may belong to the current store, which a cut would damage without
-    /// a trace. A catalog that lists the log as ended is not older than its entries, so it has been accepted.
-    fn ensure_log_is_abandoned(&self, log_id: LogId) -> Result<(), RecoveryError> {
+    /// A log that is newer than the manifests may belong to the current store, which a cut or a salvage would damage
+    /// without a trace. A catalog that lists the log as ended is not older than its entries, so it has been accepted.
+    pub(super) fn ensure_log_is_abandoned(&self, log_id: LogId) -> Result<(), RecoveryError> {
         match self.cluster.accepts_store || self.catalog.has_log_ended(log_id) {
             true => Ok(()),
             false => Err(RecoveryError::NewerLog { log_id, database_id: self.id }),

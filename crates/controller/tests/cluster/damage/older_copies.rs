@@ -170,3 +170,34 @@ async fn a_copy_that_nobody_has_accepted_does_not_cost_the_current_store_a_commi
     assert_eq!(snapshot.read_version(counter.id).await, Ok(2));
     assert!(result.unwrap_err().to_string().contains("--accept-store"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_salvage_on_a_copy_that_nobody_has_accepted_does_not_cost_the_current_store_a_commit() {
+    for is_in_copy in [false, true] {
+        let cluster = Cluster::start(1).await;
+        cluster.create_counter("damaged", 0).await;
+        sleep(Duration::from_secs(6)).await;
+        let mut damaged_keys = cluster.store.list_keys("logs/");
+        damaged_keys.retain(|key| key.ends_with(".pack"));
+        assert_eq!(damaged_keys.len(), 1);
+        let mut older_objects = copy_objects(&cluster.store);
+        let mut counter = cluster.create_counter("orders", 0).await;
+        if is_in_copy {
+            older_objects = copy_objects(&cluster.store);
+        }
+        counter.database.flush().await.unwrap();
+        counter.increment().await.unwrap();
+        sleep(Duration::from_secs(6)).await;
+        let mut current_objects = copy_objects(&cluster.store);
+        let mut snapshot = restore_main_bucket(&cluster, older_objects);
+        snapshot.objects.remove(&damaged_keys[0]).unwrap();
+        let result = snapshot.run_recovery(false).await;
+
+        snapshot.objects.retain(|key, _| key.starts_with("logs/"));
+        current_objects.retain(|key, _| !key.starts_with("logs/"));
+        snapshot.objects.extend(current_objects);
+        snapshot.run_recovery(false).await.unwrap();
+        assert_eq!(snapshot.read_version(counter.id).await, Ok(2), "is_in_copy: {is_in_copy}");
+        assert!(result.unwrap_err().to_string().contains("--accept-store"));
+    }
+}
