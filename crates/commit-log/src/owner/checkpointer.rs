@@ -42,8 +42,8 @@ const FAILURE_BACKOFF: Duration = Duration::from_millis(100);
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 
-/// A stored header, and the packs that it or a later one may need.
-type Trim = (LogHeader, RetainedPacks);
+/// A stored header, the packs that it or a later one may need, and the number of its snapshot.
+type Trim = (LogHeader, RetainedPacks, u64);
 
 struct Checkpointer {
     shared: Arc<SharedState>,
@@ -213,7 +213,11 @@ impl Checkpointer {
             let log_servers: Vec<_> = members.map(|member| member.id.to_string()).collect();
             tracing::info!(log_id = %shared.log_id, ?log_servers, "the commit log changed its log servers");
         }
-        self.trims.send_replace(Some((self.current.header.clone(), retained_packs)));
+        self.trims.send_replace(Some((
+            self.current.header.clone(),
+            retained_packs,
+            snapshot.number,
+        )));
         Ok(shared.drop_snapshot(snapshot).await?)
     }
 }
@@ -250,12 +254,17 @@ async fn run_cleanup(shared: &SharedState, mut trims: watch::Receiver<Option<Tri
             Err(_) if !shared.store_check.may_have_late_writes() => continue,
             Err(_) => MAX_SWEEP_INTERVAL.min(2 * sweep_interval),
         };
-        let Some((header, retained_packs)) = trims.borrow_and_update().clone() else { continue };
+        let Some((header, retained_packs, snapshot_number)) = trims.borrow_and_update().clone()
+        else {
+            continue;
+        };
         let cleanup = async {
             shared.environment.failpoints.reach("log.checkpoint.before_delete", None).await?;
             let delete =
                 |bucket| delete_trimmed_objects(bucket, header.clone(), retained_packs.clone());
-            shared.run_job(delete).await?
+            shared.run_job(delete).await??;
+            shared.cleaned_snapshot.send_replace(snapshot_number);
+            Ok::<_, LogError>(())
         };
         if let Err(error) = cleanup.await {
             tracing::warn!(log_id = %shared.log_id, %error, "cannot delete trimmed log objects");

@@ -33,7 +33,12 @@ impl SharedState {
 
     pub fn remove_covered_runs(&self, stream: StreamId, coverage: Coverage) {
         if self.lock_runs().remove_covered_runs(stream, coverage) {
-            self.ledger.lock().request_checkpoint(CheckpointDemand::AfterInterval);
+            let mut ledger = self.ledger.lock();
+            ledger.request_checkpoint(CheckpointDemand::AfterInterval);
+            // A later purge or compaction happens on another server, which cannot request this.
+            if coverage == Coverage::All {
+                ledger.request_erasure(stream.database_id);
+            }
         }
     }
 

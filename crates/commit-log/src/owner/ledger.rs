@@ -14,6 +14,7 @@ use pagestore_types::DatabaseId;
 use serde::Serialize;
 use tokio::{sync::watch, time::Instant};
 
+use super::erasure::ErasureWaiter;
 use crate::{
     LogConfig,
     format::{Run, StreamId},
@@ -136,6 +137,8 @@ impl RetainedPacks {
 
 /// The uncovered content of the segments below `trim_position`.
 pub(super) struct CheckpointSnapshot {
+    /// From 1.
+    pub number: u64,
     pub trim_position: u64,
     pub runs: RunTable,
     /// Higher than the group of any pack that `runs` refer to.
@@ -158,6 +161,8 @@ pub(super) struct Ledger {
     pub packs: BTreeMap<u64, PackInfo>,
     pub statistics: LogStatistics,
     pub erasure_requests: ErasureRequests,
+    pub erasure_waiters: Vec<ErasureWaiter>,
+    pub snapshot_count: u64,
     pending_packs: BTreeSet<u64>,
     /// The packs of each reader of this log.
     pinned_packs: Vec<Weak<BTreeSet<u64>>>,
@@ -176,6 +181,8 @@ impl Ledger {
             packs: BTreeMap::new(),
             statistics: LogStatistics::default(),
             erasure_requests: BTreeMap::new(),
+            erasure_waiters: Vec::new(),
+            snapshot_count: 0,
             pending_packs: BTreeSet::new(),
             pinned_packs: Vec::new(),
             next_pack_sequence: 0,
@@ -274,7 +281,9 @@ impl Ledger {
             // A later checkpoint deletes the packs that only a reader still needs.
             self.demand.send_replace(CheckpointDemand::AfterInterval);
         }
+        self.snapshot_count += 1;
         CheckpointSnapshot {
+            number: self.snapshot_count,
             trim_position: self.statistics.segment_count,
             runs: runs.clone(),
             next_pack_sequence: self.next_pack_sequence,

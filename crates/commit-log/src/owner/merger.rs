@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use pagestore_types::DatabaseId;
 use tokio::time::{Instant, timeout_at};
 
 use super::{
@@ -47,6 +48,8 @@ struct PackUsage {
     live_bytes: u64,
     run_count: u64,
     erasure_age: Duration,
+    /// A caller waits for the erasure of a database that the pack can have.
+    is_awaited: bool,
 }
 
 impl PackUsage {
@@ -59,6 +62,10 @@ impl PackUsage {
     fn get_erasure_time(&self) -> Option<Instant> {
         let time = self.info.earliest_merge_time? + self.erasure_age;
         (self.live_bytes < self.info.run_bytes).then_some(time)
+    }
+
+    fn is_erasure_awaited(&self) -> bool {
+        self.is_awaited && self.get_erasure_time().is_some()
     }
 
     fn is_mergeable(&self, now: Instant, grace_period: Duration) -> bool {
@@ -87,6 +94,9 @@ pub(super) async fn run_merger(shared: Arc<SharedState>) {
         if shared.stopped.run_until_cancelled(wait_until_due).await.is_none() {
             return;
         }
+        let mut waiters = std::mem::take(&mut shared.ledger.lock().erasure_waiters);
+        waiters.retain(|waiter| !waiter.merged.is_closed());
+        let awaited_ids = BTreeSet::from_iter(waiters.iter().map(|waiter| waiter.database_id));
         let snapshot = {
             let runs = shared.lock_runs();
             let mut ledger = shared.ledger.lock();
@@ -97,15 +107,19 @@ pub(super) async fn run_merger(shared: Arc<SharedState>) {
         };
         let (config, now) = (shared.config.clone(), Instant::now());
         let analysis = shared.analyze_snapshot(&snapshot, move |(runs, packs, requests)| {
-            plan_merge(runs, packs, requests, now, &config)
+            plan_merge(runs, measure_packs(runs, packs, requests, &awaited_ids), now, &config)
         });
         let (Ok(plan), Ok(())) = (analysis.await, shared.drop_snapshot(snapshot).await) else {
             return;
         };
         next_check_time = plan.next_check_time;
-        if let Some(group) = plan.group {
-            merge_packs(&shared, plan.packs, group).await;
+        if let Some(group) = plan.group
+            && !merge_packs(&shared, plan.packs, group).await
+        {
+            // The next checkpoint wakes this task.
+            shared.ledger.lock().erasure_waiters.append(&mut waiters);
         }
+        waiters.into_iter().for_each(|waiter| _ = waiter.merged.send(()));
     }
 }
 
@@ -119,16 +133,14 @@ struct MergePlan {
 
 fn plan_merge(
     runs: &RunTable,
-    packs: &BTreeMap<u64, PackInfo>,
-    requests: &ErasureRequests,
+    usages: BTreeMap<u64, PackUsage>,
     now: Instant,
     config: &LogConfig,
 ) -> MergePlan {
-    let usages = measure_packs(runs, packs, requests);
     let merge_times = usages.values().filter_map(|usage| usage.info.earliest_merge_time);
     let erasure_times = usages.values().filter_map(PackUsage::get_erasure_time);
     let sources = select_packs(&usages, now, config);
-    let group = sources.iter().map(|sequence| packs[sequence].group).max();
+    let group = sources.iter().map(|sequence| usages[sequence].info.group).max();
     let is_selected = |run: &Run| run.get_pack_sequence().is_some_and(|id| sources.contains(&id));
     MergePlan {
         packs: group
@@ -138,12 +150,13 @@ fn plan_merge(
     }
 }
 
-async fn merge_packs(shared: &Arc<SharedState>, plans: Vec<PackPlan>, group: u64) {
+/// Returns whether every pack has been written.
+async fn merge_packs(shared: &Arc<SharedState>, plans: Vec<PackPlan>, group: u64) -> bool {
     let mut result = rewrite_runs(shared, plans, group).await;
     if matches!(result, Err(LogError::Corrupt { .. })) {
         // A pack is also missing if another process has sealed and trimmed the log.
         match shared.stopped.run_until_cancelled(shared.ensure_header_open()).await {
-            None | Some(Err(LogError::Closed(_))) => return,
+            None | Some(Err(LogError::Closed(_))) => return false,
             // Without the header the cause is unknown, so the next merge reads the pack again.
             Some(Err(error)) => result = Err(error),
             Some(Ok(())) => {}
@@ -151,6 +164,7 @@ async fn merge_packs(shared: &Arc<SharedState>, plans: Vec<PackPlan>, group: u64
     }
     let mut ledger = shared.ledger.lock();
     ledger.request_checkpoint(CheckpointDemand::AfterInterval);
+    let has_succeeded = result.is_ok();
     match result {
         Ok(_) | Err(LogError::Closed(_)) => {}
         Err(LogError::Corrupt { key, reason }) => {
@@ -166,12 +180,14 @@ async fn merge_packs(shared: &Arc<SharedState>, plans: Vec<PackPlan>, group: u64
             tracing::warn!(log_id = %shared.log_id, %error, "a merge of log packs failed")
         }
     }
+    has_succeeded
 }
 
 fn measure_packs(
     runs: &RunTable,
     packs: &BTreeMap<u64, PackInfo>,
     requests: &ErasureRequests,
+    awaited_ids: &BTreeSet<DatabaseId>,
 ) -> BTreeMap<u64, PackUsage> {
     let mut usages = BTreeMap::new();
     for run in runs.iter_runs() {
@@ -181,7 +197,8 @@ fn measure_packs(
             let mut requests = requests.range(first_id..).take_while(|&(&id, _)| id <= last_id);
             let is_requested = requests.any(|(_, &(group, _))| info.group <= group);
             let erasure_age = if is_requested { REQUESTED_ERASURE_AGE } else { ERASURE_AGE };
-            PackUsage { info, live_bytes: 0, run_count: 0, erasure_age }
+            let is_awaited = awaited_ids.range(first_id..).next().is_some_and(|&id| id <= last_id);
+            PackUsage { info, live_bytes: 0, run_count: 0, erasure_age, is_awaited }
         };
         let usage = usages.entry(sequence).or_insert_with(create_usage);
         usage.live_bytes += run.get_byte_count();
@@ -219,6 +236,7 @@ fn select_packs(
                 || usage.get_erasure_time().is_some_and(|time| time <= now)
                 || (usage.has_small_runs() && usage.info.group >= first_merged_group)
         })
+        .chain(usages.iter().filter(|(_, usage)| usage.is_erasure_awaited()))
         .map(|(&sequence, _)| sequence)
         .collect()
 }

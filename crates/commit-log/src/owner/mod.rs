@@ -12,6 +12,7 @@
 mod batcher;
 mod checkpointer;
 mod confirmer;
+mod erasure;
 mod indexer;
 mod large_window;
 mod ledger;
@@ -202,6 +203,12 @@ impl CommitLog {
     pub fn request_erasure(&self, database_id: DatabaseId) {
         self.0.shared.ledger.lock().request_erasure(database_id);
         self.0.shared.merger_wakeup.notify_one();
+    }
+
+    /// Returns once no object has a covered run of a database, except in a corrupt pack. It costs two
+    /// checkpoints and the rewrite of those packs, and waits through an outage.
+    pub async fn erase_covered_entries(&self, database_id: DatabaseId) -> Result<(), LogClosed> {
+        self.0.shared.erase_covered_entries(database_id).await
     }
 
     /// Waits until the appended entries of a generation are durable, and then is like

@@ -81,6 +81,8 @@ pub(super) struct SharedState {
     pub indexer_wakeup: Notify,
     /// Every position below this is durable.
     pub durable_position: watch::Sender<u64>,
+    /// The number of the last checkpoint snapshot whose garbage has been deleted.
+    pub cleaned_snapshot: watch::Sender<u64>,
     pub writer_wakeup: Notify,
     pub merger_wakeup: Notify,
     /// Cancelled when the log is fenced or closed.
@@ -116,6 +118,7 @@ impl SharedState {
             indexed_runs: Mutex::default(),
             indexer_wakeup: Notify::new(),
             durable_position: watch::Sender::new(0),
+            cleaned_snapshot: watch::Sender::new(0),
             writer_wakeup: Notify::new(),
             merger_wakeup: Notify::new(),
             stopped: CancellationToken::new(),

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_log_server::{JournalDisk, LogServer, SimulatedJournalDisk};
 use pagestore_types::Lsn;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{damage::snapshot::copy_objects, harness::*};
 
@@ -86,6 +86,41 @@ async fn a_compaction_and_a_purge_erase_their_content_from_a_shared_log_pack() {
         }
         sleep(Duration::from_secs(20)).await;
         assert_eq!(list_keys_with_secret(&cluster, "logs/"), [""; 0], "is_purge: {is_purge}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_returns_only_once_the_log_has_no_expired_content() {
+    for is_in_pack in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let mut counter = create_shared_pack(&cluster).await;
+        if !is_in_pack {
+            counter.increment_and_write(SECRET).await.unwrap();
+        }
+        counter.increment_and_write(REDACTION).await.unwrap();
+        let lsn = counter.database.get_status().await.unwrap().durable_lsn;
+        counter.database.expire_versions(lsn).await.unwrap();
+        timeout(Duration::from_secs(1), counter.database.compact()).await.unwrap().unwrap();
+        assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0], "is_in_pack: {is_in_pack}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn purged_content_promptly_leaves_the_log_of_a_former_owner() {
+    for (is_flushed, is_moved) in [(false, false), (false, true), (true, true)] {
+        let cluster = Cluster::start(2).await;
+        let counter = create_shared_pack(&cluster).await;
+        if is_flushed {
+            counter.database.flush().await.unwrap();
+        }
+        if is_moved {
+            cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+        } else {
+            cluster.client.delete_database(counter.id).await.unwrap();
+        }
+        cluster.client.purge_database(counter.id).await.unwrap();
+        sleep(Duration::from_secs(16)).await;
+        assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0], "{is_flushed}, {is_moved}");
     }
 }
 

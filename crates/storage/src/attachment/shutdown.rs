@@ -406,6 +406,7 @@ impl Attachment {
         }
         // Either a release has landed, or a failover has begun. That may still need this log's entries.
         self.services.log.mark_covered_by(&current.manifest);
+        self.services.log.request_erasure(self.get_id());
         if let Some(ticket) = refusal {
             _ = timeout(REFUSAL_LOGGING_TIMEOUT, ticket).await;
         }

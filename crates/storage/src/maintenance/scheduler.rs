@@ -158,7 +158,6 @@ impl Maintenance {
     /// collects garbage. It reads damaged layers again, since they may have been restored.
     pub async fn compact(self: &Arc<Self>) -> Result<()> {
         self.flusher.flush().await?;
-        self.services.log.request_erasure(self.store.database_id);
         let maintenance = self.clone();
         let compaction = async move {
             maintenance.retention.wait_for_suspension_end().await;
@@ -173,6 +172,7 @@ impl Maintenance {
             if let Err(error) = maintenance.purge_origin_layers().await {
                 maintenance.tasks.record_background_error(COMPACTION_TASK, &error);
             }
+            maintenance.erase_logged_commits().await?;
             damage_outcome
         };
         self.tasks
@@ -183,6 +183,17 @@ impl Maintenance {
                 compaction,
             )
             .await
+    }
+
+    /// Erases the flushed commits from this server's log, if any of them can have expired.
+    async fn erase_logged_commits(&self) -> Result<()> {
+        if self.view.load_map()?.oldest_lsn == Lsn::ZERO {
+            return Ok(());
+        }
+        // A checkpoint during the first flush can have joined its commits and later ones in one run.
+        self.flusher.flush().await?;
+        let erasure = self.services.log.erase_covered_entries(self.store.database_id);
+        erasure.await.map_err(|_| self.store.create_refusal())
     }
 
     /// Removes the layers of purged ancestors, such as the id before an undelete, that no database lists.
