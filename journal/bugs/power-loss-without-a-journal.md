@@ -6,6 +6,5 @@
 - **Fix:** a file keeps its first block, with the erased header, for as long as it durably has a name. It stays open until its removal is durable, and a new file gets its name only once its inode is. Of files with one header, the start keeps the one that matches the digest.
 - **Rejected:** a sync after each truncation. Another upload can get the blocks and be acknowledged between the two calls.
 - **Cost:** one `fsync` for each new spare file, off the request path unless the reserve is empty. They run 64 at a time: one after another, the 256 of a start took 62 ms on a busy disk, and probably caused start-up timeouts on a saturated one.
-- **Open regression:** a start took 230 ms instead of 83, in one run each on an idle machine. A script that sends `cluster init` 0.3 s after the controller's start was refused in 2 of 6 runs, and in none of 6 with 0.4.0.
-  The maintenance thread could create the first files instead. That is untried, and a copy of a running directory would then meet files that are being renamed.
+- **Later:** this fix caused [two regressions](spare-files-exhaust-descriptors.md).
 - **Test:** `small_objects_in_the_blocks_of_deleted_ones_survive` and `large_objects_in_the_blocks_of_deleted_ones_survive` on a loop device, and `partial_copy_of_a_file_does_not_replace_it`. No test shows the reuse of a former inode by a new file.

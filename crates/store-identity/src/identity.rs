@@ -27,7 +27,7 @@ use crate::{
     verdict::VerdictSummary,
 };
 
-/// A node whose disk takes longer for a sentinel file is no witness.
+/// A node whose disk takes longer for a sentinel file confirms no store.
 const MAX_FILE_WRITE_DURATION: Duration = Duration::from_secs(5);
 
 /// The part of a node with a data directory.
@@ -134,11 +134,16 @@ impl StoreIdentity {
 
     /// Returns the value for [`ListedWitness::file_time`](crate::ListedWitness::file_time).
     pub fn get_file_time(&self) -> Option<Timestamp> {
-        let get_time = |writer: &FileWriter| {
-            let has_fault = writer.find_fault_time().is_some();
-            writer.stored_time.lock().filter(|_| !has_fault)
-        };
-        self.witness.as_ref()?.writers.iter().map(get_time).min()?
+        let writers = self.witness.as_ref()?.writers.iter();
+        self.find_unreached_file_time()
+            .or_else(|| writers.map(|it| *it.stored_time.lock()).min()?)
+    }
+
+    /// While the writes of a file fail or are stuck, it satisfies copies that lack this node's later
+    /// commits. The node is then listed with this time, which that file has not reached.
+    pub(crate) fn find_unreached_file_time(&self) -> Option<Timestamp> {
+        let writers = self.witness.as_ref()?.writers.iter();
+        writers.filter_map(FileWriter::find_fault_time).max().map(|time| Timestamp(time.0 + 1))
     }
 
     /// Records the reply of the active controller, which watches for vetoes on behalf of this node.

@@ -11,7 +11,7 @@ use tokio::{
 };
 
 use crate::{
-    identity::{FileWriter, StoreIdentity, Witness},
+    identity::{StoreIdentity, Witness},
     record::{ListedWitness, Veto, WitnessRecord},
     sentinel::SentinelSweeper,
     sentinel_file::SentinelFile,
@@ -85,20 +85,15 @@ impl StoreIdentity {
         *failure_time = result.err().map(|_| failure_time.unwrap_or(time));
     }
 
-    /// While this node cannot write its files, they satisfy copies that lack its later commits. Unless a
-    /// controller lists it as no witness, the record therefore gets a write time that they have not reached.
-    async fn record_file_fault(&self, has_controller: bool) {
-        let Some(Witness { id, writers, .. }) = &self.witness else { return };
-        let Some(fault_time) = writers.iter().filter_map(FileWriter::find_fault_time).max() else {
-            return;
-        };
-        let file_time = Some(Timestamp(fault_time.0 + 1));
+    /// Lists a fault of the files without waiting for a controller.
+    async fn record_file_fault(&self) {
+        let Some(Witness { id, .. }) = &self.witness else { return };
+        let file_time @ Some(_) = self.find_unreached_file_time() else { return };
         let edit = |record: &mut WitnessRecord| match record
             .witnesses
             .iter_mut()
             .find(|it| it.id == *id)
         {
-            Some(listed) if has_controller && listed.file_time.is_none() => {}
             Some(listed) => listed.file_time = listed.file_time.max(file_time),
             None => {
                 record.witnesses.push(ListedWitness { id: id.clone(), file_time, process: None })
@@ -143,7 +138,7 @@ impl StoreIdentity {
             let heartbeat_count = self.accepted_heartbeat_count.load(SeqCst);
             sleep(POLL_INTERVAL).await;
             let has_controller = self.accepted_heartbeat_count.load(SeqCst) != heartbeat_count;
-            self.record_file_fault(has_controller).await;
+            self.record_file_fault().await;
             if has_controller && poll_time.elapsed() < IDLE_POLL_INTERVAL {
                 continue;
             }

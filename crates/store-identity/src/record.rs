@@ -33,8 +33,8 @@ impl fmt::Display for WitnessId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedWitness {
     pub id: WitnessId,
-    /// Its sentinel files have reached this write time, so earlier ones are from an old copy of its
-    /// disk. `None` if it cannot write them.
+    /// Sentinel files with an earlier write time confirm nothing: they are from an old copy of its
+    /// disk, or it has outlived them. `None` before its first write.
     pub file_time: Option<Timestamp>,
     /// The address and the commit log of a page server.
     pub process: Option<(String, LogId)>,

@@ -597,7 +597,6 @@ async fn a_server_that_cannot_write_its_file_confirms_no_older_copy() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "the store is confirmed"]
 async fn a_stopped_server_confirms_no_older_copy_beside_a_server_with_a_failed_disk() {
     let (mut deployment, mut counter) = Deployment::start(2, 0).await;
     deployment.files["server-0"].set_read_only(true);
@@ -609,20 +608,49 @@ async fn a_stopped_server_confirms_no_older_copy_beside_a_server_with_a_failed_d
     deployment.files["server-0"].set_read_only(false);
     deployment.restore_objects(&copy, "");
     deployment.start_nodes([0, 1]).await;
+    deployment.assert_waiting(&counter, "server server-0 has an outdated").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "the store is confirmed"]
+async fn a_server_confirms_no_copy_from_the_moment_at_which_its_disk_has_failed() {
+    let (mut deployment, mut counter) = Deployment::start(1, 0).await;
+    deployment.files["server-0"].set_read_only(true);
+    let copy = deployment.copy_and_commit(&mut counter).await;
+    deployment.kill_all_nodes().await;
+    deployment.files["server-0"].set_read_only(false);
+    deployment.restore_objects(&copy, "");
+    deployment.start_nodes([0]).await;
     deployment.assert_waiting(&counter, "server-0").await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_failed_disk_needs_no_operator_if_it_recovers_or_a_controller_lists_other_servers() {
+async fn a_failed_disk_needs_no_operator_once_it_has_recovered() {
     for has_controller in [false, true] {
         let (mut deployment, mut counter) = Deployment::start(2, 0).await;
         if !has_controller {
             deployment.cluster.crash_controller(CONTROLLER);
         }
-        deployment.files["server-0"].set_read_only(true);
+        for is_read_only in [true, false] {
+            deployment.files["server-0"].set_read_only(is_read_only);
+            sleep(SETTLING_TIME).await;
+        }
+        deployment.kill_all_nodes().await;
+        deployment.start_nodes([0, 1]).await;
+        counter.verify().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_disk_needs_no_operator_if_its_server_has_stopped_first_or_log_servers_confirm() {
+    for (host, log_server_count) in [("server-0", 0), ("server-0", 3), ("log-0", 3)] {
+        let (mut deployment, mut counter) = Deployment::start(2, log_server_count).await;
+        deployment.files[host].set_read_only(true);
         sleep(SETTLING_TIME).await;
-        deployment.files["server-0"].set_read_only(has_controller);
-        sleep(SETTLING_TIME).await;
+        if log_server_count == 0 {
+            deployment.kill_server(0).await;
+            sleep(SETTLING_TIME).await;
+        }
         deployment.kill_all_nodes().await;
         deployment.start_nodes([0, 1]).await;
         counter.verify().await;
