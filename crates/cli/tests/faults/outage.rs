@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    net::TcpStream,
     pin::pin,
     time::{Duration, Instant},
 };
@@ -12,7 +13,7 @@ use pagestore_client::{Lsn, Operation, RecordBatchBuilder, Writer};
 use pagestore_commit_log::LogRecovery;
 use pagestore_fault_runner::observation::connect_to_object_server;
 use pagestore_local_cluster::{Node, Role, Secrets};
-use pagestore_object_server::{FaultAction, FaultRule, Faults};
+use pagestore_object_server::{FaultAction, FaultRule, Faults, list_stored_objects};
 use pagestore_platform::Environment;
 use pagestore_store_identity::CLUSTER_KEY;
 use tokio::time::{sleep, timeout};
@@ -159,13 +160,46 @@ async fn object_server_on_an_empty_directory_causes_an_outage_and_no_loss() {
     assert_content(&database, lsn).await;
 }
 
+async fn start_with_descriptor_limit(limit: u32) -> TestCluster {
+    TestCluster::start(|config| {
+        let script = format!("ulimit -n {limit} && exec \"$@\"");
+        config.object_servers[0].wrapper_command =
+            ["sh", "-c", &script, "sh"].map(String::from).into();
+    })
+    .await
+}
+
+#[tokio::test]
+async fn connections_leave_descriptors_for_the_removal_of_spare_files() {
+    let cluster = start_with_descriptor_limit(160).await;
+    cluster.get_server().kill().await.unwrap();
+    cluster.processes.get_node(Role::Controller, 0).kill().await.unwrap();
+    let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
+    let policy = RetryPolicy { retry_period: HANG_TIMEOUT, ..RetryPolicy::default() };
+    let bucket = connect_to_bucket(&cluster).with_retry_policy(policy);
+    let keys = Vec::from_iter((0..128).map(|index| format!("empty/{index}")));
+    for key in &keys {
+        bucket.put(key, "").await.unwrap();
+    }
+    let mut files = list_stored_objects(object_server.get_data_directory()).unwrap();
+    files.retain(|file| keys.contains(&file.key));
+    bucket.delete(&keys).await.unwrap();
+
+    let address = object_server.get_url().replace("http://", "");
+    let _connections = Vec::from_iter((0..40).map(|_| TcpStream::connect(&address).unwrap()));
+    let removal = async {
+        while files.iter().any(|file| file.path.exists()) {
+            let log = fs::read_to_string(object_server.get_log_path()).unwrap();
+            assert!(!log.contains("Too many open files"), "{log}");
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(HANG_TIMEOUT, removal).await.unwrap();
+}
+
 #[tokio::test]
 async fn burst_of_connections_does_not_exhaust_the_descriptors_of_the_object_server() {
-    let cluster = TestCluster::start(|config| {
-        let command = ["sh", "-c", "ulimit -n 512 && exec \"$@\"", "sh"];
-        config.object_servers[0].wrapper_command = command.map(String::from).into();
-    })
-    .await;
+    let cluster = start_with_descriptor_limit(512).await;
     let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
     let policy = RetryPolicy { retry_period: HANG_TIMEOUT, ..RetryPolicy::default() };
     let bucket = connect_to_bucket(&cluster).with_retry_policy(policy);

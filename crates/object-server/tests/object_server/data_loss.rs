@@ -1,8 +1,9 @@
 //! An object server that lacks the data of a cluster refuses the nodes of that cluster.
 
 use std::{
+    fs,
+    io::ErrorKind,
     path::Path,
-    process::Command,
     time::{Duration, Instant},
 };
 
@@ -38,9 +39,20 @@ async fn switch_directory(
     panic!("address {} stays in use", config.listen)
 }
 
+/// A running server renames and removes its spare files meanwhile.
 fn copy_directory(path: &Path) {
-    let status = Command::new("cp").args(["-r", "data", "copy"]).current_dir(path).status();
-    assert!(status.unwrap().success());
+    for directory in ["", "objects"] {
+        let destination = path.join("copy").join(directory);
+        fs::create_dir_all(&destination).unwrap();
+        for entry in fs::read_dir(path.join("data").join(directory)).unwrap() {
+            let entry = entry.unwrap();
+            if entry.file_name() != "objects"
+                && let Err(error) = fs::copy(entry.path(), destination.join(entry.file_name()))
+            {
+                assert_eq!(error.kind(), ErrorKind::NotFound);
+            }
+        }
+    }
 }
 
 async fn connect_node(server: &TestServer) -> TestNode {
