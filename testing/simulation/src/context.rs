@@ -7,6 +7,7 @@ use std::{
 };
 
 use pagestore_bucket::MemoryStore;
+use pagestore_client::Client;
 use pagestore_platform::SimulatedNetwork;
 use pagestore_types::DatabaseId;
 use tokio::sync::watch;
@@ -34,6 +35,8 @@ pub(crate) struct Context {
     pub is_finalized: Cell<bool>,
     /// The highest token generation whose revocation has returned. A deletion ends all of them.
     pub ended_token_generations: RefCell<BTreeMap<DatabaseId, u64>>,
+    /// The clients of the writers, once they have a prefix token.
+    pub tenant_clients: watch::Sender<Vec<Client>>,
     /// The databases to which damage has been reported, and `None` if it has stopped a process.
     pub damage_reports: watch::Sender<BTreeSet<Option<DatabaseId>>>,
 }
@@ -59,6 +62,7 @@ impl Context {
             is_store_replaced: Cell::new(false),
             stopped_roles: watch::Sender::default(),
             ended_token_generations: RefCell::default(),
+            tenant_clients: watch::Sender::default(),
             damage_reports: watch::Sender::default(),
         })
     }

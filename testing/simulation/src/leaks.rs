@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use pagestore_client::{Client, DeletionMode};
+use pagestore_client::Client;
 use pagestore_manifest::{
     LayerCatalog, LayerList, Manifest, get_layer_prefix, get_manifest_key, parse_copy_version,
     read_manifest,
@@ -119,12 +119,7 @@ async fn find_orphan(context: &Context, workload: &Workload) -> Result<(), Viola
             None if manifest.is_purged() => {}
             None => listed_keys.extend(own_keys.find(|key| parse_copy_version(key).is_some())),
         }
-        let is_purge_due = databases.iter().any(|database| {
-            database.info.id == id
-                && database.get_knowledge().existence == Existence::Deleted
-                && (database.deletion_mode == DeletionMode::Purge
-                    || context.scenario.has_short_grace_period())
-        });
+        let is_purge_due = databases.iter().any(|it| it.info.id == id && it.is_purge_due());
         ensure!(manifest.is_purged() || !is_purge_due, "database {id} is not purged");
     }
     for key in context.store.list_keys("databases/") {

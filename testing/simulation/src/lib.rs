@@ -9,6 +9,7 @@ mod cluster;
 mod commits;
 mod context;
 mod damage;
+mod erasure;
 mod faults;
 mod leaks;
 mod model;

@@ -13,6 +13,7 @@ use crate::{
     cluster::{Cluster, DiskOutcome, StopMode, StopRequest},
     context::Context,
     damage::run_until_damage_report,
+    erasure::wait_for_erasure,
     faults::inject_faults,
     leaks::wait_for_cleanup,
     model::Existence,
@@ -21,7 +22,8 @@ use crate::{
     report::{Violation, ensure},
     upgrade::start_upgrade,
     workload::{
-        BackupWorkload, TrackedDatabase, Workload, commit_once, create_client, verify_history,
+        BackupWorkload, TrackedDatabase, Workload, commit_once, create_client, erase_history,
+        verify_history,
     },
 };
 
@@ -60,6 +62,7 @@ pub(crate) async fn run_phases(context: &Rc<Context>) -> Result<(), Violation> {
 
     // A restart rebuilds what a process has in memory, and so would hide its errors.
     check_databases(context, &workload, &databases).await?;
+    check_erasure(context, &cluster, &workload, &databases).await?;
     if context.random.generate_bool(0.5) && backups.is_none() {
         check_cleanup(context, &cluster, &workload, false).await?;
     }
@@ -107,6 +110,31 @@ async fn check_databases(
     let verify =
         async |database: &TrackedDatabase| verify_history(database, VERIFIED_VERSION_COUNT).await;
     run_check(context, "history is readable", check_each(databases, verify)).await
+}
+
+/// Checks the purged databases, and in some runs the history of one of the live `databases`.
+async fn check_erasure(
+    context: &Context,
+    cluster: &Cluster,
+    workload: &Workload,
+    databases: &[Rc<TrackedDatabase>],
+) -> Result<(), Violation> {
+    // After damage, objects are kept for its recovery.
+    if !context.store.list_damaged_keys().is_empty() {
+        return Ok(());
+    }
+    let purged_databases = workload.list_databases().into_iter().filter(|it| it.is_purge_due());
+    let markers = Vec::from_iter(purged_databases.flat_map(|it| it.list_markers("purged")));
+    let result = wait_for_erasure(context, cluster, &markers).await;
+    result.map_err(|violation| format!("a purge erases: {violation}"))?;
+    if let Some(database) = context.random.choose_element(databases)
+        && context.random.generate_bool(0.5)
+    {
+        run_check(context, "history expires", erase_history(database)).await?;
+        let result = wait_for_erasure(context, cluster, &database.list_markers("expired")).await;
+        result.map_err(|violation| format!("a compaction erases: {violation}"))?;
+    }
+    Ok(())
 }
 
 async fn check_cleanup(

@@ -43,6 +43,8 @@ pub enum Profile {
     Upgrade,
     /// Like one of the other small profiles. All nodes then stop, the store returns to an older copy or loses objects, and `cluster recover` runs
     Recovery,
+    /// Like `small`, `replicated` or `streaming`. The writers have a prefix token, which is replaced and revoked
+    Tokens,
 }
 
 #[derive(Debug)]
@@ -64,6 +66,7 @@ pub(crate) struct Scenario {
     pub has_branches: bool,
     pub has_backups: bool,
     pub has_disaster: bool,
+    pub has_prefix_tokens: bool,
     /// When the finalization starts. With `None`, the cluster is created at the latest format level.
     pub finalization_delay: Option<Duration>,
     pub deletion_grace_period: Duration,
@@ -172,6 +175,10 @@ impl Scenario {
                 let finalization_delay = random.generate_bool(0.15).then_some(LONG_GRACE_PERIOD);
                 Self { has_disaster: true, finalization_delay, ..Self::generate(base, random) }
             }
+            Profile::Tokens => {
+                let base = [Profile::Small, Profile::Replicated, Profile::Streaming];
+                Self { has_prefix_tokens: true, ..Self::generate(random.choose_one(&base), random) }
+            }
             Profile::Damage => {
                 let write_faults = vec![Fault::StoreWriteFaults; small.faults.len() / 2 + 1];
                 Self { faults: [&small.faults[..], &write_faults].concat(), ..small }
@@ -202,6 +209,7 @@ impl Scenario {
             has_branches: false,
             has_backups: false,
             has_disaster: false,
+            has_prefix_tokens: false,
             finalization_delay: None,
             deletion_grace_period: LONG_GRACE_PERIOD,
             duration: random.generate_duration(3000..=30_000),

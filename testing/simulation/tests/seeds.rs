@@ -12,7 +12,9 @@ const REQUIRED_EVENTS: &[&str] = &[
     "evicted_layers",
     "flushes",
     "follower_page_reads",
+    "history erased",
     "images",
+    "markers searched",
     "merges",
     "move",
     "process killed",
@@ -109,6 +111,12 @@ fn backups_restore_exact_versions_and_revoked_tokens_stay_refused() {
         "revoked token refused",
     ];
     check_seeds(Profile::Backups, 16, &events);
+}
+
+#[test]
+fn writers_continue_through_the_replacement_and_revocation_of_their_prefix_token() {
+    let events = ["commit acknowledged", "revoked prefix token refused", "revoked token refused"];
+    check_seeds(Profile::Tokens, 24, &events);
 }
 
 #[test]

@@ -91,6 +91,14 @@ impl SimulatedJournalDisk {
         }
     }
 
+    /// Returns the name of the file and the content of each written block.
+    pub fn list_blocks(&self) -> Vec<(String, Bytes)> {
+        let state = self.state.lock();
+        (state.files.iter())
+            .flat_map(|(name, file)| file.blocks.values().map(|it| (name.clone(), it.clone())))
+            .collect()
+    }
+
     /// Returns how many files were removed with content, which a real device would keep.
     pub fn count_unerased_removals(&self) -> usize {
         self.state.lock().unerased_removal_count

@@ -6,6 +6,7 @@ mod followers;
 mod lease;
 mod limits;
 mod operator;
+mod prefix_tokens;
 mod reader;
 mod tokens;
 mod writer;
@@ -24,12 +25,16 @@ use pagestore_types::{ApiError, DatabaseName, ErrorCode};
 use tokio::task::JoinSet;
 
 pub(crate) use self::{
-    backups::BackupWorkload, operator::Operation, reader::verify_history, writer::commit_once,
+    backups::BackupWorkload,
+    operator::{Operation, erase_history},
+    reader::verify_history,
+    writer::commit_once,
 };
 use crate::{
     cluster::{ADMIN_TOKEN, list_controller_addresses},
     context::Context,
     damage::{accept_damage_report, run_until_damage_report},
+    erasure::Marker,
     model::{DatabaseModel, Existence, Knowledge},
     report::{Violation, ensure},
 };
@@ -44,6 +49,8 @@ pub(crate) struct TrackedDatabase {
     model: RefCell<DatabaseModel>,
     pub deletion_mode: DeletionMode,
     is_undelete_requested: Cell<bool>,
+    /// Those of every commit that a writer has generated, whatever its outcome.
+    markers: RefCell<Vec<Marker>>,
     /// Held shared while a writer opens an epoch, and exclusively during a rewind.
     epoch_lock: tokio::sync::RwLock<()>,
 }
@@ -60,6 +67,27 @@ impl TrackedDatabase {
     /// Opens the database through a new client, whose route may be out of date.
     pub fn open_handle(&self) -> Database {
         create_client(&self.context).open_database_from_info(self.info.clone())
+    }
+
+    /// Opens the database through a client with the current prefix token, if the run has one.
+    fn open_tenant_handle(&self) -> Database {
+        let Context { random, tenant_clients, .. } = &*self.context;
+        let client = random.choose_element(&tenant_clients.borrow()).cloned();
+        client
+            .map_or_else(|| self.open_handle(), |it| it.open_database_from_info(self.info.clone()))
+    }
+
+    /// Returns whether its deletion has returned, and no grace period outlasts the run.
+    pub fn is_purge_due(&self) -> bool {
+        self.get_knowledge().existence == Existence::Deleted
+            && (self.deletion_mode == DeletionMode::Purge
+                || self.context.scenario.has_short_grace_period())
+    }
+
+    /// Returns the markers so far, each with `description` and the name of this database.
+    pub fn list_markers(&self, description: &str) -> Vec<(Marker, String)> {
+        let origin = format!("{description} data of {self}");
+        self.markers.borrow().iter().map(|&marker| (marker, origin.clone())).collect()
     }
 
     fn record_event(&self, kind: &'static str, details: fmt::Arguments<'_>) {
@@ -114,7 +142,14 @@ impl Workload {
                 workload.context.recorder.check_result(name, result);
             });
         }
-        if self.context.scenario.has_backups {
+        if self.context.scenario.has_prefix_tokens {
+            let workload = self.clone();
+            tasks.spawn_local(async move {
+                let result = prefix_tokens::run_prefix_token_operator(&workload).await;
+                workload.context.recorder.check_result("prefix tokens", result);
+            });
+        }
+        if self.context.scenario.has_backups || self.context.scenario.has_prefix_tokens {
             let workload = self.clone();
             tasks.spawn_local(async move {
                 let result = tokens::run_token_operator(&workload).await;
@@ -180,6 +215,7 @@ impl Workload {
                 DeletionMode::Purge
             },
             is_undelete_requested: Cell::new(false),
+            markers: RefCell::default(),
             epoch_lock: Default::default(),
         });
         database.record_event("database created", format_args!("on {}", database.info.server.id));

@@ -3,10 +3,16 @@
 use std::time::Duration;
 
 use pagestore_client::{Client, Database};
-use pagestore_types::{ApiError, ErrorCode};
+use pagestore_types::{ApiError, ErrorCode, Lsn};
+use tokio::time::sleep;
 
-use super::{TrackedDatabase, branching, create_client, lease::spawn_lease_check};
+use super::{
+    TrackedDatabase, branching, create_client, lease::spawn_lease_check, writer::remove_all_pages,
+};
 use crate::{cluster::get_server_id, faults::Fault, model::Existence, report::Violation};
+
+/// It exceeds the retention of 1 s, and the 10 s after a restart in which nothing expires.
+const EXPIRY_DELAY: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Operation {
@@ -84,7 +90,10 @@ async fn run_operation(
         Operation::Flush => ("requested flush", handle.flush().await),
         Operation::Compact => ("requested compaction", handle.compact().await),
         Operation::Evict => ("requested eviction", handle.evict().await),
-        Operation::SetRetention => ("retention change", set_retention(database, handle).await),
+        Operation::SetRetention => {
+            let retention_s = random.choose_one(&[None, Some(1), Some(2), Some(5)]);
+            ("retention change", set_retention(database, handle, retention_s).await)
+        }
         Operation::Drain if random.generate_bool(0.25) => {
             ("drain", client.drain_server(server.clone()).await.map(drop))
         }
@@ -104,8 +113,11 @@ async fn run_operation(
     Ok(())
 }
 
-async fn set_retention(database: &TrackedDatabase, handle: &Database) -> Result<(), ApiError> {
-    let retention_s = database.context.random.choose_one(&[None, Some(1), Some(2), Some(5)]);
+async fn set_retention(
+    database: &TrackedDatabase,
+    handle: &Database,
+    retention_s: Option<u64>,
+) -> Result<(), ApiError> {
     if let Some(retention_s) = retention_s {
         // Retention is measured on the wall clock, so a jump can shorten it by any amount.
         let has_clock_jumps = database.context.scenario.faults.contains(&Fault::ClockJump);
@@ -114,6 +126,28 @@ async fn set_retention(database: &TrackedDatabase, handle: &Database) -> Result<
         *min_retention = Some(min_retention.unwrap_or(retention).min(retention));
     }
     handle.set_retention(retention_s).await
+}
+
+/// Removes all pages, lets every earlier version expire, and compacts the database.
+pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Violation> {
+    let handle = database.open_handle();
+    while let Err(error) = set_retention(database, &handle, Some(1)).await {
+        database.check_error("set_retention", &error)?;
+    }
+    remove_all_pages(database).await?;
+    sleep(EXPIRY_DELAY).await;
+    // A jump can have dated commits in the future.
+    if database.context.scenario.faults.contains(&Fault::ClockJump) {
+        let lsn = Lsn(database.get_knowledge().durable_lsn);
+        while let Err(error) = handle.expire_versions(lsn).await {
+            database.check_error("expire_versions", &error)?;
+        }
+    }
+    while let Err(error) = handle.compact().await {
+        database.check_error("compact", &error)?;
+    }
+    database.record_event("history erased", format_args!(""));
+    Ok(())
 }
 
 /// Retries until the deletion is acknowledged.

@@ -36,6 +36,10 @@ pub(super) async fn run_token_operator(workload: &Workload) -> Result<(), Violat
                     revoked.check_refusal().await?;
                     revoked_handles.push(revoked);
                 }
+                // The revocation of a prefix token ends all database tokens.
+                Err(error)
+                    if error.code == ErrorCode::Unauthenticated
+                        && workload.context.scenario.has_prefix_tokens => {}
                 Err(error) => database.check_error("token use or revocation", &error)?,
             }
         }

@@ -1,19 +1,25 @@
 //! A log sender. With two per database, each keeps fencing the other.
 
 use pagestore_client::{Database, Writer};
+use pagestore_reference::Commit;
 use pagestore_types::{ApiError, ErrorCode, Lsn};
 
 use super::TrackedDatabase;
 use crate::{
     commits::{encode_records, generate_commit},
+    erasure::iter_markers,
     model::Existence,
     report::Violation,
 };
 
 /// Commits until an epoch that started after the deletion of the database has failed.
 pub(crate) async fn run_writer(database: &TrackedDatabase) -> Result<(), Violation> {
-    let (context, handle) = (&database.context, database.open_handle());
-    let mut is_deleted = false;
+    let context = &database.context;
+    if context.scenario.has_prefix_tokens {
+        // The wait cannot fail, because `context` owns the sender.
+        let _ = context.tenant_clients.subscribe().wait_for(|it| !it.is_empty()).await;
+    }
+    let (handle, mut is_deleted) = (database.open_tenant_handle(), false);
     while !is_deleted {
         is_deleted = database.get_knowledge().existence == Existence::Deleted;
         if let Some(mut session) = Session::open(database, &handle).await? {
@@ -28,11 +34,24 @@ pub(crate) async fn run_writer(database: &TrackedDatabase) -> Result<(), Violati
 
 /// Retries until one commit has been acknowledged.
 pub(crate) async fn commit_once(database: &TrackedDatabase) -> Result<(), Violation> {
-    let handle = database.open_handle();
+    let handle = database.open_tenant_handle();
     loop {
         if let Some(mut session) = Session::open(database, &handle).await?
             && session.commit_pipeline(1).await?
         {
+            return Ok(());
+        }
+    }
+}
+
+/// Retries until a commit that removes all pages has been acknowledged.
+pub(super) async fn remove_all_pages(database: &TrackedDatabase) -> Result<(), Violation> {
+    let handle = database.open_handle();
+    loop {
+        let Some(mut session) = Session::open(database, &handle).await? else { continue };
+        let lsn = session.writer.get_submitted_lsn().0 + 1;
+        let commits = vec![Commit { lsn, page_count: 0, records: Vec::new() }];
+        if session.submit_commits(commits).await? {
             return Ok(());
         }
     }
@@ -92,14 +111,37 @@ impl<'a> Session<'a> {
         self.database.get_model().check_commit_error(self.writer.get_epoch(), lsn, error)
     }
 
-    /// Submits `commit_count` commits at once and waits for them. Returns whether all succeeded.
+    /// Returns a random commit that follows `previous`, or the last submitted one.
+    fn generate_commit(&self, previous: Option<&Commit>) -> Commit {
+        let submitted = (self.writer.get_submitted_lsn().0, self.page_count);
+        let (lsn, page_count) = previous.map_or(submitted, |it| (it.lsn, it.page_count));
+        let commit = generate_commit(&self.database.context, lsn, page_count);
+        self.database.markers.borrow_mut().extend(iter_markers(&commit));
+        commit
+    }
+
+    /// Submits `commit_count` random commits, and sometimes a stream. Returns whether all succeeded.
     async fn commit_pipeline(&mut self, commit_count: usize) -> Result<bool, Violation> {
+        let (context, mut commits) = (&self.database.context, Vec::new());
+        for _ in 0..commit_count {
+            commits.push(self.generate_commit(commits.last()));
+        }
+        let has_succeeded = self.submit_commits(commits).await?;
+        if has_succeeded
+            && context.scenario.has_streamed_commits
+            && context.random.generate_bool(0.5)
+        {
+            return self.commit_stream().await;
+        }
+        Ok(has_succeeded)
+    }
+
+    /// Submits `commits` at once and waits for them. Returns whether all succeeded.
+    async fn submit_commits(&mut self, commits: Vec<Commit>) -> Result<bool, Violation> {
         let (database, epoch) = (self.database, self.writer.get_epoch());
         let (context, before) = (&database.context, database.get_knowledge());
         let mut acknowledgements = Vec::new();
-        for _ in 0..commit_count {
-            let commit =
-                generate_commit(context, self.writer.get_submitted_lsn().0, self.page_count);
+        for commit in commits {
             let batches = encode_records(&commit.records, context.random.choose_one(&[2, 100]));
             self.set_page_count(commit.page_count);
             match self.writer.submit(Lsn(commit.lsn), commit.page_count, batches) {
@@ -118,17 +160,13 @@ impl<'a> Session<'a> {
             database.record_event("commit acknowledged", format_args!("epoch {epoch} {lsn}"));
             database.get_model().check_acknowledgement(before, epoch, lsn)?;
         }
-        if context.scenario.has_streamed_commits && context.random.generate_bool(0.5) {
-            return self.commit_stream().await;
-        }
         Ok(true)
     }
 
     /// Returns whether the commit succeeded.
     async fn commit_stream(&mut self) -> Result<bool, Violation> {
         let (database, epoch) = (self.database, self.writer.get_epoch());
-        let (context, before) = (&database.context, database.get_knowledge());
-        let commit = generate_commit(context, self.writer.get_submitted_lsn().0, self.page_count);
+        let (before, commit) = (database.get_knowledge(), self.generate_commit(None));
         let (lsn, batches) =
             (commit.lsn, encode_records(&commit.records, commit.records.len() / 8 + 1));
         self.set_page_count(commit.page_count);
