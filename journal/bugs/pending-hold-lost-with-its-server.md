@@ -14,6 +14,6 @@
   in which it must erase. So the hold, which was never acknowledged, has to arrive again: within 10 s of the attach.
   With log servers the replicated log could carry it, which needs a new kind of entry and was not built.
 - **Later:** a tester of this fix, a model, showed that a move ended those 10 s. A release now stores the rest of them as the hold that an undelete uses, which yields to
-  `expire_versions` (`a_move_does_not_end_the_period_for_resending_a_hold`). A change of the retention in that time extends it as it would after an undelete.
+  `expire_versions` (`a_move_does_not_end_the_period_for_resending_a_hold`). That hold later got [an id of its own](suspension-becomes-an-undelete-hold.md).
 - **Rejected:** a file on the cache disk, which no failover keeps. A pause after every attach, with which frequent moves would stop erasure.
 - **Cost:** after a crash or a failover, history expires up to 10 s later, and `db compact` of a database with a retention waits for that.

@@ -7,4 +7,6 @@
 - **Rejected:** keeping a database with a reservation attached. Renewals could then occupy all memory for attachments, and the other two triggers would remain.
 - **Left open:** the message still decides below format level 4, and if the source or the destination runs 0.4.0, which ignores the field.
 - **Cost:** a new optional field, which needs no format level because the lock is advisory.
+- **What that missed,** found by the tester of the core, a model: the destination took the reservation only after its attach had succeeded, although a failed one can have removed it from the manifest.
+  It takes it before that CAS (`a_reservation_outlasts_an_attach_that_fails_after_its_manifest_write`).
 - **Tests:** `crates/controller/tests/cluster/reservations.rs`.

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use pagestore_types::{
@@ -16,6 +17,11 @@ use crate::{LayerDescriptor, ObjectName, RESTORED_GENERATION};
 
 /// Keeps the id of the hold of an undelete apart from a `hold_id` that a client derives from the database id.
 const UNDELETE_HOLD_MASK: u64 = 0x9e37_79b9_7f4a_7c15;
+
+/// The id of the hold that [`Manifest::suspend_expiry`] stores.
+pub const SUSPENSION_HOLD_ID: u64 = 0xc3a5_71e9_04db_6f28;
+/// Clients repeat a failed request for a hold within this time.
+pub const HOLD_RESEND_PERIOD: Duration = Duration::from_secs(10);
 
 /// Who may append to a database.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -296,6 +302,23 @@ impl Manifest {
     /// Returns the id of the hold that keeps the history for one retention after an undelete.
     pub fn get_undelete_hold_id(&self) -> u64 {
         self.database_id.0 as u64 ^ UNDELETE_HOLD_MASK
+    }
+
+    /// Returns whether the hold `id` stands for the retention, and belongs to no client.
+    pub fn is_reserved_hold(&self, id: u64) -> bool {
+        id == SUSPENSION_HOLD_ID || id == self.get_undelete_hold_id()
+    }
+
+    /// Keeps the retention from expiring anything before `expiration_time`.
+    pub fn suspend_expiry(&mut self, expiration_time: Timestamp) {
+        let (id, lsn) = (SUSPENSION_HOLD_ID, self.oldest_lsn);
+        match self.version_holds.iter_mut().find(|hold| hold.id == id) {
+            _ if self.retention_s.is_none() || self.flushed.lsn == Lsn::ZERO => {}
+            Some(hold) => {
+                (hold.lsn, hold.expiration_time) = (lsn, hold.expiration_time.max(expiration_time))
+            }
+            None => self.version_holds.push(VersionHold { id, lsn, expiration_time }),
+        }
     }
 
     /// Removes the holds that `is_kept` rejects, and the token fields of all holds that do not exist.

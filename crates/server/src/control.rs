@@ -309,8 +309,11 @@ async fn execute_request(
                 expiration_time: grant.expires_at,
                 signing_key_id: grant.signing_key_id,
             });
-            engine.announce_hold(database_id, hold_id, lsn, duration, token)?;
+            let is_early = engine.announce_hold(database_id, hold_id, lsn, duration, token)?;
             let attachment = &get_attachment().await?;
+            if is_early {
+                attachment.finish_early_hold(hold_id, token);
+            }
             let change = |fence: Fence| async move {
                 // The duration counts from the start of the update, which can wait for the store.
                 // A repeated update therefore adds the time that the previous one has taken.

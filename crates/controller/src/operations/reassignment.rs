@@ -5,8 +5,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use pagestore_manifest::{
-    CasOutcome, Manifest, Ownership, find_latest_copy_version, read_existing_manifest,
-    replace_manifest,
+    CasOutcome, HOLD_RESEND_PERIOD, Manifest, Ownership, find_latest_copy_version,
+    read_existing_manifest, replace_manifest,
 };
 use pagestore_types::{ServerAddress, ServerId};
 
@@ -43,7 +43,10 @@ impl Attempt {
         stored.check_version(copy_version.unwrap_or(0)).ok()?;
         let successor = self.find_needed_destination(&stored.manifest.ownership, destination_id)?;
         let ownership = Ownership::Released { successor: Some(successor) };
-        let manifest = Manifest { ownership, ..stored.manifest.clone() };
+        let mut manifest = Manifest { ownership, ..stored.manifest.clone() };
+        // A hold may be waiting for an attach by the source.
+        let now = self.term.environment.get_cluster_time().latest;
+        manifest.suspend_expiry(now.saturating_add(HOLD_RESEND_PERIOD));
         match replace_manifest(bucket, &stored, manifest).await.ok()? {
             CasOutcome::Written(stored) => Some(stored.manifest),
             CasOutcome::Conflict(_) => None,

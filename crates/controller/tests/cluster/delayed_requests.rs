@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use crate::harness::*;
 
 /// Returns the attempts of a call that a client can send to `host`: before and with its fencing number.
-async fn create_attempts(cluster: &Cluster, host: &str, request: Request) -> [Request; 2] {
+pub async fn create_attempts(cluster: &Cluster, host: &str, request: Request) -> [Request; 2] {
     let mut header = CallHeader { call_id: 7, fencing_number: None, is_idempotency_key: false };
     let first = header.create_attempt(request.clone());
     let deadline = Instant::now() + Duration::from_secs(10);
@@ -27,7 +27,7 @@ async fn create_attempts(cluster: &Cluster, host: &str, request: Request) -> [Re
     [first, header.create_attempt(request)]
 }
 
-async fn deliver_attempts(cluster: &Cluster, host: &str, attempts: &[Request]) {
+pub async fn deliver_attempts(cluster: &Cluster, host: &str, attempts: &[Request]) {
     for attempt in attempts {
         let deadline = Instant::now() + Duration::from_secs(10);
         cluster.connect(host).await.unwrap().send(attempt, deadline).await.unwrap();

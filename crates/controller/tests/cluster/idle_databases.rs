@@ -6,10 +6,14 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use pagestore_bucket::MemoryFaults;
 use pagestore_manifest::{Manifest, Ownership, get_manifest_key};
+use pagestore_protocol::{Request, control::ServerRequest};
 use pagestore_types::{ErrorCode, Lsn};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::harness::*;
+use crate::{
+    delayed_requests::{create_attempts, deliver_attempts},
+    harness::*,
+};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETENTION_S: u64 = 400;
@@ -33,6 +37,76 @@ async fn wait_for_release(cluster: &Cluster, counter: &Counter) -> Manifest {
     })
     .await;
     cluster.get_manifest(counter.id).await
+}
+
+/// Returns a released database whose version 1 has just been replaced.
+async fn create_released_history(cluster: &Cluster) -> Counter {
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.database.set_retention(Some(RETENTION_S)).await.unwrap();
+    counter.increment().await.unwrap();
+    wait_for_release(cluster, &counter).await;
+    counter
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_that_has_waited_for_an_attach_can_be_resent_after_a_restart_or_a_failover() {
+    for is_restart in [false, true] {
+        let mut cluster = start_cluster().await;
+        if is_restart {
+            cluster.terminate_server(1).await;
+        }
+        let database = create_released_history(&cluster).await.database;
+        let hold_version = || database.hold_version(1, Lsn(1), Duration::from_secs(600));
+        sleep(Duration::from_secs(RETENTION_S) - 2 * IDLE_TIMEOUT).await;
+        cluster.store.set_outage(true);
+        timeout(Duration::from_secs(2), hold_version()).await.unwrap_err();
+        sleep(3 * IDLE_TIMEOUT).await;
+        cluster.kill_server(0).await;
+        cluster.store.set_outage(false);
+        if is_restart {
+            start_server(&mut cluster, 0);
+        }
+        database.get_status().await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(hold_version().await, Ok(()), "is_restart: {is_restart}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_attempt_restores_no_ended_hold_of_a_released_database() {
+    let cluster = start_cluster().await;
+    let counter = create_released_history(&cluster).await;
+    let hold = ServerRequest::HoldVersion { hold_id: 1, lsn: Lsn(1), duration_s: 6000 };
+    let request = Request::Server { database_id: counter.id, request: hold.into() };
+    let attempts = create_attempts(&cluster, "server-0", request).await;
+    deliver_attempts(&cluster, "server-0", &attempts).await;
+    counter.database.hold_version(1, Lsn(1), Duration::ZERO).await.unwrap();
+    sleep(2 * IDLE_TIMEOUT).await;
+    wait_for_release(&cluster, &counter).await;
+
+    deliver_attempts(&cluster, "server-0", &attempts).await;
+    counter.database.set_retention(Some(1)).await.unwrap();
+    counter.database.compact().await.unwrap();
+    let read = counter.database.read_page(0, Lsn(1)).await;
+    assert_eq!(get_error_code(read), Some(ErrorCode::LsnExpired));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_revives_no_reservation_that_has_ended_on_another_server() {
+    let mut cluster = start_cluster().await;
+    let counter = cluster.create_counter("orders", 0).await;
+    let reserve_commit = async |holder_id, duration_s| {
+        let duration = Duration::from_secs(duration_s);
+        counter.database.reserve_commit(holder_id, Lsn(1), duration).await.unwrap().is_granted
+    };
+    assert!(reserve_commit(1, 60).await);
+    wait_for_release(&cluster, &counter).await;
+    cluster.client.drain_server(get_server_id(0)).await.unwrap();
+    cluster.wait_until_settled().await;
+    reserve_commit(1, 0).await;
+    cluster.client.activate_server(get_server_id(0)).await.unwrap();
+    cluster.kill_server(1).await;
+    assert!(reserve_commit(2, 60).await);
 }
 
 #[tokio::test(start_paused = true)]

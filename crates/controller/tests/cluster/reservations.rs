@@ -47,6 +47,26 @@ async fn a_reservation_outlasts_a_move_between_partitioned_servers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reservation_outlasts_an_attach_that_fails_after_its_manifest_write() {
+    let cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    assert!(reserve_commit(&counter.database, 1, DURATION).await);
+    let filter = RequestFilter::new(RequestKind::Put, get_manifest_key(counter.id));
+    let filter = filter.with_client(cluster.get_store_client(1));
+    let failure = cluster.store.intercept_requests(filter, Interception::LoseResponse);
+    let end_failure = async {
+        failure.wait_until_reached().await;
+        let filter = RequestFilter::for_keys(counter.id.to_string());
+        let _outage = cluster.store.intercept_requests(filter, Interception::Fail);
+        sleep(Duration::from_secs(20)).await;
+        failure.release();
+    };
+    _ = tokio::join!(cluster.client.move_database(counter.id, get_server_id(1)), end_failure);
+    cluster.wait_until_settled().await;
+    assert!(!reserve_commit(&counter.database, 2, DURATION).await);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_failed_attempt_of_a_move_does_not_revive_a_reservation() {
     let cluster = Cluster::start(2).await;
     let counter = cluster.create_counter("orders", 0).await;

@@ -471,6 +471,7 @@ impl Reservations {
             id: holder_id,
             writer_id: None,
             adoption_time: Some(Instant::now()),
+            is_from_manifest: false,
             previous_lsn,
             duration,
             expiration_time: Instant::now() + MAX_RESERVATION_DURATION,

@@ -13,6 +13,8 @@ pub(super) struct Holder {
     pub writer_id: Option<u64>,
     /// When a move has handed it over, until its `duration` has started here.
     pub adoption_time: Option<Instant>,
+    /// A manifest has handed it over, not a message.
+    pub is_from_manifest: bool,
     pub previous_lsn: Lsn,
     pub duration: Duration,
     pub expiration_time: Instant,
@@ -111,6 +113,7 @@ impl Queue {
             id,
             writer_id: first.and_then(|(_, writer_id)| writer_id),
             adoption_time: None,
+            is_from_manifest: false,
             previous_lsn: admitted_lsn,
             duration,
             expiration_time: Instant::now(),

@@ -31,6 +31,7 @@ impl Reservations {
         let duration = Duration::from_millis(stored.duration_ms.into());
         Holder {
             expiration_time: Instant::now() + lifetime.min(MAX_RESERVATION_DURATION),
+            is_from_manifest: true,
             ..self.create_adopted_holder(stored.holder_id, stored.previous_lsn, duration, grant)
         }
     }
@@ -69,7 +70,8 @@ impl ReservationKeeper for Reservations {
         let holder = stored.map(|stored| self.restore_holder(database_id, stored));
         self.update_queue(database_id, |queue| {
             // A source that cannot store a reservation has sent it. Any other is of an earlier attachment.
-            queue.holder = holder.or(queue.holder.filter(|it| it.adoption_time.is_some()));
+            let is_sent = |it: &Holder| it.adoption_time.is_some() && !it.is_from_manifest;
+            queue.holder = holder.or(queue.holder.filter(is_sent));
         });
     }
 }

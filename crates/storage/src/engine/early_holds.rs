@@ -1,7 +1,7 @@
 //! The version holds that arrive while their database has no active attachment.
 //!
 //! The attach for which such a request waits can take as long as an outage, and would then expire the
-//! version. So the hold is recorded first, and stays after its request has failed.
+//! version. So the hold is recorded first, and stays if its request fails before the attach.
 //!
 //! Invariant: a hold is added, and an attachment is published, under the lock of [`EarlyHolds`]. No hold
 //! is therefore left here beside an active attachment, to which it would have been a pending hold.
@@ -16,7 +16,9 @@ use tokio::time::sleep;
 use super::{StorageEngine, checks::SCAN_INTERVAL};
 use crate::{
     Attachment, Result, TokenValidity,
-    history::pending_holds::{create_hold, get_max_hold_count, merge_holds},
+    history::pending_holds::{
+        convert_to_excess_hold, create_hold, get_max_hold_count, merge_holds,
+    },
 };
 
 /// A hold takes at most about 256 bytes.
@@ -30,12 +32,20 @@ pub(super) struct EarlyHolds {
 }
 
 impl EarlyHolds {
-    fn add_hold(&mut self, id: DatabaseId, hold: VersionHold, token: Option<TokenValidity>) {
+    fn add_hold(
+        &mut self,
+        id: DatabaseId,
+        mut hold: VersionHold,
+        mut token: Option<TokenValidity>,
+        now: Timestamp,
+    ) {
         let holds = self.holds.entry(id).or_default();
+        if holds.len() >= get_max_hold_count(token) {
+            (hold, token) = convert_to_excess_hold(hold, token, now);
+        }
         if let Some((other, _)) = holds.iter_mut().find(|it| it.0.id == hold.id && it.1 == token) {
             *other = merge_holds(*other, hold);
-        } else if holds.len() < get_max_hold_count(token) && self.hold_count < MAX_TOTAL_HOLD_COUNT
-        {
+        } else if self.hold_count < MAX_TOTAL_HOLD_COUNT {
             holds.push((hold, token));
             self.hold_count += 1;
         }
@@ -53,9 +63,8 @@ impl EarlyHolds {
 
     /// Makes the holds of its database pending holds of `attachment`.
     pub fn pass_holds_to(&mut self, attachment: &Attachment) {
-        let now = attachment.store.process.environment.get_cluster_time().earliest;
         for (hold, token) in self.remove_holds(attachment.get_id()) {
-            attachment.pending_holds.register_hold_request(hold, token, false, now);
+            attachment.pending_holds.register_early_request(hold, token);
         }
     }
 
@@ -67,9 +76,16 @@ impl EarlyHolds {
     }
 }
 
+impl Attachment {
+    /// Ends the effect of [`StorageEngine::announce_hold`].
+    pub fn finish_early_hold(&self, hold_id: u64, token: Option<TokenValidity>) {
+        self.pending_holds.finish_early_request(hold_id, token);
+    }
+}
+
 impl StorageEngine {
-    /// Precedes the wait of a request for its attachment, which then gets the same arguments in
-    /// [`Retention::hold_version`](crate::Retention::hold_version).
+    /// Precedes the wait of a request for its attachment. If the result is true, the request then calls
+    /// [`Attachment::finish_early_hold`].
     pub fn announce_hold(
         &self,
         database_id: DatabaseId,
@@ -77,15 +93,16 @@ impl StorageEngine {
         lsn: Lsn,
         duration: Duration,
         token: Option<TokenValidity>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let now = self.files.process.environment.get_cluster_time().latest;
         let hold = create_hold(hold_id, lsn, duration, token, now)?;
         let mut holds = self.takeover.early_holds.lock();
-        if !duration.is_zero() && !self.get_attachment(database_id).is_some_and(|it| it.is_active())
-        {
-            holds.add_hold(database_id, hold, token);
+        let is_early = !duration.is_zero()
+            && !self.get_attachment(database_id).is_some_and(|it| it.is_active());
+        if is_early {
+            holds.add_hold(database_id, hold, token, now);
         }
-        Ok(())
+        Ok(is_early)
     }
 
     /// Attaches the databases with early holds, or drops those if the database is gone. Never returns.

@@ -30,8 +30,8 @@ use pagestore_commit_log::{EntryReader, LogError, LogPayload, LogRecovery, LogSt
 use pagestore_layer_store::{FileMap, FileServices, Layer, LayerStore, Priority};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
-    CasOutcome, LayerCatalog, LayerDescriptor, LogStream, Manifest, Ownership, StoredManifest,
-    get_layer_prefix, read_existing_manifest, replace_manifest,
+    CasOutcome, HOLD_RESEND_PERIOD, LayerCatalog, LayerDescriptor, LogStream, Manifest, Ownership,
+    StoredManifest, get_layer_prefix, read_existing_manifest, replace_manifest,
 };
 use pagestore_scheduler::Permit;
 use pagestore_types::{ApiError, Commit, DatabaseId, ErrorCode, LogId, ServerAddress, Timestamp};
@@ -290,6 +290,7 @@ impl Takeover {
     ) -> Result<Arc<Attachment>, AttemptError> {
         let bucket = self.files.get_bucket(priority);
         let (previous, database_id) = (&current.manifest, store.database_id);
+        self.import_reservation(previous);
         let load_catalog = async { Ok(LayerCatalog::load(bucket, previous).await?) };
         let find_entries = async {
             match claim {
@@ -325,6 +326,7 @@ impl Takeover {
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
         manifest.may_have_followers |= matches!(previous.ownership, Ownership::Owned { .. });
+        self.suspend_expiry_for_early_holds(previous, &mut manifest);
         let applier = LogApplier::new(store.clone(), map, previous.writer_epochs.clone());
         let view = applier.get_view().clone();
         let verify_manifest = async |end_lsn| {
@@ -430,12 +432,6 @@ impl Takeover {
                     .await?
             }
         };
-        if matches!(previous.ownership, Ownership::Released { .. })
-            && previous.format_level.is_finalized()
-            && let Some(keeper) = self.attachments.reservations.get()
-        {
-            keeper.import_reservation(database_id, previous.reservation.as_deref().copied());
-        }
         self.files.counters.attaches.add(1);
         let inherits_log = unflushed_memory.is_some();
         tracing::debug!(%database_id, inherits_log, followed_bytes, log_bytes, "attach finished");
@@ -458,6 +454,37 @@ impl Takeover {
         attachment.pending_holds.load_resend_period();
         attachment.manifest.start_generation_copy();
         Ok(attachment)
+    }
+
+    /// Precedes the CAS that removes the reservation from the manifest, which can land in a failed attach.
+    fn import_reservation(&self, previous: &Manifest) {
+        let reservation = match previous.ownership {
+            Ownership::Released { .. } if previous.format_level.is_finalized() => {
+                previous.reservation.as_deref().copied()
+            }
+            // A failover drops it.
+            Ownership::Owned { log_id, .. } if log_id != self.attachments.log.get_id() => None,
+            _ => return,
+        };
+        if let Some(keeper) = self.attachments.reservations.get() {
+            keeper.import_reservation(previous.database_id, reservation);
+        }
+    }
+
+    /// The holds that wait for an attach are only in the memory of the successor, which may be another
+    /// server, or an earlier process of this one.
+    fn suspend_expiry_for_early_holds(&self, previous: &Manifest, manifest: &mut Manifest) {
+        let Ownership::Released { successor: Some(successor) } = &previous.ownership else {
+            return;
+        };
+        let duration = match successor.id == self.server.id {
+            true => self.attachments.expiry_clock.compute_resend_duration(previous.flushed.time),
+            false => HOLD_RESEND_PERIOD,
+        };
+        if !duration.is_zero() {
+            let now = self.files.process.environment.get_cluster_time().earliest;
+            manifest.suspend_expiry(now.saturating_add(duration));
+        }
     }
 
     /// Replaces `current` by `manifest`, whose further layers a replay has uploaded.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use pagestore_layer_store::LayerStore;
-use pagestore_manifest::{Manifest, VersionHold};
+use pagestore_manifest::{HOLD_RESEND_PERIOD, Manifest, SUSPENSION_HOLD_ID, VersionHold};
 use pagestore_types::{ApiError, Lsn, Timestamp};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -21,13 +21,17 @@ use crate::{
     Result,
     context::DatabaseContext,
     metadata::{manifest_update::ManifestWriter, tokens::TokenValidity},
-    services::expiry_clock::{ExpiryClock, HOLD_RESEND_PERIOD},
+    services::expiry_clock::ExpiryClock,
     view::read::create_expired_error,
 };
 
 /// The limit for database tokens. The admin token has as many again, which they cannot take.
 const MAX_VERSION_HOLD_COUNT: usize = 64;
 const MAX_VERSION_HOLD_DURATION: Duration = Duration::from_secs(24 * 3600);
+/// The id under which the unstored holds above the limit are merged.
+const EXCESS_HOLD_ID: u64 = 0x5d1c_8e47_b2a9_f036;
+/// No client can end a merged hold, so it only outlasts the timeout and the repetition of its requests.
+const MAX_EXCESS_HOLD_DURATION: Duration = Duration::from_secs(120);
 /// The resolution of the store's clock, by which the cluster time of a server can shift.
 const MAX_CLOCK_ERROR: Duration = Duration::from_secs(1);
 
@@ -45,6 +49,8 @@ struct PendingHold {
 struct State {
     holds: Vec<PendingHold>,
     last_request_number: u64,
+    /// The requests that have arrived before this attachment, and have not reached it yet.
+    early_requests: Vec<(HoldRequest, Option<TokenValidity>)>,
 }
 
 #[derive(Clone, Copy)]
@@ -75,9 +81,8 @@ pub(crate) fn create_hold(
 
 /// Returns the holds that clients renew.
 fn iter_client_holds(manifest: &Manifest) -> impl Iterator<Item = &VersionHold> {
-    let reserved_id = manifest.get_undelete_hold_id();
     (manifest.version_holds.iter())
-        .filter(move |hold| hold.id != reserved_id && hold.lsn >= manifest.oldest_lsn)
+        .filter(|hold| !manifest.is_reserved_hold(hold.id) && hold.lsn >= manifest.oldest_lsn)
 }
 
 /// Returns whether a hold in the released `manifest` has ended, or ends before its client can have found
@@ -91,6 +96,17 @@ pub(crate) fn get_max_hold_count(token: Option<TokenValidity>) -> usize {
     if token.is_some() { MAX_VERSION_HOLD_COUNT } else { 2 * MAX_VERSION_HOLD_COUNT }
 }
 
+/// Returns the form in which a hold above the limit is merged with those of all tokens that end together.
+pub(crate) fn convert_to_excess_hold(
+    hold: VersionHold,
+    token: Option<TokenValidity>,
+    now: Timestamp,
+) -> (VersionHold, Option<TokenValidity>) {
+    let expiration_time = hold.expiration_time.min(now.saturating_add(MAX_EXCESS_HOLD_DURATION));
+    let token = token.map(|it| TokenValidity { expiration_time: Timestamp(u64::MAX), ..it });
+    (VersionHold { id: EXCESS_HOLD_ID, expiration_time, ..hold }, token)
+}
+
 /// Replaces the hold with the same id. After an error, `manifest` has lost no unexpired hold.
 pub(super) fn insert_hold(
     manifest: &mut Manifest,
@@ -102,8 +118,9 @@ pub(super) fn insert_hold(
         return Err(create_expired_error(hold.lsn, manifest.oldest_lsn));
     }
     let is_kept = |other: &VersionHold| other.id != hold.id && other.expiration_time > now;
-    let (reserved_id, max_count) = (manifest.get_undelete_hold_id(), get_max_hold_count(token));
-    let others = manifest.version_holds.iter().filter(|it| is_kept(it) && it.id != reserved_id);
+    let max_count = get_max_hold_count(token);
+    let others =
+        manifest.version_holds.iter().filter(|it| is_kept(it) && !manifest.is_reserved_hold(it.id));
     if others.count() >= max_count {
         let message = format!("the database has the limit of {max_count} version holds");
         return Err(ApiError::throttled(message));
@@ -150,11 +167,11 @@ impl PendingHolds {
     fn is_hold_acceptable(&self, manifest: &Manifest, entry: &PendingHold, now: Timestamp) -> bool {
         entry.hold.expiration_time > now
             && entry.hold.lsn >= manifest.oldest_lsn
-            && entry.hold.id != manifest.get_undelete_hold_id()
+            && !manifest.is_reserved_hold(entry.hold.id)
             && self.manifest.check_token(manifest, entry.token).is_ok()
     }
 
-    /// Makes `hold` pending, unless the request `is_release` or exceeds the limit on holds.
+    /// Makes `hold` pending, unless the request `is_release`.
     pub(crate) fn register_hold_request(
         &self,
         hold: VersionHold,
@@ -163,12 +180,12 @@ impl PendingHolds {
         now: Timestamp,
     ) -> HoldRequest {
         let manifest = &self.manifest.peek_committed().stored.manifest;
-        let State { holds, last_request_number } = &mut *self.state.lock();
+        let State { holds, last_request_number, .. } = &mut *self.state.lock();
         *last_request_number += 1;
         let number = *last_request_number;
         let mut request = HoldRequest { hold_id: hold.id, number, entry_number: None };
         holds.retain(|entry| self.is_hold_acceptable(manifest, entry, now));
-        let new_entry = PendingHold {
+        let mut new_entry = PendingHold {
             hold,
             token,
             first_request_number: number,
@@ -178,16 +195,42 @@ impl PendingHolds {
         if is_release || !self.is_hold_acceptable(manifest, &new_entry, now) {
             return request;
         }
-        if let Some(entry) = holds.iter_mut().find(|it| it.hold.id == hold.id && it.token == token)
+        let is_same = |left: &PendingHold, right: &PendingHold| {
+            left.hold.id == right.hold.id && left.token == right.token
+        };
+        // Holds whose end is not stored yet count too, so this one may well be within the limit.
+        if holds.len() >= get_max_hold_count(token)
+            && !holds.iter().any(|it| is_same(it, &new_entry))
         {
-            (entry.hold, entry.last_request_number) = (merge_holds(entry.hold, hold), number);
+            (new_entry.hold, new_entry.token) = convert_to_excess_hold(hold, token, now);
+        }
+        if let Some(entry) = holds.iter_mut().find(|it| is_same(it, &new_entry)) {
+            (entry.hold, entry.last_request_number) =
+                (merge_holds(entry.hold, new_entry.hold), number);
             entry.request_count += 1;
             request.entry_number = Some(entry.first_request_number);
-        } else if holds.len() < get_max_hold_count(token) {
+        } else {
             holds.push(new_entry);
             request.entry_number = Some(number);
         }
         request
+    }
+
+    pub(crate) fn register_early_request(&self, hold: VersionHold, token: Option<TokenValidity>) {
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        let request = self.register_hold_request(hold, token, false, now);
+        self.state.lock().early_requests.push((request, token));
+    }
+
+    /// Withdraws the early hold of a request that has reached this attachment, and may turn out to be a
+    /// delayed duplicate. A suspension covers the time until its client has sent it with a fencing number.
+    pub(crate) fn finish_early_request(&self, hold_id: u64, token: Option<TokenValidity>) {
+        let is_same = |it: &mut (HoldRequest, _)| it.0.hold_id == hold_id && it.1 == token;
+        let early_request = self.state.lock().early_requests.extract_if(.., is_same).next();
+        if let Some((request, _)) = early_request {
+            self.start_hold_resend_period();
+            self.finish_request(request, false);
+        }
     }
 
     /// Returns the lowest LSN that a hold which is not stored may need, or `Lsn::MAX`. `now` is the time of
@@ -236,21 +279,12 @@ impl PendingHolds {
         }
     }
 
-    /// Continues the suspension in the next attachment, as the hold that stands for the retention.
+    /// Continues the suspension in the next attachment.
     fn store_resend_period(&self, manifest: &mut Manifest, now: Timestamp) {
         let deadline = self.resend_deadline.get();
-        let Some(duration) = deadline.and_then(|end| end.checked_duration_since(Instant::now()))
-        else {
-            return;
-        };
-        if manifest.retention_s.is_none() {
-            return;
-        }
-        let (id, expiration_time) = (manifest.get_undelete_hold_id(), now.saturating_add(duration));
-        let hold = VersionHold { id, lsn: manifest.oldest_lsn, expiration_time };
-        match manifest.version_holds.iter_mut().find(|stored| stored.id == id) {
-            Some(stored) => *stored = merge_holds(hold, VersionHold { lsn: hold.lsn, ..*stored }),
-            None => manifest.version_holds.push(hold),
+        if let Some(duration) = deadline.and_then(|end| end.checked_duration_since(Instant::now()))
+        {
+            manifest.suspend_expiry(now.saturating_add(duration));
         }
     }
 
@@ -261,13 +295,13 @@ impl PendingHolds {
         self.resend_end_time.get_or_init(|| now.saturating_add(HOLD_RESEND_PERIOD));
     }
 
-    /// Records the end of a suspension that the previous attachment has stored.
+    /// Records the end of a suspension that the manifest has.
     pub(crate) fn load_resend_period(&self) {
         let manifest = &self.manifest.peek_committed().stored.manifest;
         let now = self.store.process.environment.get_cluster_time().earliest;
-        // A longer hold with this id is that of an undelete.
+        // A wrong clock can have stored a longer one.
         let duration = (manifest.version_holds.iter())
-            .find(|hold| hold.id == manifest.get_undelete_hold_id() && hold.expiration_time > now)
+            .find(|hold| hold.id == SUSPENSION_HOLD_ID && hold.expiration_time > now)
             .map(|hold| Duration::from_micros(hold.expiration_time.0 - now.0))
             .filter(|&duration| duration <= HOLD_RESEND_PERIOD + 2 * MAX_CLOCK_ERROR);
         if let Some(duration) = duration {

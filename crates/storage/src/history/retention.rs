@@ -5,7 +5,9 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_layer_store::{BlockProvider, CacheProvider, FileMap, LayerStore, Priority};
-use pagestore_manifest::{DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, VersionHold};
+use pagestore_manifest::{
+    DurabilityMark, MIN_UNDELETE_HOLD_S, Manifest, SUSPENSION_HOLD_ID, VersionHold,
+};
 use pagestore_types::{ApiError, Lsn, Timestamp, VersionQuery};
 
 use super::{
@@ -65,7 +67,6 @@ fn find_expired_file_end(manifest: &Manifest, map: &FileMap, now: Timestamp) -> 
     map.find_expired_file_end(cutoff_time).filter(|&end_lsn| end_lsn <= held_lsn)
 }
 
-/// That hold stands for the retention, so it yields to whatever overrides the retention.
 fn find_undelete_hold(manifest: &mut Manifest) -> Option<&mut VersionHold> {
     let id = manifest.get_undelete_hold_id();
     manifest.version_holds.iter_mut().find(|hold| hold.id == id)
@@ -195,7 +196,7 @@ impl Retention {
         let change = move |retention: &Self, manifest: &mut Manifest| {
             retention.manifest.check_token(manifest, token)?;
             check_condition()?;
-            if hold_id == manifest.get_undelete_hold_id() {
+            if manifest.is_reserved_hold(hold_id) {
                 let message = format!("hold_id {hold_id} is reserved; choose one at random");
                 return Err(ApiError::invalid_argument(message));
             }
@@ -229,7 +230,11 @@ impl Retention {
         let retention = self.clone();
         self.settings
             .update_history_settings(&self.admin_queue, move |manifest| {
-                if let Some(hold) = find_undelete_hold(manifest) {
+                // The reserved holds stand for the retention, so they yield too.
+                let reserved_ids = [SUSPENSION_HOLD_ID, manifest.get_undelete_hold_id()];
+                for hold in
+                    manifest.version_holds.iter_mut().filter(|it| reserved_ids.contains(&it.id))
+                {
                     hold.lsn = hold.lsn.max(lsn);
                 }
                 let held_lsn = (manifest.version_holds.iter())

@@ -7,13 +7,12 @@
 
 use std::{collections::VecDeque, sync::OnceLock, time::Duration};
 
+use pagestore_manifest::HOLD_RESEND_PERIOD;
 use pagestore_platform::Environment;
 use pagestore_types::Timestamp;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-/// Clients repeat a failed request for a hold within this time.
-pub(crate) const HOLD_RESEND_PERIOD: Duration = Duration::from_secs(10);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// It exceeds the steps that the resolution of the store's clock causes.
 const MIN_PAUSE_DURATION: Duration = Duration::from_millis(1500);
@@ -31,6 +30,7 @@ struct State {
 
 pub(crate) struct ExpiryClock {
     environment: Environment,
+    start_time: Instant,
     pub is_serving: OnceLock<ServingCheck>,
     state: Mutex<State>,
 }
@@ -40,7 +40,12 @@ impl ExpiryClock {
         let tick = (environment.get_cluster_time().earliest, Instant::now());
         let state =
             State { tick, serving_duration: Duration::ZERO, interruptions: VecDeque::new() };
-        Self { environment, is_serving: OnceLock::new(), state: Mutex::new(state) }
+        Self {
+            environment,
+            start_time: tick.1,
+            is_serving: OnceLock::new(),
+            state: Mutex::new(state),
+        }
     }
 
     /// Each call is a tick, so whichever thread resumes first detects a pause.
@@ -65,6 +70,16 @@ impl ExpiryClock {
         self.get_time();
         let State { tick, serving_duration, interruptions } = &*self.state.lock();
         interruptions.back().map(|&(_, end)| tick.1 + (end - *serving_duration))
+    }
+
+    /// Returns for how long clients may still resend the holds that an earlier process of this server has
+    /// received for a database whose last commit is from `commit_time`.
+    pub fn compute_resend_duration(&self, commit_time: Timestamp) -> Duration {
+        let now = self.environment.get_cluster_time().latest;
+        match commit_time.saturating_add(self.start_time.elapsed()) < now {
+            true => HOLD_RESEND_PERIOD.saturating_sub(self.state.lock().serving_duration),
+            false => Duration::ZERO,
+        }
     }
 
     /// Never returns.

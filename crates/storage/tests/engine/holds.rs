@@ -161,6 +161,29 @@ async fn pending_holds_of_ended_tokens_do_not_count_toward_the_limit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_change_of_the_retention_does_not_prolong_the_period_for_resending_a_hold() {
+    let (mut cluster, a, b, mut database) = start_with_history().await;
+    let a = cluster.crash_and_restart(&a, true).await;
+    database.attach(&a).await;
+    database.move_between(&a, &b).await;
+    for retention_s in [None, Some(5)] {
+        database.attachment.retention.set_retention(retention_s).await.unwrap();
+    }
+    assert_eq!(compute_oldest_lsn(&database).await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_hold_protects_its_version_behind_any_number_of_others() {
+    let (_cluster, _a, _, database) = start_with_history().await;
+    for id in 0..200 {
+        send_pending_hold(&database, id, 2, create_token(0, 1)).await;
+    }
+    send_pending_hold(&database, 200, 1, create_token(0, 1)).await;
+    sleep(10 * SECOND).await;
+    assert_eq!(compute_oldest_lsn(&database).await, 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_removal_of_a_signing_key_ends_only_the_holds_of_its_tokens() {
     for is_moved in [false, true] {
         let (cluster, a, b, mut database) = start_with_history().await;

@@ -193,7 +193,7 @@ async fn erasure_within_files_takes_all_expired_data_and_no_other() {
                 branch.verify(&pages).await;
                 server.engine.delete(branch.id).await.unwrap();
                 // A step of the clock counts as a pause, which would prolong the suspension of expiry after the crash.
-                sleep(Duration::from_secs(10)).await;
+                sleep(Duration::from_secs(10 * (seed % 2))).await;
             } else {
                 sleep(Duration::from_secs(if round == 1 { 40 } else { 2 })).await;
                 assert_eq!(list_expired_markers(&cluster, &database, ""), [0u32; 0], "seed {seed}");
