@@ -27,8 +27,8 @@ page access beside another running statement, which may be that of FTS5), the fa
 
 **Tests.** `resets::*` of the SQLite tests, `recipes::*_raises_a_failed_commit_*`, and `test_autocommit.py`.
 
-**What no fix can remove.** If such a driver runs no further transaction on the connection, no call is left whose result it heeds. Standard error has the message.
-The VFS gets no call between the last write and the close, and refusing blobs outside a transaction would break correct programs. `test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored` is expected to fail.
+**What remains.** If a driver that ignores a reset runs no further transaction on the connection, no call of SQLite is left whose result it heeds. Standard error has the message.
+For a blob in Python, the extension [raises the error itself](python-ignores-failed-commit-of-blob.md).
 
 **Three later gaps**, from the known issues and the leads of a tester, a model:
 

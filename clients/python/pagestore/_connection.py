@@ -26,7 +26,8 @@ _DISCARDED_ERROR = re.compile(
     "|because a nested statement has failed"
 )
 _ROLLBACK_ERROR_NAMES = ("SQLITE_IOERR", "SQLITE_FULL", "SQLITE_INTERRUPT")
-_CHECK_PRAGMAS = ("pagestore_check_commit", "pagestore_is_writing")
+_ROLLBACK_MESSAGES = ("disk I/O error", "database or disk is full", "interrupted", "")
+_CHECK_PRAGMAS = ("pagestore_check_commit", "pagestore_is_writing", "pagestore_rollback_state")
 _LITERALS_AND_COMMENTS = re.compile(
     r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)""", re.DOTALL
 )
@@ -34,6 +35,8 @@ _TRANSACTION_KEYWORD = re.compile(
     r"\s*(?:(?P<begin>BEGIN)|(?P<commit>COMMIT|END)|(?P<rollback>ROLLBACK)(?!.*\bTO\b))\b",
     re.IGNORECASE | re.DOTALL,
 )
+_MAY_CONTROL_TRANSACTION = re.compile(r"\s*[-/BCER]", re.IGNORECASE)
+_UNSEEN_ERROR = "an I/O error of another cursor"
 
 
 def _find_transaction_keyword(sql: str) -> str | None:
@@ -43,22 +46,56 @@ def _find_transaction_keyword(sql: str) -> str | None:
 
 
 def _ends_transaction(script: str) -> bool:
-    statements = _LITERALS_AND_COMMENTS.sub(" ", script).split(";")
-    return any(_find_transaction_keyword(sql) in ("commit", "rollback") for sql in statements)
+    """Return whether the last statement of `script` that begins or ends a transaction ends it."""
+    statements = _LITERALS_AND_COMMENTS.sub(" ", script).upper().split(";")
+    if any("TRIGGER" in sql for sql in statements):
+        statements = [sql for sql in statements if sql.strip() != "END"]
+    keywords = filter(None, map(_find_transaction_keyword, reversed(statements)))
+    return next(keywords, None) in ("commit", "rollback")
 
 
-def _call_checked(connection: Any, method: Callable[..., _Result], *arguments: Any) -> _Result:
+def _query_pragma(connection: sqlite3.Connection, pragma: str) -> str | None:
+    """Return the value of a pragma of the VFS, or `None` if it fails or has none."""
+    try:
+        with closing(sqlite3.Cursor(connection)) as cursor:
+            # The column is named after the value, and no `text_factory` converts that name.
+            description = cursor.execute(f"PRAGMA main.{pragma}").description
+    except sqlite3.DatabaseError:
+        return None
+    return description[0][0] if description else None
+
+
+def _get_rollback_state(connection: sqlite3.Connection) -> int:
+    """Return 1 if an error has ended a transaction, and 2 if the VFS has refused a lock since."""
+    return int(_query_pragma(connection, "pagestore_rollback_state") or 0)
+
+
+def _forget_rollback(connection: Any) -> None:
+    """Admit statements again. The first call makes the VFS refuse them after a rollback."""
+    connection._rollback_cause, connection._has_failed_commit = None, False
+    _query_pragma(connection, "pagestore_rollback_state = 0")
+
+
+def _call_checked(
+    connection: Any, method: Callable[..., _Result], *arguments: Any, is_script: bool = False
+) -> _Result:
     """Call `method`, and remember if its error has rolled the transaction back."""
     was_in_transaction = connection.in_transaction
     try:
         return method(*arguments)
     except (sqlite3.OperationalError, MemoryError) as error:
-        if was_in_transaction and not connection.in_transaction:
+        state = _get_rollback_state(connection) if str(error) in _ROLLBACK_MESSAGES else 0
+        if state == 2 or (
+            (was_in_transaction or (is_script and state)) and not connection.in_transaction
+        ):
             connection._rollback_cause = str(error) or type(error).__name__
             connection._has_failed_commit = False
             # The VFS would report the error again, in case that SQLite has discarded it.
             with suppress(sqlite3.DatabaseError):
                 _check_commit(connection)
+        elif state and connection._rollback_cause is None:
+            # The transaction continues, or had no other statement.
+            _forget_rollback(connection)
         raise
 
 
@@ -84,13 +121,7 @@ def _check_commit(connection: sqlite3.Connection) -> None:
 
 def _is_writing(connection: sqlite3.Connection) -> bool:
     """Return whether `connection` has the write lock of a pagestore database."""
-    try:
-        with closing(sqlite3.Cursor(connection)) as cursor:
-            # The column is named after the value, and no `text_factory` converts that name.
-            description = cursor.execute("PRAGMA main.pagestore_is_writing").description
-    except sqlite3.DatabaseError:
-        return False
-    return bool(description) and description[0][0] == "1"
+    return _query_pragma(connection, "pagestore_is_writing") == "1"
 
 
 def _finish_autocommit_writes(connection: sqlite3.Connection) -> None:
@@ -154,22 +185,29 @@ class Cursor(sqlite3.Cursor):
         # The module would commit first. A later error must not count as the rollback of that.
         if connection.in_transaction and getattr(connection, "autocommit", -1) == -1:
             Connection.commit(connection)
-        was_in_transaction = connection.in_transaction
+        connection._detect_rollback()
+        had_rollback = connection._rollback_cause is not None
         try:
-            self.__run_sql(super().executescript, script)
+            self.__run_sql(super().executescript, script, is_script=True)
         except sqlite3.OperationalError:
-            if was_in_transaction and _ends_transaction(script):
-                connection._rollback_cause = None
+            is_admitted = not had_rollback or _find_transaction_keyword(script) == "begin"
+            if is_admitted and _ends_transaction(script):
+                _forget_rollback(connection)
             raise
         return self
 
-    def __run_sql(self, method: Callable[..., object], sql: str, *arguments: Any) -> None:
+    def __run_sql(
+        self, method: Callable[..., object], sql: str, *arguments: Any, is_script: bool = False
+    ) -> None:
         self.__rows = None
         connection: Any = self.connection
+        # The VFS refuses the other statements by itself.
+        if isinstance(sql, str) and _MAY_CONTROL_TRANSACTION.match(sql):
+            connection._detect_rollback()
         if connection._rollback_cause is not None:
             connection._admit_statement(_find_transaction_keyword(sql))
         try:
-            _call_checked(connection, method, sql, *arguments)
+            _call_checked(connection, method, sql, *arguments, is_script=is_script)
         except sqlite3.OperationalError:
             connection._has_failed_commit = _find_transaction_keyword(sql) == "commit"
             raise
@@ -285,6 +323,15 @@ class Connection(sqlite3.Connection):
     _has_failed_commit = False
     """Whether that error was raised by a commit, so that any other statement starts anew."""
 
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        _forget_rollback(self)
+
+    def _detect_rollback(self) -> None:
+        """Learn of a rollback in a call that bypasses this class, such as a plain cursor's."""
+        if self._rollback_cause is None and not self.in_transaction and _get_rollback_state(self):
+            self._rollback_cause = _UNSEEN_ERROR
+
     def _admit_statement(self, keyword: str | None) -> None:
         """Raise unless a statement with `keyword` ends the transaction that was rolled back."""
         if keyword == "commit" or not (keyword or self._has_failed_commit):
@@ -292,11 +339,12 @@ class Connection(sqlite3.Connection):
             raise sqlite3.OperationalError(
                 "an earlier error has ended the transaction; call rollback() to start another"
             ) from sqlite3.OperationalError(self._rollback_cause)
-        self._rollback_cause, self._has_failed_commit = None, False
+        _forget_rollback(self)
         if keyword == "rollback" and not self.in_transaction:
             sqlite3.Cursor(self).execute("BEGIN").close()
 
     def __commit(self, method: Callable[..., object], *arguments: object) -> None:
+        self._detect_rollback()
         if self._rollback_cause is not None:
             self._has_failed_commit = True
             self._admit_statement("commit")
@@ -317,8 +365,10 @@ class Connection(sqlite3.Connection):
         self.__commit(super().commit)
 
     def rollback(self) -> None:
-        self._rollback_cause, self._has_failed_commit = None, False
-        super().rollback()
+        try:
+            super().rollback()
+        finally:
+            _forget_rollback(self)
 
     def __exit__(self, exception_type: Any, exception: Any, traceback: Any, /) -> Literal[False]:
         try:
@@ -327,7 +377,7 @@ class Connection(sqlite3.Connection):
             else:
                 super().__exit__(exception_type, exception, traceback)
         finally:
-            self._rollback_cause, self._has_failed_commit = None, False
+            _forget_rollback(self)
         return False
 
     def close(self) -> None:
@@ -404,3 +454,4 @@ def add_commit_checks(connection: sqlite3.Connection) -> None:
             "return a pagestore.sqlite.Connection or a subclass of sqlite3.Connection "
             "without __slots__"
         ) from error
+    _forget_rollback(connection)

@@ -44,17 +44,19 @@ def test_closing_a_blob_raises_if_its_commit_fails(client, name, connection):
     assert connection.execute("SELECT value FROM items").fetchall() == [(b"old",)]
 
 
-def test_a_plain_connection_reports_a_failed_commit_with_its_next_statement(client, name):
+def test_a_plain_connection_reports_a_failed_commit_at_once_and_with_its_next_statement(
+    client, name
+):
     pagestore.sqlite.load_extension()
     with closing(sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True)) as connection:
         connection.execute("CREATE TABLE items AS SELECT CAST('old' AS BLOB) AS value")
-        write_blob_and_lose_write_lock(client, name, connection)
+        with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
+            write_blob_and_lose_write_lock(client, name, connection)
         with pytest.raises(sqlite3.OperationalError):
             connection.execute("SELECT value FROM items")
         assert connection.execute("SELECT value FROM items").fetchall() == [(b"old",)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit of the driver")
 def test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored(client, name, connection):
     writer = sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True)
     blob = writer.blobopen("items", "value", 1)
@@ -71,6 +73,24 @@ def test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored(client
     else:
         expected_value = b"new"
     assert connection.execute("SELECT value FROM items").fetchall() == [(expected_value,)]
+
+
+@pytest.mark.parametrize("end", ["blob", "connection", "reference"])
+def test_a_plain_connection_raises_the_failed_commit_of_a_blob_in_its_own_thread(
+    client, name, connection, end
+):
+    def write_blob():
+        writer = sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True, timeout=120)
+        blobs = [writer.blobopen("items", "value", 1)]
+        blobs[0].write(b"new")
+        client.open_database(name).open_writer()
+        close = {"blob": blobs[0].close, "connection": writer.close, "reference": blobs.clear}[end]
+        with pytest.raises(sqlite3.OperationalError, match="of a closed blob, has failed"):
+            close()
+
+    with ThreadPoolExecutor(1) as executor:
+        executor.submit(write_blob).result()
+    assert connection.execute("SELECT value FROM items").fetchall() == [(b"old",)]
 
 
 def test_a_blob_is_stored_also_if_the_authorizer_denies_pragmas(connection):

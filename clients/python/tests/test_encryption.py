@@ -235,6 +235,7 @@ def test_multiple_ciphers_reads_the_commits_of_others_with_a_plaintext_header(na
     [
         ("", "ATTACH '{}' AS other KEY 'secret'; CREATE TABLE other.copy AS SELECT * FROM items"),
         ("secret", "ATTACH '{}' AS other; CREATE TABLE other.copy AS SELECT * FROM items"),
+        ("", "ATTACH '{}' AS other KEY 'secret' -- KEY ''\n; CREATE TABLE other.copy(value)"),
         ("secret", "VACUUM INTO '{}'"),
     ],
 )

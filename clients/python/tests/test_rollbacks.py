@@ -60,9 +60,51 @@ def fail_unclosed_blob(connection):
         del read_blob
 
 
-@pytest.mark.parametrize(
-    "fail_statement", [fail_execute, fail_fetch, fail_blob, fail_unclosed_blob]
-)
+def fail_plain_cursor(connection):
+    fail_next_read(connection)
+    sqlite3.Cursor(connection).execute("SELECT * FROM blobs").fetchall()
+
+
+def fail_script(connection):
+    connection.rollback()
+    connection.executescript("""
+        BEGIN; COMMIT; BEGIN; INSERT INTO items VALUES ('first');
+        CREATE TRIGGER audit AFTER DELETE ON items BEGIN SELECT 1; END;
+        PRAGMA pagestore_failpoint = 1; SELECT * FROM blobs
+    """)
+
+
+FAILURES = [fail_execute, fail_fetch, fail_blob, fail_unclosed_blob, fail_plain_cursor, fail_script]
+
+
+@pytest.mark.parametrize("fail_statement", FAILURES)
+@pytest.mark.parametrize("create_cursor", [sqlite3.Cursor, pagestore.sqlite.Connection.cursor])
+def test_no_cursor_stores_the_rest_of_a_transaction(connection, fail_statement, create_cursor):
+    with pytest.raises(sqlite3.OperationalError):
+        fail_statement(connection)
+    for _ in range(3):
+        with pytest.raises(sqlite3.OperationalError):
+            create_cursor(connection).execute("INSERT INTO items VALUES ('second')")
+    with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
+        connection.commit()
+    connection.rollback()
+    assert list_items(connection) == []
+
+
+def test_a_failed_script_or_first_statement_that_is_a_whole_transaction_can_be_repeated(connection):
+    connection.rollback()
+    insert = "INSERT INTO items SELECT length(hex(column1)) FROM blobs WHERE rowid = 3"
+    with pytest.raises(sqlite3.OperationalError):
+        connection.executescript(f"BEGIN; PRAGMA pagestore_failpoint = 1; {insert}; COMMIT")
+    fail_next_read(connection)
+    with pytest.raises(sqlite3.OperationalError):
+        connection.execute(insert)
+    connection.execute(insert)
+    connection.commit()
+    assert list_items(connection) == [200_000]
+
+
+@pytest.mark.parametrize("fail_statement", FAILURES)
 def test_the_rest_of_a_transaction_is_refused_after_a_read_error(connection, fail_statement):
     with pytest.raises(sqlite3.OperationalError):
         fail_statement(connection)
@@ -76,18 +118,20 @@ def test_the_rest_of_a_transaction_is_refused_after_a_read_error(connection, fai
 
 
 @pytest.mark.parametrize("sql", ["ROLLBACK", "/* again */ BEGIN IMMEDIATE"])
-def test_a_statement_can_end_a_transaction_that_was_rolled_back(connection, sql):
+@pytest.mark.parametrize("fail_statement", [fail_execute, fail_plain_cursor])
+def test_a_statement_can_end_a_transaction_that_was_rolled_back(connection, sql, fail_statement):
     with pytest.raises(sqlite3.OperationalError):
-        fail_execute(connection)
+        fail_statement(connection)
     connection.execute(sql)
     connection.execute("INSERT INTO items VALUES ('again')")
     connection.commit()
     assert list_items(connection) == ["again"]
 
 
-def test_the_end_of_a_with_block_raises_after_a_caught_read_error(connection):
+@pytest.mark.parametrize("fail_statement", [fail_execute, fail_plain_cursor, fail_script])
+def test_the_end_of_a_with_block_raises_after_a_caught_read_error(connection, fail_statement):
     with pytest.raises(sqlite3.OperationalError), connection, suppress(sqlite3.OperationalError):
-        fail_execute(connection)
+        fail_statement(connection)
     assert list_items(connection) == []
 
 

@@ -49,6 +49,19 @@ pub enum CommitPhase {
     Second,
 }
 
+/// Whether an error has ended an explicit transaction since `PRAGMA pagestore_rollback_state = 0`.
+#[derive(Default)]
+enum RollbackState {
+    /// That pragma has never run.
+    #[default]
+    Untracked,
+    None,
+    Failed {
+        message: String,
+        has_refused_lock: bool,
+    },
+}
+
 #[derive(Default)]
 struct Inner {
     /// Those of the main database, if that is a pagestore database.
@@ -65,6 +78,7 @@ struct Inner {
     stored_commit: Weak<()>,
     /// A failure that has ended a transaction, and that SQLite or the driver may have ignored.
     unreported_failure: Option<Error>,
+    rollback_state: RollbackState,
 }
 
 pub struct ConnectionState {
@@ -140,6 +154,40 @@ impl ConnectionState {
         self.inner.lock().unreported_failure.take().map_or(Ok(()), Err)
     }
 
+    pub fn is_tracking_rollbacks(&self) -> bool {
+        !matches!(self.inner.lock().rollback_state, RollbackState::Untracked)
+    }
+
+    pub fn acknowledge_rollback(&self) {
+        self.inner.lock().rollback_state = RollbackState::None;
+    }
+
+    pub fn record_rollback(&self, cause: &Error) {
+        let state = &mut self.inner.lock().rollback_state;
+        if matches!(state, RollbackState::None) {
+            *state = RollbackState::Failed { message: cause.to_string(), has_refused_lock: false };
+        }
+    }
+
+    /// Returns 1 after a recorded rollback, 2 if a lock has been refused since, and otherwise 0.
+    pub fn get_rollback_state(&self) -> u8 {
+        match self.inner.lock().rollback_state {
+            RollbackState::Failed { has_refused_lock, .. } => 1 + u8::from(has_refused_lock),
+            _ => 0,
+        }
+    }
+
+    /// Is called for each lock. The statements that follow a rollback would commit without the earlier ones.
+    pub fn check_rollback(&self) -> Result<()> {
+        match &mut self.inner.lock().rollback_state {
+            RollbackState::Failed { message, has_refused_lock } => {
+                *has_refused_lock = true;
+                Err(Error::UnacknowledgedRollback(message.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn observe_local_files(self: &Arc<Self>, connection: Connection) {
         connection.observe_local_files(Arc::<Self>::downgrade(self));
     }
@@ -160,6 +208,9 @@ impl ConnectionState {
         inner.stored_commit = Arc::downgrade(&registration);
         // A failure that was recorded during this transaction has not prevented its commit.
         inner.unreported_failure = None;
+        if matches!(inner.rollback_state, RollbackState::Failed { .. }) {
+            inner.rollback_state = RollbackState::None;
+        }
         registration
     }
 

@@ -34,6 +34,8 @@ pub enum Error {
     FailedCommitInReset { result_code: c_int, message: String },
     #[error("the transaction is rolled back, because a nested statement has failed: {message}")]
     FailedNestedStatement { result_code: c_int, message: String },
+    #[error("an earlier error has ended the transaction; call rollback() to start another: {0}")]
+    UnacknowledgedRollback(String),
     #[error(
         "the rekey has failed, so this connection can write again only after another rekey; a new \
          connection needs the old key, or after SQLITE_IOERR_FSYNC either key: {message}"

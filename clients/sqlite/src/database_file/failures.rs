@@ -8,7 +8,7 @@ use std::ffi::c_int;
 use super::{DatabaseFile, WriteState};
 use crate::{
     error::{Error, Result},
-    interface::{Nesting, can_cause_rollback},
+    interface::{Nesting, can_cause_rollback, ffi, raise_after_call},
     virtual_file::Operation,
 };
 
@@ -31,10 +31,16 @@ impl DatabaseFile {
         {
             return Error::SkippedStatistics(Box::new(error));
         }
+        self.expire_prepared_pragmas();
+        if can_cause_rollback(result_code) && !connection.is_autocommit() {
+            self.connection_state.record_rollback(&error);
+        }
         if connection.is_connecting_rtree() {
             return Error::FailedRtreeConnection(Box::new(error));
         }
-        self.expire_prepared_pragmas();
+        if matches!(error, Error::UnacknowledgedRollback(_)) {
+            return error;
+        }
         let message = error.to_string();
         self.record_rekey_failure(result_code, &message, operation == Operation::Lock);
         if operation != Operation::Lock
@@ -42,6 +48,16 @@ impl DatabaseFile {
             && connection.may_be_committing_in_reset(operation != Operation::Commit)
         {
             let failure = Error::FailedCommitInReset { result_code, message: message.clone() };
+            // `pagestore.sqlite.Connection` tracks rollbacks, and asks for the failure itself.
+            if (operation == Operation::Commit || connection.is_closing_blob())
+                && !self.connection_state.is_tracking_rollbacks()
+                && connection.has_only_writable_blob()
+                && connection.is_called_by_python_module()
+            {
+                let is_busy = result_code & 0xff == ffi::SQLITE_BUSY;
+                let result_code = if is_busy { ffi::SQLITE_IOERR_LOCK } else { result_code };
+                raise_after_call(result_code, &failure.to_string());
+            }
             self.connection_state.record_unreported_failure(failure);
         }
         if !can_cause_rollback(result_code) {

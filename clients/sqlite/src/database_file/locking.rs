@@ -195,6 +195,7 @@ impl DatabaseFile {
 
     pub(super) fn start_transaction(&mut self) -> Result<()> {
         self.expire_prepared_pragmas();
+        self.connection_state.check_rollback()?;
         self.report_earlier_failure()?;
         self.check_write_key()?;
         let (_name_lock, write_lock) = self.acquire_locks()?;

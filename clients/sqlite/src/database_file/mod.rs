@@ -311,6 +311,7 @@ impl VirtualFile for DatabaseFile {
             return Ok(());
         }
         self.expire_prepared_pragmas();
+        self.connection_state.check_rollback()?;
         self.report_earlier_failure_in_step()?;
         self.check_locking_mode()?;
         if !self.options.is_read_only {

@@ -16,12 +16,13 @@ use crate::{
 };
 
 /// The pragmas whose results change.
-const STATE_PRAGMAS: [&str; 5] = [
+const STATE_PRAGMAS: [&str; 6] = [
     "pagestore_check_commit",
     "pagestore_commit_lsn",
     "pagestore_is_writing",
     "pagestore_last_error",
     "pagestore_lsn",
+    "pagestore_rollback_state",
 ];
 
 impl DatabaseFile {
@@ -62,6 +63,15 @@ impl DatabaseFile {
                 self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 let is_writing = self.connection_state.has_write_transaction();
                 return Ok(PragmaResult::Value(u8::from(is_writing).to_string()));
+            }
+            ("pagestore_rollback_state", None | Some("0")) => {
+                if argument.is_some() {
+                    self.connection_state.acknowledge_rollback();
+                }
+                self.connection_state.has_prepared_pragma.store(true, Relaxed);
+                return Ok(PragmaResult::Value(
+                    self.connection_state.get_rollback_state().to_string(),
+                ));
             }
             ("pagestore_token", Some(token)) => {
                 let credentials =

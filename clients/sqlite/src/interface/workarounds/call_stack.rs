@@ -5,6 +5,8 @@ use std::{
     mem, ptr,
 };
 
+use crate::interface::host::copy_string;
+
 /// Covers the frames of this library and of SQLite's parser, in a debug build too.
 const MAX_FRAME_COUNT: usize = 64;
 const CONTINUE_UNWINDING: c_int = 0;
@@ -25,13 +27,29 @@ pub fn has_caller(function_address: usize) -> bool {
 
 /// Like [`has_caller`], for a function that its library or executable exports as `name`.
 pub fn has_exported_caller(name: &CStr) -> bool {
-    // SAFETY: `dladdr` accepts any address, and stores null or a NUL-terminated name.
-    list_callers().into_iter().any(|address| unsafe {
-        let mut symbol: libc::Dl_info = mem::zeroed();
-        libc::dladdr(ptr::without_provenance(address), &mut symbol) != 0
-            && !symbol.dli_sname.is_null()
-            && CStr::from_ptr(symbol.dli_sname) == name
+    list_callers().into_iter().filter_map(describe_address).any(|symbol| {
+        // SAFETY: the name is null or NUL-terminated.
+        !symbol.dli_sname.is_null() && unsafe { CStr::from_ptr(symbol.dli_sname) } == name
     })
+}
+
+/// Like [`has_caller`], for any function of a library whose path contains `text`.
+pub fn has_caller_in_object(text: &str) -> bool {
+    list_callers().into_iter().filter_map(find_object_path).any(|path| path.contains(text))
+}
+
+/// Returns the path of the library or executable that contains `address`.
+pub fn find_object_path(address: usize) -> Option<String> {
+    // SAFETY: the path is null or NUL-terminated.
+    unsafe { copy_string(describe_address(address)?.dli_fname) }
+}
+
+fn describe_address(address: usize) -> Option<libc::Dl_info> {
+    // SAFETY: `dladdr` accepts any address.
+    unsafe {
+        let mut symbol = mem::zeroed();
+        (libc::dladdr(ptr::without_provenance(address), &mut symbol) != 0).then_some(symbol)
+    }
 }
 
 /// The list ends at the first frame without unwind information.

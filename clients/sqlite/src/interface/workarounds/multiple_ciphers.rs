@@ -29,7 +29,8 @@ impl Connection {
             Some((sql, _)) => {
                 let text = String::from_utf8_lossy(sql)
                     .replace(|it: char| it.is_whitespace() || it == ';', "");
-                !text.to_ascii_lowercase().ends_with("key''")
+                let may_have_comment = text.contains("--") || text.contains("/*");
+                may_have_comment || !text.to_ascii_lowercase().ends_with("key''")
             }
             None => self.may_have_main_key(),
         }

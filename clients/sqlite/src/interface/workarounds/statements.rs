@@ -96,6 +96,12 @@ impl Connection {
         }
     }
 
+    /// Returns whether a blob handle is the only running statement that can write.
+    pub fn has_only_writable_blob(self) -> bool {
+        let mut writes = self.list_running_statements().filter(|(_, is_read_only)| !is_read_only);
+        writes.next().is_some_and(|(sql, _)| sql.is_empty()) && writes.next().is_none()
+    }
+
     /// Returns whether `sqlite3_step` is running, unless an authorizer or an interrupt fails the query.
     pub fn is_in_step(self) -> Option<bool> {
         if self.list_running_statements().next().is_none() {
@@ -123,6 +129,12 @@ impl Connection {
     pub fn is_opening_blob(self) -> bool {
         // SAFETY: every supported version has the routine.
         has_caller(unsafe { self.host.api.blob_open() } as usize)
+    }
+
+    /// Unlike a read or write of a blob handle, its close finalizes a statement.
+    pub fn is_closing_blob(self) -> bool {
+        // SAFETY: every supported version has the routine.
+        has_caller(unsafe { self.host.api.finalize() } as usize)
     }
 
     pub fn is_running_schema_statement(self) -> bool {

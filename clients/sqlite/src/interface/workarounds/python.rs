@@ -1,0 +1,95 @@
+//! Raises the failed commit of a blob in Python, whose `sqlite3` module ignores the result of
+//! `sqlite3_blob_close` and of `sqlite3_close`. It uses only CPython's stable ABI.
+
+use std::{
+    ffi::{CStr, c_char, c_int, c_ulong, c_void},
+    mem, ptr,
+};
+
+use super::call_stack::{find_object_path, has_caller_in_object};
+use crate::interface::{Connection, host::create_c_string};
+
+type Object = *mut c_void;
+
+const PY_EVAL_INPUT: c_int = 258;
+/// An asynchronous exception is a class, which Python instantiates without arguments.
+const CLASS_EXPRESSION: &CStr =
+    c"(lambda sqlite3: type('OperationalError', (sqlite3.OperationalError,), {
+    '__module__': 'sqlite3',
+    '__init__': lambda self: sqlite3.OperationalError.__init__(self, message),
+    'sqlite_errorcode': code,
+    'sqlite_errorname': next(name for name, value in vars(sqlite3).items()
+        if name.startswith(('SQLITE_IOERR', 'SQLITE_FULL', 'SQLITE_BUSY')) and value == code),
+}))(__import__('sqlite3'))";
+
+/// # Safety
+///
+/// `F` must be the type of the function `name`.
+unsafe fn find_function<F>(name: &CStr) -> Option<F> {
+    // SAFETY: `name` is NUL-terminated, and the caller guarantees the type.
+    unsafe {
+        let address = libc::dlsym(libc::RTLD_DEFAULT, name.as_ptr());
+        (!address.is_null()).then(|| mem::transmute_copy(&address))
+    }
+}
+
+impl Connection {
+    /// Returns whether the `sqlite3` module has made the current call. It and SQLite can be built into Python.
+    pub fn is_called_by_python_module(self) -> bool {
+        // SAFETY: a function's address is a `usize`, and every supported version has the routine.
+        let (python_address, sqlite_address) =
+            unsafe { (find_function::<usize>(c"Py_IsInitialized"), self.host.api.step() as usize) };
+        python_address.is_some_and(|address| {
+            find_object_path(address) == find_object_path(sqlite_address)
+                || has_caller_in_object("/_sqlite3.")
+        })
+    }
+}
+
+/// Makes this thread raise `sqlite3.OperationalError` as soon as the current call has returned to Python.
+pub fn raise_after_call(result_code: c_int, message: &str) -> Option<()> {
+    // SAFETY: each function has its documented type. All but the first two run with the interpreter lock.
+    unsafe {
+        let get_thread_state: unsafe extern "C" fn() -> Object =
+            find_function(c"PyGILState_GetThisThreadState")?;
+        let acquire_lock: unsafe extern "C" fn() -> c_int = find_function(c"PyGILState_Ensure")?;
+        let release_lock: unsafe extern "C" fn(c_int) = find_function(c"PyGILState_Release")?;
+        let fetch_error: unsafe extern "C" fn(*mut Object, *mut Object, *mut Object) =
+            find_function(c"PyErr_Fetch")?;
+        let restore_error: unsafe extern "C" fn(Object, Object, Object) =
+            find_function(c"PyErr_Restore")?;
+        let build_value: unsafe extern "C" fn(*const c_char, ...) -> Object =
+            find_function(c"Py_BuildValue")?;
+        let compile: unsafe extern "C" fn(*const c_char, *const c_char, c_int) -> Object =
+            find_function(c"Py_CompileString")?;
+        let evaluate: unsafe extern "C" fn(Object, Object, Object) -> Object =
+            find_function(c"PyEval_EvalCode")?;
+        let get_thread_id: unsafe extern "C" fn() -> c_ulong =
+            find_function(c"PyThread_get_thread_ident")?;
+        let set_exception: unsafe extern "C" fn(c_ulong, Object) -> c_int =
+            find_function(c"PyThreadState_SetAsyncExc")?;
+        let release_object: unsafe extern "C" fn(Object) = find_function(c"Py_DecRef")?;
+        if get_thread_state().is_null() {
+            return None;
+        }
+        let (message, lock) = (create_c_string(message), acquire_lock());
+        // A blob can be dropped while an exception is propagating.
+        let [mut kind, mut value, mut traceback] = [ptr::null_mut(); 3];
+        fetch_error(&mut kind, &mut value, &mut traceback);
+        let (message_key, code_key) = (c"message".as_ptr(), c"code".as_ptr());
+        let variables =
+            build_value(c"{sssi}".as_ptr(), message_key, message.as_ptr(), code_key, result_code);
+        let code = compile(CLASS_EXPRESSION.as_ptr(), c"<pagestore>".as_ptr(), PY_EVAL_INPUT);
+        let class = match variables.is_null() || code.is_null() {
+            true => ptr::null_mut(),
+            false => evaluate(code, variables, variables),
+        };
+        if !class.is_null() {
+            set_exception(get_thread_id(), class);
+        }
+        [class, code, variables].into_iter().for_each(|object| release_object(object));
+        restore_error(kind, value, traceback);
+        release_lock(lock);
+        Some(())
+    }
+}
