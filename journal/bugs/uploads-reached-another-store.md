@@ -8,5 +8,4 @@
   uploads. A missing one fails the call, and a repetition uploads it again.
 - **Rejected:** a listing alone, which can reach the same copy as the uploads.
 - **Cost:** One read and one listing per restored database and per backup.
-- **Remains:** a copy that was made after the import or the backup had begun, and that gets the uploads, that read and the listing.
 - **Test:** `a_restore_whose_uploads_reach_another_store_publishes_nothing`, `a_backup_whose_uploads_reach_another_store_is_not_finished`.

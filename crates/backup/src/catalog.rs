@@ -116,7 +116,7 @@ pub(crate) struct BackupRecord {
     pub info: BackupInfo,
     /// Empty once the backup is finished.
     pub base_ids: Vec<BackupId>,
-    /// The BLAKE3 hash of each part of the index.
+    /// The BLAKE3 hash of each part of the index. An unfinished backup has them while its uploads are checked.
     pub index_hashes: Vec<[u8; 32]>,
 }
 
@@ -135,7 +135,7 @@ impl BackupRecord {
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Catalog {
     /// Increases with every write, so that no two versions have the same ETag.
-    version: u64,
+    pub version: u64,
     /// Oldest first.
     pub backups: Vec<BackupRecord>,
 }

@@ -49,7 +49,7 @@ impl DeletionScope {
 impl BackupStore {
     /// Deletes backups. All others stay whole, and a backup may be running meanwhile.
     pub async fn delete_backups(&self, scope: &DeletionScope) -> Result<DeletionReport, ApiError> {
-        let earlier_records = self.read_catalog().await?.0.backups;
+        let earlier_catalog = self.read_catalog().await?.0;
         let (mut deleted_ids, mut intact_ids) = (BTreeSet::new(), BTreeSet::new());
         match scope {
             DeletionScope::Backup(id) if *id == BackupId::select_latest() => {
@@ -65,7 +65,7 @@ impl BackupStore {
                 }
             }
             DeletionScope::AllButNewest(_) => {
-                for record in &earlier_records {
+                for record in &earlier_catalog.backups {
                     if record.info.state == BackupState::Complete
                         && self.read_intact_index(record).await?.is_some()
                     {
@@ -90,7 +90,7 @@ impl BackupStore {
             Ok(())
         })
         .await?;
-        let report = self.collect_garbage(deleted_ids, &earlier_records).await?;
+        let report = self.collect_garbage(deleted_ids, &earlier_catalog).await?;
         match scope {
             DeletionScope::Backup(id) if report.deleted_ids.is_empty() => {
                 Err(ApiError::invalid_argument(format!("backup {id} does not exist")))
@@ -106,15 +106,22 @@ impl BackupStore {
         Ok(objects)
     }
 
-    /// `earlier_records` tell the clusters of backups that have just been deleted.
+    /// `earlier_catalog` tells the clusters of backups that have just been deleted.
     async fn collect_garbage(
         &self,
         deleted_ids: BTreeSet<BackupId>,
-        earlier_records: &[BackupRecord],
+        earlier_catalog: &Catalog,
     ) -> Result<DeletionReport, ApiError> {
         // In this order, the catalog has the backup of every listed object, unless it is deleted.
         let mut objects = self.list_own_objects(BACKUP_PREFIX).await?;
-        let (records, mut damaged_ids) = (self.read_catalog().await?.0.backups, BTreeSet::new());
+        let catalog = self.read_catalog().await?.0;
+        if catalog.version < earlier_catalog.version {
+            return Err(ApiError::unavailable(format!(
+                "the backup catalog has gone back from version {} to {}; the store may be a copy",
+                earlier_catalog.version, catalog.version
+            )));
+        }
+        let (records, mut damaged_ids) = (catalog.backups, BTreeSet::new());
         for record in &records {
             let id = &record.info.id;
             if !record.is_finished() {
@@ -128,7 +135,7 @@ impl BackupStore {
                 objects.retain(|object| !needed_keys.contains(&object.key));
             } else {
                 // A backup never refers to the objects of a cluster with another id.
-                let unrelated_ids: BTreeSet<_> = (earlier_records.iter().chain(&records))
+                let unrelated_ids: BTreeSet<_> = (earlier_catalog.backups.iter().chain(&records))
                     .filter(|other| other.info.cluster_id != record.info.cluster_id)
                     .map(|other| &other.info.id)
                     .collect();

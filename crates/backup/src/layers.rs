@@ -3,7 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use pagestore_bucket::Bucket;
+use futures::TryStreamExt;
+use pagestore_bucket::{Bucket, BucketError};
 use pagestore_layers::{BlockAddress, LayerIdentity, verify_layer_file};
 use pagestore_manifest::{LayerDescriptor, Manifest};
 use pagestore_types::{ApiError, envelope::FormatError};
@@ -74,20 +75,31 @@ impl LayerFile {
     }
 }
 
-/// Fails unless `bucket` has all `keys`, which start with `prefix`. An upload succeeds also in a store that
-/// has replaced the right one for a moment, so the caller first reads an object that such a copy lacks.
+/// Fails unless `bucket` lists and serves all `keys`, which start with `prefix`. An upload succeeds also in a
+/// copy that has replaced the store for a time. So may these requests, so the publication needs its own proof.
 pub(crate) async fn verify_uploads(
     bucket: &Bucket,
     prefix: &str,
-    keys: impl IntoIterator<Item = String>,
+    keys: Vec<String>,
+    job: &Job,
 ) -> Result<(), ApiError> {
     let listed_keys = BTreeSet::from_iter(bucket.list(prefix).await?.into_iter().map(|it| it.key));
-    match keys.into_iter().find(|key| !listed_keys.contains(key)) {
-        Some(key) => Err(ApiError::unavailable(format!(
-            "object {key} does not exist after its upload, which may have reached a copy of the store"
-        ))),
-        None => Ok(()),
-    }
+    let verify_upload = |key: String| {
+        let (bucket, is_listed) = (bucket.clone(), listed_keys.contains(&key));
+        let job = job.clone();
+        async move {
+            let _permit = job.reserve_transfer(1).await;
+            match bucket.get_range(&key, 0..1).await {
+                Ok(_) if is_listed => Ok(()),
+                Ok(_) | Err(BucketError::NotFound { .. }) => Err(ApiError::unavailable(format!(
+                    "object {key} does not exist after its upload, which may have reached a copy of \
+                     the store"
+                ))),
+                Err(error) => Err(error.into()),
+            }
+        }
+    };
+    job.run_tasks(keys, verify_upload).try_collect().await
 }
 
 pub(crate) fn create_corruption_error(key: &str, cause: &FormatError) -> ApiError {

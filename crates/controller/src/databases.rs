@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use pagestore_manifest::{
-    Manifest, Ownership, RESTORED_GENERATION, read_existing_manifest, replace_manifest,
-};
+use pagestore_manifest::{Manifest, Ownership, read_existing_manifest, replace_manifest};
 use pagestore_protocol::{
     Fence, Principal, Tenant,
     control::{
@@ -21,6 +19,7 @@ use crate::{
     operations::{begin_delete_of_tombstone, run_move},
     placement::{Placement, check_requested_server},
     rename::check_rename,
+    restores::ensure_restored,
     routes::LookupPermits,
     setting::Setting,
 };
@@ -278,7 +277,7 @@ impl Leader {
             _ => {}
         }
         if update.if_restored {
-            self.ensure_restored(selector).await?;
+            ensure_restored(&self.term, selector).await?;
         }
         let info = self.catalog.transact(|transaction| {
             if let Some(new_name) = &update.name {
@@ -299,24 +298,6 @@ impl Leader {
             Ok(describe_database(transaction, &transaction.databases[&id]))
         });
         Ok(UpdatedDatabase { info: info.await?, status: None })
-    }
-
-    /// A restore that writes to a replica or a copy of the bucket finds its own writes there.
-    async fn ensure_restored(&self, selector: &DatabaseSelector) -> Result<(), ApiError> {
-        let Ok(record) = self.catalog.get_state().select_database(selector).cloned() else {
-            return Ok(());
-        };
-        if record.is_importing
-            && !record.is_being_deleted()
-            && self.term.read_manifest(record.id).await?.generation < RESTORED_GENERATION
-        {
-            return Err(ApiError::permission_denied(format!(
-                "the bucket is not that of the cluster, which lacks the restored manifest of database \
-                 {}; check s3_endpoints and s3_bucket",
-                record.name
-            )));
-        }
-        Ok(())
     }
 }
 

@@ -46,6 +46,7 @@ mod rename;
 mod rename_table;
 mod request_record;
 mod requests;
+mod restores;
 mod routes;
 mod servers;
 mod setting;

@@ -51,20 +51,26 @@ impl BackupStore {
             (index.entries.len(), count_stored_bytes(&index));
         let index_hashes = self.write_index(&info.id, &index).await?;
         let record = BackupRecord { info, base_ids: Vec::new(), index_hashes };
-        self.verify_uploads(&record, &index).await?;
+        // Only a store that has this change can finish the backup, so the check cannot pass in a copy alone.
+        self.update_catalog(|catalog| prepare_backup(catalog, &record)).await?;
+        self.verify_uploads(&record, &index, job).await?;
         self.update_catalog(|catalog| finish_backup(catalog, &record)).await?;
         Ok(index.into_report(record.info, job.get_progress()))
     }
 
-    /// Fails unless the store that has the unfinished backup has the objects that `finished` adds.
-    async fn verify_uploads(&self, finished: &BackupRecord, index: &Index) -> Result<(), ApiError> {
-        finish_backup(&mut self.read_catalog().await?.0, finished)?;
+    /// Fails unless the store has the objects that `finished` adds.
+    async fn verify_uploads(
+        &self,
+        finished: &BackupRecord,
+        index: &Index,
+        job: &Job,
+    ) -> Result<(), ApiError> {
         let (id, prefix) = (&finished.info.id, finished.info.id.get_prefix());
         let files = index.entries.iter().flat_map(DatabaseEntry::iter_files);
         let mut keys =
             Vec::from_iter(files.map(|(key, _)| key).filter(|it| it.starts_with(&prefix)));
         keys.extend(finished.index_hashes.iter().map(|&hash| get_part_key(id, hash)));
-        verify_uploads(&self.bucket, &prefix, keys).await
+        verify_uploads(&self.bucket, &prefix, keys, job).await
     }
 }
 
@@ -102,13 +108,32 @@ fn begin_backup(
     Ok((record.info.id, bases.collect::<Result<_, _>>()?))
 }
 
-fn finish_backup(catalog: &mut Catalog, finished: &BackupRecord) -> Result<(), ApiError> {
+/// Gives the unfinished record all fields of `finished`, except its state and its bases.
+fn prepare_backup(catalog: &mut Catalog, finished: &BackupRecord) -> Result<(), ApiError> {
     let id = &finished.info.id;
     let record = (catalog.backups.iter_mut())
-        .find(|record| record.info.id == *id && (!record.is_finished() || *record == finished))
+        .find(|record| record.info.id == *id && !record.is_finished())
         .ok_or_else(|| {
             ApiError::unavailable(format!("another process has finished or deleted backup {id}"))
         })?;
+    record.info = BackupInfo { state: BackupState::Unfinished, ..finished.info.clone() };
+    record.index_hashes.clone_from(&finished.index_hashes);
+    Ok(())
+}
+
+/// Fails unless [`prepare_backup`] has stored `finished`, whose `start_time` identifies the call.
+fn finish_backup(catalog: &mut Catalog, finished: &BackupRecord) -> Result<(), ApiError> {
+    let BackupInfo { id, start_time, .. } = &finished.info;
+    let is_prepared = |record: &&mut BackupRecord| {
+        (&record.info.id, &record.info.start_time, &record.index_hashes)
+            == (id, start_time, &finished.index_hashes)
+    };
+    let record = catalog.backups.iter_mut().find(is_prepared).ok_or_else(|| {
+        ApiError::unavailable(format!(
+            "another process has continued or deleted backup {id}, or its uploads have reached a copy \
+             of the store"
+        ))
+    })?;
     record.clone_from(finished);
     Ok(())
 }

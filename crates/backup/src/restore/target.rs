@@ -193,7 +193,7 @@ impl Restorer {
             return Ok(());
         }
         self.read_live_manifest(id).await?;
-        verify_uploads(&self.cluster.bucket, &get_layer_prefix(id), keys).await
+        verify_uploads(&self.cluster.bucket, &get_layer_prefix(id), keys, &self.job).await
     }
 }
 

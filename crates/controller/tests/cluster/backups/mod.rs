@@ -2,6 +2,7 @@
 
 mod creation;
 mod deletion;
+mod exchanged_stores;
 mod restore;
 mod resumption;
 

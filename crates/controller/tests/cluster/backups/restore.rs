@@ -20,7 +20,7 @@ use crate::{
 const CLEANUP_DURATION: Duration = Duration::from_secs(120);
 
 impl Backups {
-    async fn restore_databases(
+    pub(super) async fn restore_databases(
         &self,
         cluster: &Cluster,
         client_name: &str,
@@ -49,7 +49,7 @@ async fn list_all_names(cluster: &Cluster) -> Vec<String> {
 }
 
 /// Backs up `orders` with two commits and its branch `test`. Returns an empty cluster.
-async fn back_up_family() -> (Backups, Cluster) {
+pub(super) async fn back_up_family() -> (Backups, Cluster) {
     let (source, backups) = (Cluster::start(1).await, Backups::new());
     let mut counter = source.create_counter("orders", 0).await;
     counter.increment().await.unwrap();
