@@ -4,5 +4,4 @@
 - **Symptom:** `backup delete --keep 7` selected no backup, and deleted an export at `backups/orders-2027.db`.
 - **Cause:** garbage was every key below `backups/` that no index needed.
 - **Fix:** only a key in the form that a backup writes is garbage: a generated id, followed by an index part or a file of a database.
-- **Still open:** a foreign key with an empty path segment fails the listing in the S3 library, so nothing is freed until it is removed. The error names it.
 - **Test:** `a_deletion_keeps_the_objects_of_other_programs`.

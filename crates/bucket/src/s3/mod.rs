@@ -4,6 +4,7 @@ mod credentials;
 mod errors;
 mod inspection;
 mod integrity;
+mod list_response;
 mod range;
 mod transport;
 
@@ -35,13 +36,11 @@ use self::{
         is_digest_mismatch,
     },
     integrity::{ContentDigest, compute_crc_header},
-    transport::{
-        AlteredBody, CHECKSUM_HEADER, ChecksumConfirmed, ListingRequest, ListingStatus,
-        SharedTransport,
-    },
+    list_response::ListResponse,
+    transport::{AlteredBody, CHECKSUM_HEADER, ChecksumConfirmed, ListingRequest, SharedTransport},
 };
 use crate::{
-    Bucket, BucketConfig, ConfigError, ListedObject, ObjectVersion, Payload,
+    Bucket, BucketConfig, ConfigError, ObjectVersion, Payload,
     backend::{
         Backend, Digests, Download, FailedDeletion, ListCursor, ListPage, ListRequest,
         Precondition, RequestError,
@@ -356,21 +355,10 @@ impl Backend for S3Backend {
         }
         options.extensions.insert(ListingRequest);
         let prefix = Some(request.prefix).filter(|prefix| !prefix.is_empty());
-        let response =
+        let mut response =
             self.client.list_paginated(prefix, options).await.map_err(classify_list_error)?;
-        let (result, token) = (response.result, response.page_token);
-        let mut page = ListPage {
-            objects: (result.objects.into_iter())
-                .map(|object| ListedObject { key: object.location.into(), byte_count: object.size })
-                .collect(),
-            directories: result.common_prefixes.into_iter().map(String::from).collect(),
-            next_cursor: token.filter(|token| !token.is_empty()).map(ListCursor::Token),
-        };
-        let status = result.extensions.get::<ListingStatus>();
-        if page.next_cursor.is_none() && status.is_some_and(|status| status.is_truncated) {
-            page.next_cursor = Some(create_cursor_after(&page)?);
-        }
-        Ok(page)
+        let listing = response.result.extensions.remove::<ListResponse>();
+        listing.expect("the transport answers a ListingRequest").into_page()
     }
 
     async fn probe_altered_upload(
@@ -404,16 +392,6 @@ impl Backend for S3Backend {
     fn get_bucket_name(&self) -> Option<&str> {
         Some(&self.bucket_name)
     }
-}
-
-/// Continues a truncated listing that has no continuation token, which needs sorted keys.
-fn create_cursor_after(page: &ListPage) -> Result<ListCursor, RequestError> {
-    let last_key = page.objects.last().map(|object| object.key.clone());
-    let directory_end = page.directories.last().map(|name| format!("{name}/{}", char::MAX));
-    let key = last_key.max(directory_end).filter(|_| page.objects.is_sorted());
-    key.map(ListCursor::AfterKey).ok_or_else(|| {
-        RequestError::Permanent("the store truncates a listing without a continuation token".into())
-    })
 }
 
 fn parse_key(key: &str) -> Result<Path, RequestError> {

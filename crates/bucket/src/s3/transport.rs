@@ -21,13 +21,13 @@ use object_store::{
 use pagestore_platform::NameResolver;
 use rand::seq::SliceRandom;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use serde::Deserialize;
 use url::Url;
 
 use super::{
     credentials::RenewableCredentials,
     inspection::{get_header, is_loopback},
     integrity::ContentDigest,
+    list_response::{EMPTY_LISTING, ListResponse},
     range::normalize_range_response,
 };
 use crate::{
@@ -54,15 +54,9 @@ pub(super) struct ChecksumConfirmed;
 #[derive(Clone, Copy)]
 pub(super) struct AlteredBody(pub &'static str);
 
-/// A request extension that asks for the response extension [`ListingStatus`].
+/// A request extension that asks for the response extension [`ListResponse`].
 #[derive(Clone, Copy)]
 pub(super) struct ListingRequest;
-
-#[derive(Clone, Copy, Deserialize)]
-#[serde(rename_all = "PascalCase")]
-pub(super) struct ListingStatus {
-    pub is_truncated: bool,
-}
 
 /// A response that shows a wrong endpoint. A retry would get the same one.
 #[derive(Debug, thiserror::Error)]
@@ -231,10 +225,10 @@ impl HttpService for Transport {
         let mut body = HttpResponseBody::new(body.map_err(wrap_transport_error));
         if is_listing && head.status.is_success() {
             let document = body.bytes().await?;
-            let status: ListingStatus = quick_xml::de::from_reader(document.as_ref())
+            let listing: ListResponse = quick_xml::de::from_reader(document.as_ref())
                 .map_err(|error| wrap_error(EndpointError::InvalidListing(error)))?;
-            head.extensions.insert(status);
-            body = document.into();
+            head.extensions.insert(listing);
+            body = EMPTY_LISTING.to_owned().into();
         }
         let mut shows_versioning = get_header(&head.headers, DELETE_MARKER_HEADER) == Some("true")
             || (method == Method::PUT && head.headers.contains_key(VERSION_ID_HEADER));

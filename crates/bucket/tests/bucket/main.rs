@@ -2,4 +2,5 @@
 
 mod config;
 mod faults;
+mod foreign_keys;
 mod proxy_errors;
