@@ -29,4 +29,4 @@ Three start-up checks took missing evidence for a pass. Each now needs a positiv
 - **Decision:** the transport records any of the three, for the life of the process, since S3 has no way back to an unversioned bucket. The start-up probe and each purge check that flag. With one store that costs no request,
   since the purge has just written the catalog there. With several, a purge succeeded directly after versioning was enabled on the log bucket of MinIO, so it now also writes and deletes one object in each third-party store.
 - **Rejected:** `GetBucketVersioning`, which needs a further permission. Deleting by version id, which needs two, and would have to cover every overwritten manifest. Keeping `s3_allow_versioning`, whose lifecycle rule no node can check.
-- **Limit:** a purge answers before it deletes the objects, so it cannot report versioning that is turned on in those seconds. The nodes log it.
+- **Overlooked at first:** a purge [answered before it deleted](bugs/purge-succeeded-before-versioning.md) the objects.

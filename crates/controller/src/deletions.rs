@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, iter::successors};
 
-use pagestore_manifest::{BranchReferences, Manifest};
+use pagestore_manifest::{BranchReferences, Manifest, purge_objects};
 use pagestore_protocol::Fence;
 use pagestore_protocol::control::{
     DatabaseSelector, DeletedDatabase, DeletedDatabaseList, DeletionMode, DeletionResult,
@@ -180,13 +180,25 @@ impl Leader {
         Ok(descendant_ids)
     }
 
+    /// Deletes the layers that no branch lists, also those under the ids from before an undelete or restore.
+    async fn delete_layers(&self, mut tombstone: Manifest) -> Result<(), ApiError> {
+        loop {
+            let references = self.term.load_branch_references(&tombstone).await?;
+            purge_objects(&self.bucket, tombstone.database_id, &references).await?;
+            let is_purged = |id: &DatabaseId| {
+                let state = self.catalog.get_state();
+                !state.databases.contains_key(id) && state.deleted.get_record(*id).is_none()
+            };
+            let Some(former_id) = tombstone.get_former_id().filter(is_purged) else {
+                return Ok(());
+            };
+            tombstone = self.term.end_grace_period(former_id).await?;
+        }
+    }
+
     /// Makes the tombstone unrecoverable, and returns the names of the branches that have its data.
     async fn finish_purge(&self, id: DatabaseId) -> Result<Vec<DatabaseName>, ApiError> {
         let tombstone = self.term.end_grace_period(id).await?;
-        // The write of the catalog has shown the versioning of only its own store.
-        if self.bucket.split_into_stores().count() > 1 {
-            self.bucket.probe_versioning(&self.term.environment).await?;
-        }
         self.ensure_erasable(id)?;
         if tombstone.origin_id.is_some()
             && let Err(error) = purge_finished_origins(&self.term).await
@@ -194,13 +206,20 @@ impl Leader {
             tracing::warn!(%error, "cannot check the shared layers of a restore");
         }
         let mut ids = tombstone.branch_ids.clone();
-        ids.extend(self.find_descendants(tombstone).await.map_err(|error| {
-            let message = format!(
-                "database id {id} is purged, but the branches that have its data are unknown: {}",
-                error.message
-            );
+        let add_context = |problem: &str, error: ApiError| {
+            let message = format!("database id {id} is purged, but {problem}: {}", error.message);
             ApiError { message, ..error }
-        })?);
+        };
+        let search = self.find_descendants(tombstone.clone()).await;
+        let problem = "the branches that have its data are unknown";
+        ids.extend(search.map_err(|error| add_context(problem, error))?);
+        // Only a third-party store can get versioning, and it never loses that.
+        if self.bucket.split_into_stores().any(|(_, store)| store.get_store_state().needs_check()) {
+            let deletion = self.delete_layers(tombstone).await;
+            deletion.map_err(|error| add_context("its layers are not deleted yet", error))?;
+            self.bucket.probe_versioning(&self.term.environment).await?;
+            self.ensure_erasable(id)?;
+        }
         let state = self.catalog.get_state();
         let find_name = |id| match state.databases.get(&id) {
             Some(record) => Some(record.name.clone()),

@@ -126,6 +126,8 @@ pub struct Cluster {
     pub initializes_store: bool,
     /// Whether controllers wait for a confirmation of the store.
     pub requires_witnesses: bool,
+    /// Whether controllers take the store for another one than the object server.
+    pub is_store_third_party: bool,
     controllers: BTreeMap<&'static str, (Controller, Environment)>,
     routers: BTreeMap<&'static str, Router>,
     servers: BTreeMap<usize, ServerProcess>,
@@ -147,6 +149,7 @@ impl Cluster {
             store_location: "store",
             initializes_store: true,
             requires_witnesses: false,
+            is_store_third_party: false,
             controllers: BTreeMap::new(),
             routers: BTreeMap::new(),
             servers: BTreeMap::new(),
@@ -209,6 +212,7 @@ impl Cluster {
             store_location: Some(self.store_location.into()),
             ..ControllerConfig::new(format!("{host}:1"))
         };
+        node.bucket.get_store_state().set_needs_check(self.is_store_third_party);
         node.identity =
             self.requires_witnesses.then(|| create_identity(&node.bucket, &environment).into());
         node.authenticator = authenticator;

@@ -53,3 +53,4 @@ mod token_rotation;
 mod tokens;
 mod undelete;
 mod usage;
+mod versioning;
