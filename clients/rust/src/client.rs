@@ -414,6 +414,11 @@ impl Client {
             .await
     }
 
+    /// Returns whether a log server has run with the id `server`, and has not been removed since.
+    pub async fn has_log_server(&self, server: ServerId) -> Result<bool, ApiError> {
+        self.call_controller(ControllerRequest::HasLogServer { server }).await
+    }
+
     /// Removes a log server that is down from the listing. A sealer may still need its answer.
     pub async fn remove_log_server(&self, server: ServerId) -> Result<(), ApiError> {
         self.call_controller(ControllerRequest::LogServer(LogServerRequest::Remove { server }))

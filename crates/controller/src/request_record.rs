@@ -43,6 +43,7 @@ impl<'a> RequestRecord<'a> {
             DrainServer { .. } => ("drain_server", true),
             ActivateServer { .. } => ("activate_server", true),
             RemoveServer { .. } => ("remove_server", true),
+            HasLogServer { .. } => ("has_log_server", false),
             GetCluster => ("get_cluster", false),
             SetRebalancePaused { .. } => ("set_rebalance_paused", true),
             UpdateDefaults { .. } => ("update_defaults", true),

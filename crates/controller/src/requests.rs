@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagestore_log_protocol::LogServerRecord;
 use pagestore_protocol::{
     CallHeader, CallKey, Fence, Permission, Principal, Request, Response, compute_call_digest,
     control::{
@@ -252,6 +253,9 @@ impl Node {
                 }
                 encode_result(Ok(()))
             }
+            HasLogServer { server } => {
+                encode_result(Ok(LogServerRecord::is_registered(&leader.bucket, &server).await?))
+            }
             GetCluster => encode_result(Ok(leader.servers.describe_cluster())),
             SetRebalancePaused { is_paused } => {
                 encode_result(leader.servers.set_rebalance_paused(is_paused, fence).await)
@@ -283,6 +287,14 @@ impl Node {
                     leader.witnesses.record_heartbeat(witness);
                 }
                 encode_result(Ok(reply))
+            }
+            LogServer(ref request @ LogServerRequest::Remove { ref server }) => {
+                let response = leader
+                    .log_servers
+                    .handle_request(request.clone(), &leader.catalog, fence)
+                    .await?;
+                LogServerRecord::record_removal(&leader.bucket, server).await?;
+                Ok(response)
             }
             LogServer(request) => {
                 if let LogServerRequest::Heartbeat(heartbeat) = &request {

@@ -78,6 +78,22 @@ impl LogServerRecord {
         Ok(Self::decode_object(bucket.get(&get_former_disk_key(id, disk_id)).await?.as_ref(), id))
     }
 
+    /// Returns whether a log server has run with `id`, and no operator has removed it since its last start.
+    pub async fn is_registered(bucket: &Bucket, id: &ServerId) -> Result<bool, BucketError> {
+        let Some(record) = Self::read_from(bucket, id).await? else { return Ok(false) };
+        Ok(bucket.get(&record.get_removal_key()).await?.is_none())
+    }
+
+    /// The record itself stays, since a sealer or a recovery may still need that log server.
+    pub async fn record_removal(bucket: &Bucket, id: &ServerId) -> Result<(), BucketError> {
+        let Some(record) = Self::read_from(bucket, id).await? else { return Ok(()) };
+        bucket.put(&record.get_removal_key(), "").await
+    }
+
+    fn get_removal_key(&self) -> String {
+        format!("{}~removed-{}", get_record_key(&self.member.id), self.member.incarnation)
+    }
+
     fn decode_object(object: Option<&StoredObject>, id: &ServerId) -> Option<Self> {
         Self::decode(&object?.content).ok().filter(|record| record.member.id == *id)
     }

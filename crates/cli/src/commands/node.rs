@@ -1,20 +1,13 @@
 //! `pagestore node`: administration of page servers and log servers.
 
-use std::time::Duration;
-
 use anyhow::{Result, ensure};
 use pagestore_client::{Client, LogServerInfo, ReplicationInfo};
 use pagestore_http_api::models::{Server, ServerListing};
-use pagestore_types::ServerId;
+use pagestore_types::{ErrorCode, ServerId};
 use serde::Serialize;
 use serde_json::json;
-use tokio::time::{Instant, sleep};
 
 use crate::output::{Output, format_bytes, format_table, format_variant};
-
-/// A new leader knows a log server only from its first heartbeat.
-const LOG_SERVER_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
-const LOG_SERVER_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
@@ -86,22 +79,20 @@ impl NodeCommand {
 
 /// Fails if `id` is ambiguous.
 async fn is_log_server(client: &Client, id: &ServerId) -> Result<bool> {
-    let deadline = Instant::now() + LOG_SERVER_REPORT_TIMEOUT;
-    loop {
-        let cluster = client.get_cluster().await?;
-        let is_server = cluster.servers.iter().any(|server| server.id == *id);
-        let is_listed =
-            cluster.replication.log_servers.iter().any(|server| server.member.id == *id);
-        ensure!(
-            !(is_server && is_listed),
-            "{id} is the id of both a server and a log server; make the call under \
-             /v1/servers/{id} or /v1/log-servers/{id} of the HTTP API, and give each node its own id"
-        );
-        if is_server || is_listed || Instant::now() >= deadline {
-            return Ok(is_listed);
-        }
-        sleep(LOG_SERVER_POLL_INTERVAL).await;
-    }
+    let cluster = client.get_cluster().await?;
+    let is_server = cluster.servers.iter().any(|server| server.id == *id);
+    let is_log_server = cluster.replication.log_servers.iter().any(|it| it.member.id == *id)
+        || match client.has_log_server(id.clone()).await {
+            // A controller of release 0.4.0, which a rolling upgrade drains through, lacks the request.
+            Err(error) if error.code == ErrorCode::InvalidArgument => !is_server,
+            result => result?,
+        };
+    ensure!(
+        !(is_server && is_log_server),
+        "{id} is the id of both a server and a log server; make the call under \
+         /v1/servers/{id} or /v1/log-servers/{id} of the HTTP API, and give each node its own id"
+    );
+    Ok(is_log_server)
 }
 
 fn format_log_server_state(server: &LogServerInfo) -> String {

@@ -100,14 +100,25 @@ async fn node_commands_refuse_an_id_that_a_server_and_a_log_server_share() {
     log_server.stop().await.unwrap();
     log_server.erase_disk().unwrap();
     let arguments = arguments[1..].join(" ").replace("--id log-server-0", "--id server-0");
-    let _process = create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
+    let mut process = create_command(&arguments).stderr(Stdio::null()).spawn().unwrap();
     wait_until("the log server is listed", async || {
         let listing = cluster.get("/v1/log-servers").await;
         listing["log_servers"].as_array()?.iter().any(|it| it["id"] == "server-0").then_some(())
     })
     .await;
-    for action in ["activate", "drain", "remove"] {
-        let mut command = cluster.create_command(&format!("node {action} server-0"));
-        expect_failure(&mut command, "both a server and a log server").await;
-    }
+    let expect_refusals = async || {
+        for action in ["activate", "drain", "remove"] {
+            let mut command = cluster.create_command(&format!("node {action} server-0"));
+            expect_failure(&mut command, "both a server and a log server").await;
+        }
+    };
+    expect_refusals().await;
+
+    // The next leader gets no heartbeat of that log server.
+    process.kill().await.unwrap();
+    let controller = cluster.processes.get_node(Role::Controller, 0);
+    controller.stop().await.unwrap();
+    controller.start().await.unwrap();
+    controller.wait_until_healthy().await.unwrap();
+    expect_refusals().await;
 }

@@ -29,6 +29,7 @@ mod http_updates;
 mod idle_databases;
 mod imports;
 mod limits;
+mod log_server_ids;
 mod log_servers;
 mod many_branches;
 mod omitted_fields;

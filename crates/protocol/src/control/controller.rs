@@ -95,6 +95,8 @@ pub enum ControllerRequest {
     ActivateServer { server: ServerId },
     /// -> `()`. Forgets a server that is down and has no database.
     RemoveServer { server: ServerId },
+    /// -> `bool`. Unlike [`ClusterInfo`], it covers a log server that has been down since this leader's start.
+    HasLogServer { server: ServerId },
     /// -> [`ClusterInfo`].
     GetCluster,
     /// -> [`ClusterInfo`].
