@@ -8,5 +8,6 @@
   tokens.
 - **Rejected:** tokens that outlast a rotation. Whoever had the old admin token could have issued them.
 - **Cost:** None.
-- **Remains:** a token that 0.4.0 has issued has no key id, and stays listed as valid.
-- **Test:** `a_prefix_token_whose_signing_key_is_removed_is_listed_as_revoking`.
+- **Tokens of 0.4.0** have no key id, and stayed listed as valid. A new leader gives them the ids of all its admin tokens, and the removal of any lists them as `revoking`. Nothing shows a rotation that
+  has ended before the first leader of this release.
+- **Tests:** `a_prefix_token_whose_signing_key_is_removed_is_listed_as_revoking`, `a_prefix_token_without_a_stored_key_id_is_listed_as_revoking_after_a_rotation`.

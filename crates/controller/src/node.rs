@@ -25,6 +25,7 @@ use crate::{
     catalog::{Candidate, Catalog, CatalogError, qualify_listen_address, read_host_id},
     leader::Leader,
     metrics::Metrics,
+    prefix_tokens::PrefixTokens,
     routes::LookupPermits,
     startup::Startup,
     term::Term,
@@ -166,6 +167,7 @@ pub async fn start(
         move || metrics_node.encode_metrics(),
     );
     let authenticator = authenticator.with_prefix_tokens();
+    authenticator.await_salts("this controller is starting");
     let router = create_router(RouterContext {
         environment: environment.clone(),
         authenticator: authenticator.clone(),
@@ -254,7 +256,7 @@ impl Node {
         let handle_request = |request| {
             if let Request::Controller(message) = &request
                 && let ControllerRequest::Heartbeat(heartbeat) = &**message
-                && principal == pagestore_protocol::Principal::Admin
+                && principal.is_admin()
             {
                 heartbeat_sender = Some(heartbeat.log_id);
             }
@@ -320,10 +322,15 @@ impl Node {
             let leader = self.create_leader(Catalog::new(state, store.get_takeover_start_time()));
             self.leader.send_replace(Some(leader.clone()));
             let has_lease = || leader.term.catalog.has_lease();
+            let prefix_tokens =
+                PrefixTokens { leader: &leader, authenticator: &self.authenticator };
+            let store_witnesses = leader.witnesses.store_changes(&self.startup.identity, has_lease);
+            let maintenance =
+                futures::future::join(store_witnesses, prefix_tokens.record_signing_keys());
             let result = tokio::select! {
                 biased;
                 result = leader.run_term(store, marker.clone(), &stop) => result,
-                () = leader.witnesses.store_changes(&self.startup.identity, has_lease) => unreachable!("it never returns"),
+                _ = maintenance => unreachable!("it never returns"),
             };
             self.leader.send_replace(None);
             if let Err(error) = result {

@@ -7,6 +7,8 @@
 //! - [`authorize_prefix_request`] precedes any other work on its requests, and refuses all that it does not
 //!   list. The others reach only [`PrefixTokens::serve_request`].
 
+use std::time::Duration;
+
 use pagestore_protocol::{
     Access, Authenticator, DatabaseGrant, Fence, Response, Tenant,
     control::{
@@ -15,6 +17,7 @@ use pagestore_protocol::{
     },
 };
 use pagestore_types::{ApiError, DatabaseName, Lsn, Timestamp};
+use tokio::time::sleep;
 
 use crate::{
     catalog::{CatalogState, Change, DatabaseRecord, delete_token_copies, store_token_copy},
@@ -27,6 +30,7 @@ use crate::{
 };
 
 const MAX_TOKEN_COUNT: usize = 1000;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) struct PrefixTokens<'a> {
     pub leader: &'a Leader,
@@ -34,6 +38,29 @@ pub(crate) struct PrefixTokens<'a> {
 }
 
 impl PrefixTokens<'_> {
+    /// Completes the records of release 0.4.0, before a rotation can remove their keys.
+    pub async fn record_signing_keys(&self) {
+        let (catalog, key_ids) = (&self.leader.catalog, self.authenticator.list_unsalted_key_ids());
+        let list_incomplete = |state: &CatalogState| {
+            Vec::from_iter(
+                state.prefix_tokens.values().filter(|it| it.signing_key_ids.is_empty()).cloned(),
+            )
+        };
+        while !list_incomplete(&catalog.get_state()).is_empty() {
+            let transaction = catalog.transact(|state| {
+                for token in list_incomplete(state) {
+                    let signing_key_ids = key_ids.clone();
+                    state
+                        .push(Change::PutPrefixToken(PrefixTokenInfo { signing_key_ids, ..token }));
+                }
+                Ok(())
+            });
+            if transaction.await.is_err() {
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
     pub async fn serve_admin_request(
         &self,
         request: PrefixTokenRequest,
@@ -58,13 +85,13 @@ impl PrefixTokens<'_> {
                         rights,
                         expires_at,
                         is_revoking: false,
-                        signing_key_id: Some(self.authenticator.get_signing_key_id()),
+                        signing_key_ids: vec![self.authenticator.get_signing_key_id()],
                     };
                     let info = find_token(id).unwrap_or_else(|| new.clone());
                     if info
                         != (PrefixTokenInfo {
                             expires_at: info.expires_at,
-                            signing_key_id: info.signing_key_id,
+                            signing_key_ids: info.signing_key_ids.clone(),
                             ..new
                         })
                     {
@@ -79,8 +106,9 @@ impl PrefixTokens<'_> {
                 PrefixTokenRequest::List => {
                     let mut tokens = live;
                     for token in &mut tokens {
-                        token.is_revoking |=
-                            self.authenticator.is_key_removed(token.signing_key_id);
+                        let is_removed =
+                            |&id: &u32| self.authenticator.find_key_removal(id).is_none();
+                        token.is_revoking |= token.signing_key_ids.iter().any(is_removed);
                     }
                     Response::encode_json(&tokens)
                 }

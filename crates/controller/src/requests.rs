@@ -89,7 +89,7 @@ impl Node {
             authorize_prefix_request(&leader.catalog.get_state(), (id, expires_at), &request)?;
         }
         // The calls of a tenant must neither answer nor displace those of an operator.
-        let stored_header = header.filter(|_| principal == Principal::Admin);
+        let stored_header = header.filter(|_| principal.is_admin());
         let key = (stored_header.filter(|&header| !needs_current_state(header, &request)))
             .map(|header| CallKey::new(header.call_id, &request));
         if let Some(response) = key.and_then(|key| self.completed_calls.find_response(key)) {

@@ -15,7 +15,7 @@ use pagestore_protocol::{
 };
 use pagestore_store_identity::{
     StoreIdentity, VerdictSummary, VerificationError, WitnessRecord, create_cluster,
-    wait_for_cluster, wait_for_store,
+    have_tokens_ended, wait_for_cluster, wait_for_store,
 };
 use pagestore_types::{ApiError, ClusterId, ProcessId};
 use tokio::{
@@ -141,6 +141,11 @@ impl Startup {
             self.identity.accept_store().await?;
             self.wait_for_confirmation().await?;
         }
+        // A veto can arrive at any time, and a repeated request finds it overruled.
+        let has_veto = match state_id {
+            Some(_) => have_tokens_ended(&self.bucket, None).await?,
+            None => record.veto.is_some(),
+        };
         let (now, last_use_time) = (self.environment.get_wall_time(), record.use_time);
         let age_s =
             last_use_time.map(|time| Duration::from_micros(now.0.saturating_sub(time.0)).as_secs());
@@ -148,7 +153,7 @@ impl Startup {
             cluster_id,
             was_confirmed,
             reason,
-            has_veto: record.veto.is_some(),
+            has_veto,
             last_use_time,
             age_s,
             state_id: self.process_id,

@@ -94,7 +94,7 @@ impl Caller {
     /// For a call that consists of requests which a database token could make too.
     pub(crate) fn ensure_admin(&self) -> Result<(), ApiError> {
         match self.principal {
-            Principal::Admin => Ok(()),
+            Principal::Admin { .. } => Ok(()),
             _ => Err(ApiError::permission_denied("the request requires the admin token")),
         }
     }
@@ -118,7 +118,7 @@ impl Caller {
     pub(crate) fn check_database_token_can_write(&self) -> Result<(), ApiError> {
         match self.principal {
             Principal::Database(grant) => require_write_access(grant.access),
-            Principal::Admin | Principal::Prefix { .. } => Ok(()),
+            Principal::Admin { .. } | Principal::Prefix { .. } => Ok(()),
         }
     }
 
@@ -129,7 +129,7 @@ impl Caller {
             loop {
                 sleep(TOKEN_CHECK_INTERVAL).await;
                 let error = match principal {
-                    Principal::Admin => pending().await,
+                    Principal::Admin { .. } => pending().await,
                     Principal::Database(grant) => {
                         client.get_database(grant.database_id).await.err()
                     }
@@ -148,7 +148,7 @@ impl Caller {
         // A lookup can start a recovery, so a database token is limited to its own id beforehand.
         let id = match self.principal {
             Principal::Database(grant) => Some(selector.id.unwrap_or(grant.database_id)),
-            Principal::Admin => selector.id,
+            Principal::Admin { .. } => selector.id,
             Principal::Prefix { .. } => return None,
         };
         id.map_or(Ok(()), |id| self.principal.authorize_lookup(id)).ok()?;

@@ -90,6 +90,9 @@ pub struct StoredReservation {
     pub duration_ms: u32,
     pub expiration_time: Timestamp,
     pub token: Option<ReservationToken>,
+    /// Without `token`, it ends with the removal of this admin token.
+    #[serde(default)]
+    pub admin_key_id: Option<u32>,
 }
 
 /// The database token with which a reservation ends.
@@ -154,7 +157,8 @@ pub struct Manifest {
     pub earlier_ids: BTreeSet<DatabaseId>,
     /// Rises with every call that sets `retention_s`.
     pub retention_version: u64,
-    /// The id of the key that has signed the token of each hold in `hold_token_generations`.
+    /// The id of the key that has signed the token of each hold in `hold_token_generations`. For any other
+    /// hold it identifies the admin token.
     pub hold_signing_key_ids: BTreeMap<u64, u32>,
     /// This empty import has started with the settings of its backup, so the restore takes every
     /// difference for the result of a call.

@@ -170,13 +170,13 @@ impl AcceptorState {
                     )
                 });
                 // A connection that is being refused stays evictable.
-                if permit.is_some() || principal == Principal::Admin {
+                if permit.is_some() || principal.is_admin() {
                     registration.map(Registration::mark_as_authenticated);
                 }
                 let _ = admission.set((principal, permit));
             }
             let (has_admin_token, may_stay_open) = match admission.get() {
-                Some((principal, permit)) => (*principal == Principal::Admin, permit.is_some()),
+                Some((principal, permit)) => (principal.is_admin(), permit.is_some()),
                 None => (false, registration.is_some()),
             };
             async move {
@@ -246,7 +246,7 @@ impl AcceptorState {
     ) -> Option<(Box<dyn Stream>, Authentication, Option<ConnectionPermit<'_>>)> {
         let Acceptor { authenticator, environment, limits, .. } = &self.settings;
         match accept_handshake(&mut *stream, authenticator, environment, *limits).await {
-            Ok(authentication) if authentication.principal == Principal::Admin => {
+            Ok(authentication) if authentication.principal.is_admin() => {
                 return Some((stream, authentication, None));
             }
             Ok(mut authentication) => {

@@ -69,7 +69,7 @@ impl ConnectionShares {
         eviction: &CancellationToken,
     ) -> Option<ConnectionPermit<'_>> {
         let token = principal.get_tenant().zip(match principal {
-            Principal::Admin => None,
+            Principal::Admin { .. } => None,
             Principal::Database(grant) => Some(grant.expires_at),
             Principal::Prefix { expires_at, .. } => Some(expires_at),
         });

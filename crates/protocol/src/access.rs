@@ -53,7 +53,10 @@ pub enum Permission {
 /// The holder of a verified token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Principal {
-    Admin,
+    Admin {
+        /// Identifies the admin token, whose removal ends its holds and reservations.
+        key_id: Option<u32>,
+    },
     Database(DatabaseGrant),
     /// Only a controller accepts it. The catalog has its prefix and rights.
     Prefix {
@@ -70,10 +73,22 @@ pub enum Tenant {
 }
 
 impl Principal {
+    /// For work that does not end with any token.
+    pub const NODE: Self = Self::Admin { key_id: None };
+
+    #[inline]
+    pub fn is_admin(&self) -> bool {
+        matches!(self, Self::Admin { .. })
+    }
+
+    pub fn get_admin_key_id(&self) -> Option<u32> {
+        if let Self::Admin { key_id } = *self { key_id } else { None }
+    }
+
     /// Returns `None` for the admin token.
     pub fn get_tenant(&self) -> Option<Tenant> {
         match *self {
-            Self::Admin => None,
+            Self::Admin { .. } => None,
             Self::Database(DatabaseGrant { database_id: id, token_generation, .. }) => {
                 Some(Tenant::Database { id, token_generation })
             }
@@ -90,7 +105,7 @@ impl Principal {
         environment: &Environment,
     ) -> Result<(), ApiError> {
         match self {
-            Self::Admin => Ok(()),
+            Self::Admin { .. } => Ok(()),
             Self::Database(grant) => grant.authorize(permission, environment.get_wall_time()),
             Self::Prefix { expires_at, .. } => {
                 check_expiration(*expires_at, environment.get_wall_time())?;
@@ -120,7 +135,7 @@ impl Principal {
     #[inline]
     pub fn get_grant(&self) -> Option<DatabaseGrant> {
         match self {
-            Self::Admin | Self::Prefix { .. } => None,
+            Self::Admin { .. } | Self::Prefix { .. } => None,
             Self::Database(grant) => Some(*grant),
         }
     }
@@ -129,7 +144,7 @@ impl Principal {
     #[inline]
     pub fn authorize_commit_lsn(&self, previous_lsn: Lsn, lsn: Lsn) -> Result<(), ApiError> {
         const MAX_SKIP_LSN: Lsn = Lsn((1 << 63) - (1 << 48));
-        if lsn <= MAX_SKIP_LSN || lsn.0 - 1 == previous_lsn.0 || *self == Self::Admin {
+        if lsn <= MAX_SKIP_LSN || lsn.0 - 1 == previous_lsn.0 || self.is_admin() {
             return Ok(());
         }
         Err(ApiError::invalid_argument(format!(
@@ -142,7 +157,7 @@ impl Principal {
     #[inline]
     pub fn get_oldest_lsn(&self) -> Lsn {
         match self {
-            Self::Admin | Self::Prefix { .. } => Lsn::ZERO,
+            Self::Admin { .. } | Self::Prefix { .. } => Lsn::ZERO,
             Self::Database(grant) => grant.oldest_lsn,
         }
     }
@@ -173,7 +188,7 @@ impl Principal {
 impl fmt::Display for Principal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Admin => formatter.write_str("admin"),
+            Self::Admin { .. } => formatter.write_str("admin"),
             Self::Prefix { id, .. } => write!(formatter, "prefix:{id}"),
             Self::Database(grant) => write!(formatter, "{}:{}", grant.access, grant.database_id),
         }

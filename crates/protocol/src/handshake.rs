@@ -98,7 +98,7 @@ pub async fn accept_handshake(
         authenticator.verify_peer(hello.process_id).await?;
         let (has_process_id, is_follower_link) =
             (hello.process_id.is_some(), hello.is_follower_link);
-        if is_follower_link && !(has_process_id && authentication.principal == Principal::Admin) {
+        if is_follower_link && !(has_process_id && authentication.principal.is_admin()) {
             let message = "is_follower_link needs the admin token and a process_id";
             return Err(ApiError::permission_denied(message));
         }

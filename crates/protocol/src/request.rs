@@ -185,7 +185,7 @@ impl Request {
     pub fn decode_from(principal: Principal, frame: &Frame) -> Result<Self, ApiError> {
         if frame.payload.len() > MAX_TENANT_MESSAGE_BYTES
             && matches!(frame.kind, kind::SERVER_CONTROL | kind::CONTROLLER_CONTROL)
-            && principal != Principal::Admin
+            && !principal.is_admin()
         {
             return Err(create_size_error(frame.payload.len()));
         }

@@ -4,7 +4,8 @@
 //! key that signs database tokens, so one rotation replaces both. The first entry is the one that
 //! a node presents and signs with; all entries are accepted. The list can be replaced at any time.
 //!
-//! The keys also depend on the cluster's *salt*, whose change ends all signed tokens. It starts empty.
+//! An admin token has one signing key for each of the cluster's *salts*. The first salt signs, and the
+//! removal of a salt ends the tokens that it has signed. A new cluster has only the empty salt.
 
 use std::{fmt, path::Path, sync::Arc};
 
@@ -40,17 +41,37 @@ pub fn is_prefix_token(token: &str) -> bool {
     token.starts_with(PREFIX_TOKEN_PREFIX)
 }
 
+struct SigningKey {
+    /// Is stored in manifests, so it is derived apart from `secret`.
+    id: u32,
+    secret: [u8; blake3::KEY_LEN],
+    salt: String,
+    /// Cancelled with the removal of its admin token or its salt.
+    removal: CancellationToken,
+}
+
+impl SigningKey {
+    fn derive(admin_token: &str, salt: &str, removal: CancellationToken) -> Self {
+        let material = [admin_token.as_bytes(), salt.as_bytes()].concat();
+        let [a, b, c, d, ..] = blake3::derive_key(KEY_ID_CONTEXT, &material);
+        let secret = blake3::derive_key(SIGNING_KEY_CONTEXT, &material);
+        Self { id: u32::from_le_bytes([a, b, c, d]), secret, salt: salt.to_owned(), removal }
+    }
+
+    fn sign_claims(&self, claims: &str) -> Hash {
+        blake3::keyed_hash(&self.secret, claims.as_bytes())
+    }
+}
+
 struct Key {
-    /// Is stored in manifests, so it is derived apart from `signing_key`.
+    /// That of the signing key with the empty salt, which is the only one that release 0.4.0 knows.
     id: u32,
     admin_token: Secret,
     /// `Hash` compares in constant time.
     admin_token_hash: Hash,
-    signing_key: [u8; blake3::KEY_LEN],
+    /// Never empty.
+    signing_keys: Vec<SigningKey>,
     removal: CancellationToken,
-    /// Cancelled with `removal`, and when `signing_key` is replaced.
-    signing_key_removal: CancellationToken,
-    salt: Vec<u8>,
 }
 
 impl Key {
@@ -65,34 +86,37 @@ impl Key {
                 bytes.len()
             )));
         }
-        Ok(Self::derive_keys(admin_token.into(), CancellationToken::new(), &[]))
-    }
-
-    fn derive_keys(admin_token: Secret, removal: CancellationToken, salt: &[u8]) -> Self {
-        let bytes = admin_token.expose().as_bytes();
-        let material = [bytes, salt].concat();
-        let [a, b, c, d, ..] = blake3::derive_key(KEY_ID_CONTEXT, &material);
-        Self {
-            id: u32::from_le_bytes([a, b, c, d]),
+        let removal = CancellationToken::new();
+        let signing_key = SigningKey::derive(admin_token, "", removal.child_token());
+        Ok(Self {
+            id: signing_key.id,
+            admin_token: admin_token.into(),
             admin_token_hash: blake3::hash(bytes),
-            admin_token,
-            signing_key: blake3::derive_key(SIGNING_KEY_CONTEXT, &material),
-            signing_key_removal: removal.child_token(),
+            signing_keys: vec![signing_key],
             removal,
-            salt: salt.to_vec(),
-        }
+        })
     }
 
-    fn set_salt(&mut self, salt: &[u8]) {
-        if self.salt != salt {
-            self.signing_key_removal.cancel();
-            *self = Self::derive_keys(self.admin_token.clone(), self.removal.clone(), salt);
+    fn set_salts(&mut self, salts: &[String]) {
+        let mut old_keys = std::mem::take(&mut self.signing_keys);
+        for salt in salts {
+            self.signing_keys.push(match old_keys.iter().position(|key| key.salt == *salt) {
+                Some(index) => old_keys.swap_remove(index),
+                None => {
+                    SigningKey::derive(self.admin_token.expose(), salt, self.removal.child_token())
+                }
+            });
         }
+        old_keys.iter().for_each(|key| key.removal.cancel());
     }
 
-    fn sign_claims(&self, claims: &str) -> Hash {
-        blake3::keyed_hash(&self.signing_key, claims.as_bytes())
+    fn list_salts(&self) -> Vec<String> {
+        self.signing_keys.iter().map(|key| key.salt.clone()).collect()
     }
+}
+
+fn iter_signing_keys(keys: &[Key]) -> impl Iterator<Item = &SigningKey> {
+    keys.iter().flat_map(|key| &key.signing_keys)
 }
 
 fn parse_keys(text: &str) -> Result<Vec<Key>, ApiError> {
@@ -129,6 +153,8 @@ pub struct Authentication {
 pub struct Authenticator {
     /// Never empty.
     keys: Arc<RwLock<Vec<Key>>>,
+    /// Why the salts are not known yet.
+    salt_wait_reason: Arc<RwLock<Option<String>>>,
     /// That of the first key.
     admin_token: SharedSecret,
     store_binding: Option<Arc<dyn StoreBinding>>,
@@ -141,6 +167,7 @@ impl Authenticator {
         let admin_token = keys[0].admin_token.clone().into();
         Self {
             keys: Arc::new(keys.into()),
+            salt_wait_reason: Arc::default(),
             admin_token,
             store_binding: None,
             accepts_prefix_tokens: false,
@@ -162,7 +189,7 @@ impl Authenticator {
     pub fn reload(&self, path: &Path) -> Result<(), ApiError> {
         let mut new_keys = read_keys(path)?;
         let mut keys = self.keys.write();
-        new_keys.iter_mut().for_each(|key| key.set_salt(&keys[0].salt));
+        new_keys.iter_mut().for_each(|key| key.set_salts(&keys[0].list_salts()));
         for old_key in std::mem::replace(&mut *keys, new_keys).into_iter().rev() {
             match keys.iter_mut().find(|key| key.admin_token_hash == old_key.admin_token_hash) {
                 Some(key) => *key = old_key,
@@ -173,16 +200,27 @@ impl Authenticator {
         Ok(())
     }
 
-    /// Replaces the salt of all clones. Tokens that were signed with another one end, with their connections.
-    pub fn set_salt(&self, salt: &[u8]) {
-        self.keys.write().iter_mut().for_each(|key| key.set_salt(salt));
+    /// Until [`Self::set_salts`], all clones refuse a signed token that they cannot verify retryably, with `reason`.
+    pub fn await_salts(&self, reason: &str) {
+        *self.salt_wait_reason.write() = Some(reason.to_owned());
     }
 
-    /// Returns whether tokens that the key `signing_key_id` has signed are refused. Release 0.4.0 records
-    /// no id, and has no salt.
-    pub fn is_key_removed(&self, signing_key_id: Option<u32>) -> bool {
-        let keys = self.keys.read();
-        signing_key_id.map_or(!keys[0].salt.is_empty(), |id| keys.iter().all(|key| key.id != id))
+    /// Replaces the salts of all clones by `salts`, which is not empty. Tokens that were signed with another
+    /// one end, with their connections.
+    pub fn set_salts(&self, salts: &[String]) {
+        let mut keys = self.keys.write();
+        keys.iter_mut().for_each(|key| key.set_salts(salts));
+        *self.salt_wait_reason.write() = None;
+    }
+
+    pub fn list_salts(&self) -> Vec<String> {
+        self.keys.read()[0].list_salts()
+    }
+
+    /// Returns a clone that does not keep the store binding alive.
+    #[must_use]
+    pub fn without_store_binding(&self) -> Self {
+        Self { store_binding: None, ..self.clone() }
     }
 
     #[must_use]
@@ -223,16 +261,23 @@ impl Authenticator {
 
     /// Returns the id of the key of [`Self::get_admin_token`].
     pub fn get_signing_key_id(&self) -> u32 {
-        self.keys.read()[0].id
+        self.keys.read()[0].signing_keys[0].id
+    }
+
+    /// Returns the ids of the keys with which release 0.4.0 would sign under the present admin tokens.
+    pub fn list_unsalted_key_ids(&self) -> Vec<u32> {
+        self.keys.read().iter().map(|key| key.id).collect()
     }
 
     /// Returns a signal of the removal of the key `signing_key_id`, or `None` if that is not accepted.
     pub fn find_key_removal(&self, signing_key_id: u32) -> Option<CancellationToken> {
-        self.keys
-            .read()
-            .iter()
-            .find(|key| key.id == signing_key_id)
-            .map(|key| key.signing_key_removal.clone())
+        let keys = self.keys.read();
+        iter_signing_keys(&keys).find(|key| key.id == signing_key_id).map(|key| key.removal.clone())
+    }
+
+    /// Like [`Self::find_key_removal`], for the `key_id` of [`Principal::Admin`], which no salt ends.
+    pub fn find_admin_token_removal(&self, key_id: u32) -> Option<CancellationToken> {
+        self.keys.read().iter().find(|key| key.id == key_id).map(|key| key.removal.clone())
     }
 
     pub fn issue_token(&self, grant: DatabaseGrant) -> Secret {
@@ -244,7 +289,7 @@ impl Authenticator {
     }
 
     fn sign_token(&self, claims: &str) -> Secret {
-        format!("{claims}.{}", self.keys.read()[0].sign_claims(claims)).into()
+        format!("{claims}.{}", self.keys.read()[0].signing_keys[0].sign_claims(claims)).into()
     }
 
     /// Verifies a token in time that does not depend on how much of it is right.
@@ -262,11 +307,16 @@ impl Authenticator {
         environment: &Environment,
     ) -> Result<Authentication, ApiError> {
         let (keys, token_hash) = (self.keys.read(), blake3::hash(token.as_bytes()));
-        let (key, principal) = (keys.iter().find(|key| key.admin_token_hash == token_hash))
-            .map(|key| (key, Principal::Admin))
-            .or_else(|| verify_signed_token(&keys, token))
+        let (removal, principal) = (keys.iter().find(|key| key.admin_token_hash == token_hash))
+            .map(|key| (&key.removal, Principal::Admin { key_id: Some(key.id) }))
+            .or_else(|| verify_signed_token(&keys, token).map(|(key, it)| (&key.removal, it)))
             .filter(|(_, it)| self.accepts_prefix_tokens || !matches!(it, Principal::Prefix { .. }))
             .ok_or_else(|| {
+                if let Some(reason) = &*self.salt_wait_reason.read()
+                    && (is_database_token(token) || is_prefix_token(token))
+                {
+                    return ApiError::unavailable(reason);
+                }
                 let problem =
                     if token.is_empty() { "missing" } else { "not valid for this cluster" };
                 ApiError::unauthenticated(format!("the token is {problem}"))
@@ -274,22 +324,19 @@ impl Authenticator {
         principal.authorize(Permission::Authenticated, environment)?;
         Ok(Authentication {
             principal,
-            key_removal: match principal {
-                Principal::Admin => key.removal.clone(),
-                _ => key.signing_key_removal.clone(),
-            },
+            key_removal: removal.clone(),
             has_process_id: false,
             is_follower_link: false,
         })
     }
 }
 
-fn verify_signed_token<'a>(keys: &'a [Key], token: &str) -> Option<(&'a Key, Principal)> {
+fn verify_signed_token<'a>(keys: &'a [Key], token: &str) -> Option<(&'a SigningKey, Principal)> {
     let (claims, signature) = token.rsplit_once('.')?;
     // Caches take the text of a token for its identity, so it has one spelling.
     let signature =
         Hash::from_hex(signature).ok().filter(|it| it.to_hex().as_str() == signature)?;
-    let key = keys.iter().find(|key| key.sign_claims(claims) == signature)?;
+    let key = iter_signing_keys(keys).find(|key| key.sign_claims(claims) == signature)?;
     if let Some(claims) = claims.strip_prefix(PREFIX_TOKEN_PREFIX) {
         let (id, expires_at) = claims.split_once('.')?;
         let expires_at = Timestamp(expires_at.parse().ok()?);

@@ -65,7 +65,7 @@ pub(crate) fn start_administrative_operation(
                     "delete needs a process_id in Hello; send delete_database to the controller",
                 ));
             }
-            execute_request(server, Principal::Admin, database_id, request, header).await
+            execute_request(server, Principal::NODE, database_id, request, header).await
         }
     };
     let start_time = Instant::now();
@@ -304,10 +304,12 @@ async fn execute_request(
                 principal.authorize_lsn(lsn)?;
             }
             let duration = Duration::from_secs(duration_s);
-            let token = principal.get_grant().map(|grant| TokenValidity {
-                generation: grant.token_generation,
-                expiration_time: grant.expires_at,
-                signing_key_id: grant.signing_key_id,
+            let grant = principal.get_grant();
+            let token = Some(TokenValidity {
+                generation: grant.map(|it| it.token_generation),
+                expiration_time: grant
+                    .map_or(pagestore_types::Timestamp(u64::MAX), |it| it.expires_at),
+                signing_key_id: grant.map_or(principal.get_admin_key_id(), |it| it.signing_key_id),
             });
             let is_early = engine.announce_hold(database_id, hold_id, lsn, duration, token)?;
             let attachment = &get_attachment().await?;
@@ -406,15 +408,21 @@ async fn execute_request(
         }
         // The release may still fail, and the reservation then end on the source.
         ServerRequest::AdoptReservation { is_in_manifest: true, .. } => encode_result(Ok(())),
-        ServerRequest::AdoptReservation { holder_id, previous_lsn, duration_ms, grant, .. } => {
-            encode_result(server.reservations.adopt_reservation(
-                database_id,
-                holder_id,
-                previous_lsn,
-                duration_ms,
-                grant,
-            ))
-        }
+        ServerRequest::AdoptReservation {
+            holder_id,
+            previous_lsn,
+            duration_ms,
+            grant,
+            admin_key_id,
+            ..
+        } => encode_result(server.reservations.adopt_reservation(
+            database_id,
+            holder_id,
+            previous_lsn,
+            duration_ms,
+            grant,
+            admin_key_id,
+        )),
         ServerRequest::Describe { may_lag: false } => {
             let attachment = get_attachment().await?;
             attachment.versions.get_status().await?;

@@ -326,8 +326,10 @@ impl Server {
             }
         };
         self.run_shutdown_step("seal the commit log", LOG_CLOSE_TIMEOUT, close_log).await;
-        let remaining_time = deadline + LOG_CLOSE_TIMEOUT - Instant::now();
-        self.identity.write_files(Some(&self.log), SENTINEL_FILE_TIMEOUT.min(remaining_time)).await;
+        let get_remaining_time = || deadline + LOG_CLOSE_TIMEOUT - Instant::now();
+        self.identity.renew_sentinels(SENTINEL_FILE_TIMEOUT.min(get_remaining_time() / 2)).await;
+        let file_timeout = SENTINEL_FILE_TIMEOUT.min(get_remaining_time());
+        self.identity.write_files(Some(&self.log), file_timeout).await;
     }
 
     /// The controller can be unavailable, or see no destination, for a moment. An exit would then drop
@@ -442,7 +444,10 @@ async fn start_storage(
     let services = StorageServices {
         recovery: LogRecovery::new(bucket.clone(), environment.clone())
             .with_token(authenticator.get_admin_token().clone()),
-        is_signing_key_accepted: Arc::new(move |id| authenticator.find_key_removal(id).is_some()),
+        is_signing_key_accepted: Arc::new(move |id, is_admin| match is_admin {
+            true => authenticator.find_admin_token_removal(id).is_some(),
+            false => authenticator.find_key_removal(id).is_some(),
+        }),
         log: log.clone(),
         environment,
         server,

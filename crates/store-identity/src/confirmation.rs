@@ -24,7 +24,7 @@ use pagestore_platform::Backoff;
 use pagestore_protocol::{Authenticator, Connection};
 use pagestore_types::{ApiError, ClusterId, ErrorCode, ProcessId};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     cluster::{has_cluster_data, rejoin_cluster},
@@ -34,7 +34,7 @@ use crate::{
     record::{Veto, WitnessId, WitnessRecord},
     statement::{Waiter, put_in_all_stores},
     store_check::CheckedStore,
-    token_salt::{extend_salt_if_vetoed, read_salt},
+    token_salt::{Acceptances, accept_losses, record_overruled_veto},
     verdict::{Testimony, Verdict, VerdictSummary},
 };
 
@@ -42,6 +42,8 @@ use crate::{
 const REPORT_DELAY: Duration = Duration::from_secs(2);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A controller reads the salts every second.
+const SALT_PROPAGATION_DELAY: Duration = Duration::from_secs(2);
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(1);
 /// How many of the page servers in the witness record a node asks.
 const MAX_LISTED_PEER_COUNT: usize = 3;
@@ -57,6 +59,8 @@ struct Confirmation<'a> {
     start_time: Instant,
     is_confirmed_by_peer: AtomicBool,
     peer_refusal: Mutex<Option<String>>,
+    /// Those of the stores that were last bound.
+    salts: Mutex<Vec<String>>,
 }
 
 impl StoreIdentity {
@@ -78,13 +82,15 @@ impl StoreIdentity {
             start_time: Instant::now(),
             is_confirmed_by_peer: false.into(),
             peer_refusal: Mutex::default(),
+            salts: Mutex::default(),
         };
+        authenticator.await_salts("the node is starting");
         let mut backoff = self.create_backoff();
         let mut is_inherited = self.is_trusted || self.bucket.get_cluster_id().is_some();
         while is_inherited {
             match confirmation.bind_stores().await {
                 Ok(record) if record.get_binding_veto().is_some() => is_inherited = false,
-                Ok(record) => return self.finish_confirmation(cluster_id, &record),
+                Ok(record) => return self.finish_confirmation(&confirmation, &record),
                 Err(error) => {
                     confirmation.handle_failure(error)?;
                     backoff.sleep().await;
@@ -103,7 +109,7 @@ impl StoreIdentity {
             // Running nodes delete what this leaves behind.
             _ = timeout(CLEANUP_TIMEOUT, waiter.delete_objects()).await;
             match result {
-                Ok(record) => return self.finish_confirmation(cluster_id, &record),
+                Ok(record) => return self.finish_confirmation(&confirmation, &record),
                 Err(error) => confirmation.handle_failure(error)?,
             }
             if let Err(error @ VerificationError::UnsupportedLevel { .. }) =
@@ -127,22 +133,25 @@ impl StoreIdentity {
 
     /// Confirms the store on an operator's word, whatever it lacks.
     pub async fn accept_store(&self) -> Result<(), ApiError> {
-        extend_salt_if_vetoed(&self.bucket.create_handle(None)).await?;
-        let accept = |record: &mut WitnessRecord| {
-            record.accept_losses(self.environment.get_wall_time());
-            true
-        };
-        Ok(self.start_run(accept).await?)
+        let (bucket, run_id) = (self.bucket.create_handle(None), self.get_own_run_id());
+        accept_losses(&bucket, &self.environment, |record| record.lineage.start_run(run_id))
+            .await?;
+        self.poll_signal.notify_one();
+        Ok(())
     }
 
-    /// Starts a run if `prepare` returns true. The next poll finds it, also if the response is lost.
+    fn get_own_run_id(&self) -> u64 {
+        *self.own_run_id.lock().get_or_insert_with(|| self.environment.generate_u64())
+    }
+
+    /// Starts a run if `is_allowed` returns true. The next poll finds it, also if the response is lost.
     async fn start_run(
         &self,
-        prepare: impl Fn(&mut WitnessRecord) -> bool,
+        is_allowed: impl Fn(&WitnessRecord) -> bool,
     ) -> Result<(), BucketError> {
-        let run_id = *self.own_run_id.lock().get_or_insert_with(|| self.environment.generate_u64());
+        let run_id = self.get_own_run_id();
         let edit = |record: &mut WitnessRecord| {
-            if prepare(record) && record.lineage.get_run_id() != Some(run_id) {
+            if is_allowed(record) {
                 record.lineage.start_run(run_id);
             }
         };
@@ -167,7 +176,14 @@ impl StoreIdentity {
         })
     }
 
-    fn finish_confirmation(&self, cluster_id: ClusterId, record: &WitnessRecord) -> Result<()> {
+    fn finish_confirmation(
+        &self,
+        confirmation: &Confirmation,
+        record: &WitnessRecord,
+    ) -> Result<()> {
+        let &Confirmation { cluster_id, authenticator, ref salts, .. } = confirmation;
+        authenticator.set_salts(&salts.lock());
+        *self.authenticator.lock() = Some(authenticator.without_store_binding());
         *self.lineage.lock() = record.lineage;
         self.bucket.bind_to_cluster(cluster_id);
         if self.wait_reason.send_replace(None).is_some() {
@@ -253,6 +269,12 @@ impl Confirmation<'_> {
             || (is_satisfied && record.veto.as_ref().is_some_and(|it| self.is_own_veto(it)))
         {
             record = WitnessRecord::update(bucket, environment, edit).await?;
+        }
+        if let Some(veto) = veto.filter(|veto| veto.lineage.is_superseded_by(&record.lineage))
+            && record_overruled_veto(bucket, &veto.lineage, &record.lineage).await?
+        {
+            tracing::warn!(%veto, "the tokens from before the acceptance of the store are revoked");
+            sleep(SALT_PROPAGATION_DELAY).await;
         }
         waiter.exchange_statements(verdict).await?;
         *self.identity.verdict_summary.lock() = waiter.summarize_verdicts(&record);
@@ -373,10 +395,9 @@ impl Confirmation<'_> {
             Ok::<_, ConfirmationError>(rejoin_cluster(bucket, environment, self.cluster_id).await?)
         };
         let (_, record) = try_join!(rejoin, async { Ok(WitnessRecord::read(bucket).await?) })?;
-        // The salt is stored before an acceptance, so it is read after the record.
-        let salt = read_salt(bucket).await?;
-        self.authenticator.set_salt(salt.as_bytes());
-        *self.identity.token_salt.lock() = salt;
+        // A salt is stored before its acceptance, so it is read after the record.
+        let acceptances = Acceptances::read(bucket, &record.lineage).await?;
+        *self.salts.lock() = acceptances.list_salts();
         Ok(record)
     }
 
@@ -401,6 +422,7 @@ impl Confirmation<'_> {
             && wait_reason.borrow().as_ref() != Some(&reason)
         {
             tracing::warn!(reason, "waiting for a confirmation of the object store");
+            self.authenticator.await_salts(&reason);
             wait_reason.send_replace(Some(reason));
         }
     }

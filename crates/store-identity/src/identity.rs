@@ -10,7 +10,7 @@ use std::{
 
 use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
-use pagestore_protocol::compute_location_checksum;
+use pagestore_protocol::{Authenticator, compute_location_checksum};
 use pagestore_types::{ClusterId, Timestamp};
 use parking_lot::Mutex;
 use tokio::{
@@ -71,8 +71,8 @@ pub struct StoreIdentity {
     verified_cluster_id: OnceCell<ClusterId>,
     /// That of the witness record, as last read in a confirmed store.
     pub(crate) lineage: Mutex<Lineage>,
-    /// The salt that the authenticator has had since the confirmation.
-    pub(crate) token_salt: Mutex<String>,
+    /// Receives the salts, from the confirmation on.
+    pub(crate) authenticator: Mutex<Option<Authenticator>>,
     /// The run that this process tries to start, or has started.
     pub(crate) own_run_id: Mutex<Option<u64>>,
     pub(crate) poll_signal: Notify,
@@ -93,7 +93,7 @@ impl StoreIdentity {
             is_trusted: false,
             verified_cluster_id: OnceCell::new(),
             lineage: Mutex::default(),
-            token_salt: Mutex::default(),
+            authenticator: Mutex::default(),
             own_run_id: Mutex::default(),
             poll_signal: Notify::new(),
             wait_reason: watch::Sender::default(),

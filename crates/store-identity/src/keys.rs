@@ -11,7 +11,7 @@ pub const PROCESS_MARKER_PREFIX: &str = "processes/";
 /// Followed by a write sequence number. The object server answers a GET of such a key with `true` if
 /// it has that write, and otherwise with `false`.
 pub const SEQUENCE_QUERY_PREFIX: &str = "write-sequence-query/";
-/// One empty object for each veto that an operator has overruled.
+/// Empty objects that record each acceptance by an operator, and whether it has overruled a veto.
 pub(crate) const TOKEN_SALT_PREFIX: &str = "token-salt/";
 pub(crate) const SENTINEL_PREFIX: &str = "sentinels/";
 pub(crate) const CATALOG_HEAD_KEY: &str = "catalog/head";

@@ -47,4 +47,5 @@ pub use restore::restore_markers;
 pub use sentinel_file::SentinelFiles;
 pub use statement::{confirm_waiting_log_servers, find_waiting_log_server};
 pub use store_check::{RESTORE_ADVICE, bind_to_cluster};
+pub use token_salt::have_tokens_ended;
 pub use verdict::VerdictSummary;

@@ -1,8 +1,9 @@
 //! The work of a confirmed process: it renews its sentinels and files, confirms others and obeys vetoes.
 
-use std::{sync::atomic::Ordering::SeqCst, time::Duration};
+use std::{mem::replace, sync::atomic::Ordering::SeqCst, time::Duration};
 
 use futures::future::join_all;
+use pagestore_bucket::BucketError;
 use pagestore_commit_log::CommitLog;
 use pagestore_types::{ClusterId, LogId, Timestamp, envelope::StoredFormat};
 use tokio::{
@@ -17,7 +18,7 @@ use crate::{
     sentinel_file::SentinelFile,
     statement::Responder,
     store_check::CheckedStore,
-    token_salt::read_salt,
+    token_salt::Acceptances,
 };
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -54,6 +55,14 @@ impl StoreIdentity {
     pub async fn write_files(&self, log: Option<&CommitLog>, max_wait: Duration) {
         let writes = (0..self.stores.len()).map(|index| self.write_file(index, log));
         _ = timeout(max_wait, join_all(writes)).await;
+    }
+
+    /// Lets the next files veto every copy of a third-party store from before this call, as at the end of a
+    /// process. It waits at most `max_wait`.
+    pub async fn renew_sentinels(&self, max_wait: Duration) {
+        let stores = self.stores.iter().filter(|it| it.bucket.get_store_state().needs_check());
+        let renewals = stores.map(|store| store.renew_sentinel(self.get_cluster_id()));
+        _ = timeout(max_wait, join_all(Vec::from_iter(renewals))).await;
     }
 
     async fn write_file(&self, index: usize, log: Option<&CommitLog>) {
@@ -131,15 +140,33 @@ impl StoreIdentity {
         self.bucket.get_cluster_id().expect("the store is confirmed")
     }
 
+    /// Follows later acceptances, and the vetoes that nodes report after an acceptance.
+    async fn update_salts(&self, record: &WitnessRecord) -> Result<(), BucketError> {
+        let Some(authenticator) = self.authenticator.lock().clone() else { return Ok(()) };
+        let (known_salts, lineage) = (authenticator.list_salts(), *self.lineage.lock());
+        if known_salts.len() > 1 || lineage.is_superseded_by(&record.lineage) {
+            let mut salts = Acceptances::read(&self.bucket, &record.lineage).await?.list_salts();
+            // Other running nodes may not know a new salt yet, so the known one keeps signing.
+            salts.sort_by_key(|salt| *salt != known_salts[0]);
+            authenticator.set_salts(&salts);
+        }
+        Ok(())
+    }
+
     /// A vetoed controller accepts no heartbeat, so only nodes without one need to poll.
     async fn wait_for_veto(&self) -> Veto {
         let (mut responder, mut poll_time) = (Responder::default(), Instant::now());
+        let mut had_controller = true;
         loop {
             let heartbeat_count = self.accepted_heartbeat_count.load(SeqCst);
             sleep(POLL_INTERVAL).await;
             let has_controller = self.accepted_heartbeat_count.load(SeqCst) != heartbeat_count;
             self.record_file_fault().await;
-            if has_controller && poll_time.elapsed() < IDLE_POLL_INTERVAL {
+            // An operator may have accepted the store just before the first heartbeat.
+            if replace(&mut had_controller, has_controller)
+                && has_controller
+                && poll_time.elapsed() < IDLE_POLL_INTERVAL
+            {
                 continue;
             }
             poll_time = Instant::now();
@@ -147,13 +174,8 @@ impl StoreIdentity {
             if let Some(veto) = record.get_binding_veto() {
                 return veto.clone();
             }
-            let lineage = *self.lineage.lock();
-            if lineage.is_superseded_by(&record.lineage) {
-                let Ok(salt) = read_salt(&self.bucket).await else { continue };
-                if salt != *self.token_salt.lock() {
-                    let reason = "an operator has overruled that, which ends all tokens".to_owned();
-                    return Veto { node: None, reason, lineage, file_time: None };
-                }
+            if self.update_salts(&record).await.is_err() {
+                continue;
             }
             if record.lineage.get_run_id().is_some() {
                 *self.lineage.lock() = record.lineage;

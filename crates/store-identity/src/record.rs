@@ -55,9 +55,15 @@ impl Lineage {
         Some(u64::from_le_bytes(self.run_ids[0])).filter(|&id| id != 0)
     }
 
+    pub(crate) fn get_acceptance_time(&self) -> u64 {
+        self.acceptance_time
+    }
+
     pub(crate) fn start_run(&mut self, run_id: u64) {
-        self.run_ids.rotate_right(1);
-        self.run_ids[0] = run_id.to_le_bytes();
+        if self.get_run_id() != Some(run_id) {
+            self.run_ids.rotate_right(1);
+            self.run_ids[0] = run_id.to_le_bytes();
+        }
     }
 
     /// Returns whether an operator has accepted the store of `other` since a node learned `self`.
@@ -165,15 +171,6 @@ impl WitnessRecord {
         let record = object.as_ref().and_then(|object| Self::decode(&object.content).ok());
         (record.unwrap_or_default(), object.map(|object| object.version))
     }
-}
-
-/// Records that an operator has accepted the loss of objects, so that no node vetoes the store for it.
-pub(crate) async fn accept_losses(
-    bucket: &Bucket,
-    environment: &Environment,
-) -> Result<(), BucketError> {
-    let accept = |record: &mut WitnessRecord| record.accept_losses(environment.get_wall_time());
-    WitnessRecord::update(bucket, environment, accept).await.map(drop)
 }
 
 pub(crate) fn get_first_store(bucket: &Bucket) -> Bucket {

@@ -133,6 +133,7 @@ impl CheckedStore {
     }
 
     pub async fn renew_sentinel(&self, cluster_id: ClusterId) -> Result<(), RequestError> {
+        let _renewal = self.sentinels.renewal_lock.lock().await;
         let result = self.advance_sentinel(cluster_id).await;
         self.settle_position();
         let obsolete_keys = result?;

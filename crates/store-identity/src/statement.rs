@@ -22,8 +22,8 @@ use tokio::time::{Instant, sleep};
 use crate::{
     error::ConfirmationError,
     keys::{PROCESS_MARKER_PREFIX, STATEMENT_PREFIX},
-    record::{WitnessId, WitnessRecord, accept_losses},
-    token_salt::extend_salt_if_vetoed,
+    record::{WitnessId, WitnessRecord},
+    token_salt::accept_losses,
     verdict::{Verdict, VerdictSummary},
 };
 
@@ -253,8 +253,7 @@ pub async fn confirm_waiting_log_servers(
             return Ok(());
         }
         if !std::mem::replace(&mut is_accepted, true) {
-            extend_salt_if_vetoed(bucket).await?;
-            accept_losses(bucket, environment).await?;
+            accept_losses(bucket, environment, |_| {}).await?;
         }
         try_join_all(answer_keys.difference(&keys).map(|key| put_in_all_stores(bucket, key)))
             .await?;

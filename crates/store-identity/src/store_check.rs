@@ -66,6 +66,7 @@ pub(crate) struct Sentinels {
     pub has_read_failed: AtomicBool,
     /// The numbers after the last renewal. Those during one would count it as failed.
     pub settled_position: Mutex<SentinelPosition>,
+    pub renewal_lock: tokio::sync::Mutex<()>,
     evidence: Evidence,
 }
 
@@ -79,6 +80,7 @@ impl Default for Sentinels {
             prefers_listing: false.into(),
             has_read_failed: false.into(),
             settled_position: Mutex::default(),
+            renewal_lock: tokio::sync::Mutex::default(),
             evidence: Evidence::default(),
         }
     }

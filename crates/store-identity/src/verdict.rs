@@ -73,7 +73,7 @@ pub(crate) struct Testimony {
 }
 
 impl Testimony {
-    /// Returns the verdict, and the veto if that is [`Verdict::Vetoes`].
+    /// Returns the verdict, and the veto if a store lacks a write. An operator may have overruled that.
     pub async fn judge_stores(
         &self,
         bucket: &Bucket,
@@ -87,8 +87,9 @@ impl Testimony {
                 }
             });
         let results = try_join_all(checks).await?.into_iter();
-        let worst =
-            results.max_by_key(|(verdict, veto)| (veto.is_some(), *verdict != Verdict::Confirms));
+        let worst = results.max_by_key(|(verdict, veto)| {
+            (*verdict == Verdict::Vetoes, veto.is_some(), *verdict != Verdict::Confirms)
+        });
         Ok(worst.expect("a bucket has a store"))
     }
 
@@ -106,12 +107,10 @@ impl Testimony {
             _ => missing_progress,
         };
         if let Some(data) = missing_data {
-            if file.lineage.is_superseded_by(&record.lineage) {
-                return Ok((Verdict::Inconclusive, None));
-            }
+            let is_overruled = file.lineage.is_superseded_by(&record.lineage);
             let (node, reason) = (Some(self.id.clone()), format!("it lacks {data}"));
             return Ok((
-                Verdict::Vetoes,
+                if is_overruled { Verdict::Inconclusive } else { Verdict::Vetoes },
                 Some(Veto {
                     node,
                     reason,

@@ -17,11 +17,16 @@ impl Client {
     }
 
     /// Confirms the store that [`Self::describe_store`] has described. Commits that it lacks are lost.
-    pub async fn accept_store(&self, description: &StoreAcceptance) -> Result<(), ApiError> {
+    /// Returns `description`, with a `has_veto` that tells whether all earlier tokens have ended.
+    pub async fn accept_store(
+        &self,
+        description: &StoreAcceptance,
+    ) -> Result<StoreAcceptance, ApiError> {
         if description.was_confirmed {
-            return Ok(());
+            return Ok(description.clone());
         }
         let request = ControllerRequest::AcceptStore { state_id: Some(description.state_id) };
-        self.call_controller::<StoreAcceptance>(request).await.map(drop)
+        let StoreAcceptance { has_veto, .. } = self.call_controller(request).await?;
+        Ok(StoreAcceptance { has_veto, ..description.clone() })
     }
 }

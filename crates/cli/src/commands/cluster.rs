@@ -6,6 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use pagestore_bucket::Bucket;
 use pagestore_recovery::{ClusterRecovery, Finding, Outcome};
+use pagestore_store_identity::{WitnessRecord, have_tokens_ended};
 use pagestore_types::ClusterId;
 use serde::Serialize;
 
@@ -13,7 +14,9 @@ use super::{
     NodeOptions,
     controller::ControllerArguments,
     limits::{DefaultsOptions, update_defaults},
-    store::{AcceptStoreOptions, InitOptions, accept_store, initialize_cluster},
+    store::{
+        AcceptStoreOptions, InitOptions, accept_store, describe_token_effect, initialize_cluster,
+    },
 };
 use crate::{
     connection::ConnectionOptions,
@@ -72,6 +75,9 @@ pub struct RecoverOptions {
 struct RecoveryReport {
     is_dry_run: bool,
     findings: Vec<Finding>,
+    /// With `--accept-store`: a node has vetoed the store, so its acceptance ends all earlier tokens.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    has_veto: Option<bool>,
 }
 
 impl ClusterCommand {
@@ -147,15 +153,25 @@ async fn recover_cluster(options: RecoverOptions) -> Result<ExitCode> {
         let warning = "What is missing now is accepted as lost. --dry-run shows what that is.";
         ask_for_confirmation(warning, "recover")?;
     }
-    let recovery = ClusterRecovery::new(bucket, environment, admin_token, is_dry_run)
+    let recovery = ClusterRecovery::new(bucket.clone(), environment, admin_token, is_dry_run)
         .with_min_target_layer_bytes(min_target_layer_size.0)
         .with_store_acceptance(accepts_store);
     let findings = recovery.recover_cluster(cluster_id).await?;
-    let report = RecoveryReport { is_dry_run, findings };
-    output.print(&report, RecoveryReport::format_text)?;
+    let has_veto = if accepts_store { Some(has_veto(&bucket).await?) } else { None };
+    let report = RecoveryReport { is_dry_run, findings, has_veto };
+    output.print(&report, |report| match has_veto.map(describe_token_effect) {
+        Some(tokens) => format!("{}\n{tokens}", report.format_text()),
+        None => report.format_text(),
+    })?;
     recovery.remove_stored_findings().await?;
     let is_recovered = report.count_findings(Outcome::NotRecovered) == 0;
     Ok(if is_recovered { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// It includes a veto that this run or an interrupted one has overruled.
+async fn has_veto(bucket: &Bucket) -> Result<bool> {
+    let record = WitnessRecord::read(bucket).await?;
+    Ok(record.veto.is_some() || have_tokens_ended(bucket, record.use_time).await?)
 }
 
 impl RecoveryReport {

@@ -35,6 +35,20 @@ pub struct AcceptStoreOptions {
     connection: ConnectionOptions,
 }
 
+pub(super) fn describe_token_effect(has_veto: bool) -> &'static str {
+    match has_veto {
+        true => {
+            "A node has vetoed the store, which may lack revocations. So the acceptance revokes all earlier \
+             database tokens and prefix tokens. Issue new ones."
+        }
+        false => {
+            "No node has vetoed the store so far, so it is unknown whether it lacks a revocation. If a node \
+             finds at its start that it is an older copy, all earlier database tokens and prefix tokens end. \
+             To revoke them in any case, rotate the admin token."
+        }
+    }
+}
+
 pub async fn accept_store(options: AcceptStoreOptions) -> Result<()> {
     let client = options.connection.connect().await?;
     let description = client.describe_store().await?;
@@ -46,16 +60,9 @@ pub async fn accept_store(options: AcceptStoreOptions) -> Result<()> {
         ),
         None => "Its age is unknown.".to_owned(),
     };
-    let tokens = match description.has_veto {
-        true => {
-            "It may lack revocations, so the acceptance revokes all database tokens and prefix tokens. Issue new ones."
-        }
-        false => {
-            "No node has vetoed it, so it is unknown whether it lacks a revocation. If it is an older copy, rotate the admin token, which revokes all other tokens."
-        }
-    };
     if !description.was_confirmed && options.confirmation.is_required() {
         let reason = description.reason.as_deref().unwrap_or("no node has confirmed it yet");
+        let tokens = describe_token_effect(description.has_veto);
         ask_for_confirmation(
             &format!(
                 "The store is not confirmed: {reason}.\n{age} Commits that it lacks will be lost.\n{tokens}"
@@ -63,7 +70,8 @@ pub async fn accept_store(options: AcceptStoreOptions) -> Result<()> {
             "accept",
         )?;
     }
-    client.accept_store(&description).await?;
+    let description = client.accept_store(&description).await?;
+    let tokens = describe_token_effect(description.has_veto);
     options.output.print(&description, |description| match description.was_confirmed {
         true => format!("The store is already confirmed. {age}"),
         false => {

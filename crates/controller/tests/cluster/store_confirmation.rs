@@ -1,5 +1,7 @@
 //! Nodes serve only from a store that a running node, the witnesses or an operator has confirmed.
 
+mod tokens;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagestore_bucket::{Interception, MemoryStore, RequestFilter, RequestKind};

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pagestore_protocol::Authenticator;
+use pagestore_types::{Lsn, compute_checksum};
 use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
@@ -100,4 +101,63 @@ async fn a_prefix_token_whose_signing_key_is_removed_is_listed_as_revoking() {
     assert_eq!(list_revoking_ids().await, [old_id]);
     client.revoke_prefix_token(old_id).await.unwrap();
     assert_eq!(client.list_prefix_tokens().await.unwrap().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_removal_of_an_admin_token_ends_only_its_holds_and_write_locks() {
+    for is_moved in [false, true] {
+        let (mut cluster, keys) = (Cluster::new(), Authenticator::parse(ADMIN_TOKEN).unwrap());
+        replace_tokens(&keys, &[NEW_TOKEN, ADMIN_TOKEN]);
+        cluster.start_controller_with_authenticator(CONTROLLER, keys.clone()).await.unwrap();
+        for index in 0..2 {
+            cluster.start_server_with(index, |it| it.authenticator = Some(keys.clone()));
+        }
+        sleep(Duration::from_secs(5)).await;
+        let (client, duration) =
+            (create_client(&cluster.network, NEW_TOKEN), Duration::from_secs(60));
+        let mut databases = Vec::new();
+        for (name, holder) in [("old", &cluster.client), ("new", &client)] {
+            let Counter { id, database, .. } = Counter::create(holder, name, 0).await;
+            database.hold_version(1, Lsn(1), 60 * duration).await.unwrap();
+            assert!(database.reserve_commit(1, Lsn(1), duration).await.unwrap().is_granted);
+            if is_moved {
+                client.move_database(id, get_server_id(1)).await.unwrap();
+            }
+            databases.push(client.open_database(id).await.unwrap());
+        }
+        replace_tokens(&keys, &[NEW_TOKEN]);
+        let mut outcomes = Vec::new();
+        for database in databases {
+            let has_lock = !database.reserve_commit(2, Lsn(1), duration).await.unwrap().is_granted;
+            database.compact().await.unwrap();
+            let holds = cluster.get_manifest(database.get_id()).await.version_holds;
+            outcomes.push((has_lock, holds.iter().any(|hold| hold.id == 1)));
+        }
+        assert_eq!(outcomes, [(false, false), (true, true)], "is_moved {is_moved}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prefix_token_without_a_stored_key_id_is_listed_as_revoking_after_a_rotation() {
+    for tokens_at_upgrade in [&[ADMIN_TOKEN][..], &[NEW_TOKEN, ADMIN_TOKEN]] {
+        let mut cluster = Cluster::start(0).await;
+        crate::tokens::issue_prefix_token(&cluster, 600).await;
+        cluster.terminate_controller(CONTROLLER).await;
+        // A field with an unknown name is ignored, which gives the record of release 0.4.0.
+        let mut head = cluster.store.get_object("catalog/head").unwrap().to_vec();
+        let offset = head.windows(14).position(|bytes| bytes == b"signing_key_id").unwrap();
+        head[offset] = b'x';
+        let (content, checksum) = head.split_last_chunk_mut().unwrap();
+        *checksum = compute_checksum(content).to_le_bytes();
+        cluster.store.set_object("catalog/head", head);
+
+        let keys = Authenticator::parse(&tokens_at_upgrade.join("\n")).unwrap();
+        cluster.start_controller_with_authenticator(CONTROLLER, keys.clone()).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let client = create_client(&cluster.network, NEW_TOKEN);
+        replace_tokens(&keys, &[NEW_TOKEN, ADMIN_TOKEN]);
+        assert!(!client.list_prefix_tokens().await.unwrap()[0].is_revoking);
+        replace_tokens(&keys, &[NEW_TOKEN]);
+        assert!(client.list_prefix_tokens().await.unwrap()[0].is_revoking);
+    }
 }

@@ -30,6 +30,5 @@ pub(super) async fn accept_store(
     _body: JsonBody<Empty>,
 ) -> HttpResult<Json<StoreAcceptance>> {
     let description = client.describe_store().await?;
-    client.accept_store(&description).await?;
-    Ok(Json(description))
+    Ok(Json(client.accept_store(&description).await?))
 }

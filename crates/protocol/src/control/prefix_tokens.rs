@@ -38,9 +38,9 @@ pub struct PrefixTokenInfo {
     /// A revocation has begun, and has not finished. A listing also sets it once the signing key is removed,
     /// because the database tokens that were obtained under a later key are still valid.
     pub is_revoking: bool,
-    /// `None` if release 0.4.0 has stored the record.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub signing_key_id: Option<u32>,
+    /// The keys that may have signed the token. Release 0.4.0 stores none, so the next leader stores all of its own.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub signing_key_ids: Vec<u32>,
 }
 
 impl PrefixTokenInfo {

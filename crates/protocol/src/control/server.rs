@@ -187,6 +187,9 @@ pub enum ServerRequest {
         /// The database token with which the reservation ends.
         #[serde(default)]
         grant: Option<DatabaseGrant>,
+        /// Identifies the admin token with which it ends instead.
+        #[serde(default)]
+        admin_key_id: Option<u32>,
         /// The release also stores the reservation, so only a server that cannot read that needs this request.
         #[serde(default)]
         is_in_manifest: bool,

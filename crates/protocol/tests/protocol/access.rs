@@ -25,7 +25,7 @@ fn rotation_accepts_both_keys_and_then_only_the_new_one() {
     let old_token = Authenticator::parse(OLD_TOKEN).unwrap().issue_token(grant);
     let new_token = Authenticator::parse(&both_keys).unwrap().issue_token(grant);
 
-    assert_eq!(authenticate(&both_keys, OLD_TOKEN), Ok(Principal::Admin));
+    assert!(authenticate(&both_keys, OLD_TOKEN).unwrap().is_admin());
     for (keys, token, is_new) in [(&*both_keys, &old_token, false), (NEW_TOKEN, &new_token, true)] {
         let verified = authenticate(keys, token.expose()).unwrap().get_grant().unwrap();
         assert_eq!(DatabaseGrant { signing_key_id: None, ..verified }, grant);
@@ -166,7 +166,7 @@ fn every_message_is_checked_against_every_kind_of_token() {
                 .map(|error| error.code)
         };
         let denied = Some(ErrorCode::PermissionDenied);
-        assert_eq!(authorize(Principal::Admin), None);
+        assert_eq!(authorize(Principal::NODE), None);
         for access in [Access::Read, Access::Write] {
             let grant = create_grant(ID, access);
             let expected =

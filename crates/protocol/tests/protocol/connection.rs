@@ -200,7 +200,7 @@ async fn peer_that_answers_pings_outlives_a_request_deadline() {
     let (connection, peer) = connect_to_peer(ConnectionLimits::default()).await;
     tokio::spawn(async move {
         let (environment, limits) = (Environment::system(), ConnectionLimits::default());
-        serve_requests(peer.stream, Principal::Admin, &environment, limits, None, |_| {
+        serve_requests(peer.stream, Principal::NODE, &environment, limits, None, |_| {
             std::future::pending()
         })
         .await

@@ -106,7 +106,7 @@ impl CommitAssembler {
                 byte_count: 0,
                 last_part_time: Instant::now(),
                 reservations: vec![],
-                token_watch: (principal != Principal::Admin)
+                token_watch: (!principal.is_admin())
                     .then(|| watch_token(server.clone(), principal, database_id).boxed()),
             })
         });

@@ -129,7 +129,7 @@ impl Connection {
             );
             // A reservation ends its own wait with the token, because it may have fenced a writer.
             let waiting_principal = match request {
-                ServerRequest::ReserveCommit(_) => Principal::Admin,
+                ServerRequest::ReserveCommit(_) => Principal::NODE,
                 _ => self.principal,
             };
             let needs_attachment = !matches!(request, ServerRequest::ListFollowers);

@@ -142,7 +142,9 @@ impl Connection {
     fn new(server: Arc<ServerState>, connection: AuthenticatedConnection) -> Self {
         let reactor_index = connection.runtime_index;
         let consumer = match connection.principal {
-            Principal::Admin | Principal::Prefix { .. } => Consumer::for_server(WorkClass::Commit),
+            Principal::Admin { .. } | Principal::Prefix { .. } => {
+                Consumer::for_server(WorkClass::Commit)
+            }
             Principal::Database(grant) => Consumer::new(WorkClass::Commit, grant.database_id),
         };
         Self {

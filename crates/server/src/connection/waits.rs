@@ -87,7 +87,7 @@ impl Connection {
         response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
     ) -> Result<(), ApiError> {
         let event = response.map_ok(move |response| Event::Response(request_id, Ok(response)));
-        self.start_wait_as(Principal::Admin, request_id, heap_bytes, event)
+        self.start_wait_as(Principal::NODE, request_id, heap_bytes, event)
     }
 
     /// Every query can be repeated, so a large `response` is refused if there is no memory for it.

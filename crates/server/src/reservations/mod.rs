@@ -116,10 +116,9 @@ impl Reservations {
         let queue = queues.entry(database_id).or_default();
         queue.exclude_suspensions(suspended_duration);
         if let Some(holder) = &mut queue.holder
-            && let Some(key_id) = holder.get_signing_key_id()
-            && self.authenticator.find_key_removal(key_id).is_none()
+            && holder.watch_key_removal(&self.authenticator).is_some_and(|it| it.is_cancelled())
         {
-            holder.token = None;
+            (holder.token, holder.admin_key_id) = (None, None);
             let holder_id = holder.id;
             queue.release_reservation(holder_id);
         }
@@ -153,13 +152,10 @@ impl Reservations {
         Some((grant?, Instant::now() + lifetime))
     }
 
-    /// Returns once the admin token that has signed the token of `holder` is removed.
     async fn wait_for_key_removal(&self, holder: Option<Holder>) {
-        let Some(key_id) = holder.and_then(|holder| holder.get_signing_key_id()) else {
-            return std::future::pending().await;
-        };
-        if let Some(removal) = self.authenticator.find_key_removal(key_id) {
-            removal.cancelled().await;
+        match holder.and_then(|holder| holder.watch_key_removal(&self.authenticator)) {
+            Some(removal) => removal.cancelled().await,
+            None => std::future::pending().await,
         }
     }
 
@@ -316,6 +312,7 @@ impl Reservations {
                         && queue.start_request(request.holder_id, duration, admitted_lsn);
                     if is_holder && let Some(holder) = &mut queue.holder {
                         holder.token = self.get_token_end(principal.get_grant());
+                        holder.admin_key_id = principal.get_admin_key_id();
                     }
                     Ok((is_holder, position, queue.get_holder(admitted_lsn)))
                 })??;
@@ -435,6 +432,7 @@ impl Reservations {
             previous_lsn: holder.previous_lsn,
             duration_ms: remaining_duration.as_millis() as u32,
             grant: holder.token.map(|(grant, _)| grant),
+            admin_key_id: holder.admin_key_id,
             is_in_manifest,
         };
         let connection =
@@ -449,12 +447,14 @@ impl Reservations {
         previous_lsn: Lsn,
         duration_ms: u32,
         grant: Option<DatabaseGrant>,
+        admin_key_id: Option<u32>,
     ) -> Result<(), ApiError> {
         let holder = self.create_adopted_holder(
             holder_id,
             previous_lsn,
             check_duration(duration_ms)?,
             grant,
+            admin_key_id,
         );
         self.update_queue(database_id, |queue| queue.holder = Some(holder));
         Ok(())
@@ -466,6 +466,7 @@ impl Reservations {
         previous_lsn: Lsn,
         duration: Duration,
         grant: Option<DatabaseGrant>,
+        admin_key_id: Option<u32>,
     ) -> Holder {
         Holder {
             id: holder_id,
@@ -478,6 +479,7 @@ impl Reservations {
             request_count: 0,
             is_starting: false,
             token: self.get_token_end(grant),
+            admin_key_id,
         }
     }
 }

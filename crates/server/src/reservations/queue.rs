@@ -2,9 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use pagestore_protocol::DatabaseGrant;
+use pagestore_protocol::{Authenticator, DatabaseGrant};
 use pagestore_types::Lsn;
 use tokio::{sync::Notify, time::Instant};
+use tokio_util::sync::CancellationToken;
 
 #[derive(Clone, Copy)]
 pub(super) struct Holder {
@@ -24,11 +25,22 @@ pub(super) struct Holder {
     pub is_starting: bool,
     /// The database token of the holder's last request, and when that expires.
     pub token: Option<(DatabaseGrant, Instant)>,
+    /// Identifies the admin token, if the last request had that.
+    pub admin_key_id: Option<u32>,
 }
 
 impl Holder {
-    pub fn get_signing_key_id(&self) -> Option<u32> {
-        self.token.and_then(|(grant, _)| grant.signing_key_id)
+    /// Returns a signal of the removal of the admin token that is, or has signed, the holder's token.
+    pub fn watch_key_removal(&self, authenticator: &Authenticator) -> Option<CancellationToken> {
+        let removal = match self.token {
+            Some((grant, _)) => authenticator.find_key_removal(grant.signing_key_id?),
+            None => authenticator.find_admin_token_removal(self.admin_key_id?),
+        };
+        Some(removal.unwrap_or_else(|| {
+            let past_removal = CancellationToken::new();
+            past_removal.cancel();
+            past_removal
+        }))
     }
 
     pub fn get_remaining_duration(&self) -> Duration {
@@ -120,6 +132,7 @@ impl Queue {
             request_count: holder.map_or(0, |holder| holder.request_count) + 1,
             is_starting: holder.is_none_or(|holder| holder.is_starting),
             token: None,
+            admin_key_id: None,
         });
         true
     }

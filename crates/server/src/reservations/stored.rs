@@ -32,7 +32,13 @@ impl Reservations {
         Holder {
             expiration_time: Instant::now() + lifetime.min(MAX_RESERVATION_DURATION),
             is_from_manifest: true,
-            ..self.create_adopted_holder(stored.holder_id, stored.previous_lsn, duration, grant)
+            ..self.create_adopted_holder(
+                stored.holder_id,
+                stored.previous_lsn,
+                duration,
+                grant,
+                stored.admin_key_id,
+            )
         }
     }
 }
@@ -60,6 +66,7 @@ impl ReservationKeeper for Reservations {
                 expiration_time: grant.expires_at,
                 signing_key_id: grant.signing_key_id,
             }),
+            admin_key_id: holder.admin_key_id,
         })
     }
 

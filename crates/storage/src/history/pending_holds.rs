@@ -20,7 +20,10 @@ use tokio::time::Instant;
 use crate::{
     Result,
     context::DatabaseContext,
-    metadata::{manifest_update::ManifestWriter, tokens::TokenValidity},
+    metadata::{
+        manifest_update::ManifestWriter,
+        tokens::{TokenValidity, is_database_token},
+    },
     services::expiry_clock::ExpiryClock,
     view::read::create_expired_error,
 };
@@ -61,7 +64,7 @@ pub(crate) struct HoldRequest {
     entry_number: Option<u64>,
 }
 
-/// The hold of a database `token` ends with it.
+/// The hold of a `token` ends with it.
 pub(crate) fn create_hold(
     id: u64,
     lsn: Lsn,
@@ -93,7 +96,7 @@ pub(crate) fn may_have_missed_renewal(manifest: &Manifest, now: Timestamp) -> bo
 }
 
 pub(crate) fn get_max_hold_count(token: Option<TokenValidity>) -> usize {
-    if token.is_some() { MAX_VERSION_HOLD_COUNT } else { 2 * MAX_VERSION_HOLD_COUNT }
+    if is_database_token(token) { MAX_VERSION_HOLD_COUNT } else { 2 * MAX_VERSION_HOLD_COUNT }
 }
 
 /// Returns the form in which a hold above the limit is merged with those of all tokens that end together.
@@ -128,7 +131,7 @@ pub(super) fn insert_hold(
     manifest.retain_holds(is_kept);
     manifest.version_holds.push(hold);
     if let Some(token) = token {
-        manifest.hold_token_generations.insert(hold.id, token.generation);
+        manifest.hold_token_generations.extend(token.generation.map(|it| (hold.id, it)));
         manifest.hold_signing_key_ids.extend(token.signing_key_id.map(|id| (hold.id, id)));
     }
     Ok(())

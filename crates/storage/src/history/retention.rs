@@ -21,7 +21,7 @@ use crate::{
     metadata::{
         manifest_update::ManifestWriter,
         settings::{Settings, UpdateQueue},
-        tokens::TokenValidity,
+        tokens::{TokenValidity, is_database_token},
     },
     services::expiry_clock::ExpiryClock,
     view::DatabaseView,
@@ -166,7 +166,7 @@ impl Retention {
     }
 
     /// Keeps `lsn` readable for `duration`, across moves and restarts. A later call with the same
-    /// `hold_id` replaces the hold, so a zero `duration` ends it. The hold of a database `token`
+    /// `hold_id` replaces the hold, so a zero `duration` ends it. The hold of a `token`
     /// ends when that expires or is revoked.
     pub async fn hold_version(
         self: &Arc<Self>,
@@ -189,7 +189,7 @@ impl Retention {
     ) -> Result<()> {
         let now = self.expiry_clock.get_time();
         let latest = self.store.process.environment.get_cluster_time().latest;
-        let queue = if token.is_some() { &self.token_queue } else { &self.admin_queue };
+        let queue = if is_database_token(token) { &self.token_queue } else { &self.admin_queue };
         let hold = create_hold(hold_id, lsn, duration, token, latest)?;
         let request =
             self.pending_holds.register_hold_request(hold, token, duration.is_zero(), now);

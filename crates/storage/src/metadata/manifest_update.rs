@@ -319,23 +319,27 @@ impl ManifestWriter {
         self.store.discard_obsolete_copies(priority).await
     }
 
-    /// Fails if `token` is revoked, or its signing key is removed. `None` is the admin token.
+    /// Fails if `token` is revoked, or its signing key is removed.
     pub(crate) fn check_token(
         &self,
         manifest: &Manifest,
         token: Option<TokenValidity>,
     ) -> Result<()> {
-        let key_id = token.and_then(|token| token.signing_key_id);
-        if key_id.is_some_and(|id| !(self.services.is_signing_key_accepted)(id)) {
+        let Some(TokenValidity { generation, signing_key_id, .. }) = token else { return Ok(()) };
+        let is_accepted = |id| (self.services.is_signing_key_accepted)(id, generation.is_none());
+        if !signing_key_id.is_none_or(is_accepted) {
             return Err(ApiError::unauthenticated("the token is not valid for this cluster"));
         }
-        check_token_generation(manifest, token.map(|token| token.generation))
+        check_token_generation(manifest, generation)
     }
 
     /// Returns the ids of the holds whose tokens a rotation of the admin token has ended.
     pub(crate) fn list_holds_of_removed_keys(&self, manifest: &Manifest) -> Vec<u64> {
         (manifest.hold_signing_key_ids.iter())
-            .filter(|&(_, &key_id)| !(self.services.is_signing_key_accepted)(key_id))
+            .filter(|&(hold_id, &key_id)| {
+                let is_admin = !manifest.hold_token_generations.contains_key(hold_id);
+                !(self.services.is_signing_key_accepted)(key_id, is_admin)
+            })
             .map(|(&hold_id, _)| hold_id)
             .collect()
     }

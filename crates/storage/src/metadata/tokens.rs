@@ -1,16 +1,22 @@
-//! The validity of database tokens.
+//! The validity of tokens.
 
 use pagestore_manifest::Manifest;
 use pagestore_types::{ApiError, Timestamp};
 
 use crate::Result;
 
-/// What limits the effects of a database token.
+/// What limits the effects of a token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TokenValidity {
-    pub generation: u64,
+    /// `None` for an admin token.
+    pub generation: Option<u64>,
     pub expiration_time: Timestamp,
     pub signing_key_id: Option<u32>,
+}
+
+/// The admin token has a separate share of the holds.
+pub(crate) fn is_database_token(token: Option<TokenValidity>) -> bool {
+    token.is_some_and(|token| token.generation.is_some())
 }
 
 /// Fails if `manifest` has revoked `token_generation`. `None` is the admin token.

@@ -38,7 +38,8 @@ const MIN_RESEND_CHECK_COUNT: u64 = 2048;
 pub(crate) const BYTES_PER_CHECK: u64 = 2048;
 
 /// Returns whether the server accepts the database tokens that the key with this id has signed.
-pub type SigningKeyCheck = Arc<dyn Fn(u32) -> bool + Send + Sync>;
+/// The second argument is true if the id is that of an admin token itself.
+pub type SigningKeyCheck = Arc<dyn Fn(u32, bool) -> bool + Send + Sync>;
 
 pub(crate) struct AttachmentServices {
     pub log: CommitLog,

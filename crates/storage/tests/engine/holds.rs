@@ -13,7 +13,7 @@ const HOLD_DURATION: Duration = Duration::from_secs(600);
 
 fn create_token(generation: u64, signing_key_id: u32) -> Option<TokenValidity> {
     let (expiration_time, signing_key_id) = (Timestamp(u64::MAX), Some(signing_key_id));
-    Some(TokenValidity { generation, expiration_time, signing_key_id })
+    Some(TokenValidity { generation: Some(generation), expiration_time, signing_key_id })
 }
 
 /// The database has the versions 0 to 3, and a retention of 4 s.

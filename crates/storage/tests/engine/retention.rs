@@ -103,7 +103,7 @@ async fn the_holds_of_a_token_end_with_it_and_leave_room_for_the_admin() {
     database.create_deltas(2).await;
     let (attachment, day) = (&database.attachment, Duration::from_secs(24 * 3600));
     let token = Some(pagestore_storage::TokenValidity {
-        generation: 0,
+        generation: Some(0),
         signing_key_id: None,
         expiration_time: server.environment.get_wall_time().saturating_add(Duration::from_secs(3)),
     });

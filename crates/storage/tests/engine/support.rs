@@ -192,7 +192,7 @@ impl Cluster {
             background: Handle::current().into(),
             is_signing_key_accepted: {
                 let removed_key_id = self.removed_key_id.clone();
-                Arc::new(move |key_id| removed_key_id.get() != Some(&key_id))
+                Arc::new(move |key_id, _| removed_key_id.get() != Some(&key_id))
             },
         };
         let engine = StorageEngine::start(self.config.clone(), services).await.unwrap();

@@ -92,7 +92,7 @@ async fn an_undelete_ends_the_holds_of_database_tokens() {
     database.attachment.retention.set_retention(Some(1)).await.unwrap();
     let duration = Duration::from_secs(3600);
     let expiration_time = a.environment.get_wall_time().saturating_add(duration);
-    let token = Some(TokenValidity { generation: 0, expiration_time, signing_key_id: None });
+    let token = Some(TokenValidity { generation: Some(0), expiration_time, signing_key_id: None });
     for hold_id in 0..63 {
         database.attachment.retention.hold_version(hold_id, Lsn(1), duration, token).await.unwrap();
     }
