@@ -7,11 +7,11 @@ use futures::FutureExt;
 use pagestore_bucket::{Bucket, ConfigError};
 use pagestore_commit_log::LogRecovery;
 use pagestore_node::{
-    Acceptor, AuthenticatedConnection, Health, ProcessMarker, create_monitoring_router,
+    Acceptor, AuthenticatedConnection, Health, ProcessMarker, TenantState, create_monitoring_router,
 };
 use pagestore_platform::Environment;
 use pagestore_protocol::{
-    Authenticator, CompletedCalls, ConnectionLimits, Request, TenantBudget,
+    Authenticator, CompletedCalls, ConnectionLimits, Request, Tenant, TenantBudget,
     control::{ControllerRequest, DatabaseInfo, DatabaseSelector},
     serve_requests,
 };
@@ -175,6 +175,7 @@ pub async fn start(
         catalog: LocalCatalog(node.clone()),
     });
     let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let tenant_node = node.clone();
     let acceptor = Acceptor {
         environment,
         authenticator,
@@ -182,6 +183,7 @@ pub async fn start(
         max_connections: node.config.max_connections,
         runtimes: reactors,
         has_http_api: true,
+        get_tenant_state: Arc::new(move |tenant| tenant_node.get_tenant_state(tenant)),
         router: router.merge(monitoring_router),
     };
     let connection_node = node.clone();
@@ -235,6 +237,22 @@ impl Node {
         self.startup.get_marker()?;
         let leader = self.leader.borrow().clone();
         leader.ok_or_else(|| ApiError::unavailable("this controller is a standby"))
+    }
+
+    fn get_tenant_state(&self, tenant: Tenant) -> TenantState {
+        let Some(state) = self.leader.borrow().as_ref().map(|it| it.catalog.get_state()) else {
+            return TenantState::Inactive;
+        };
+        match tenant {
+            Tenant::Database { id, token_generation } => {
+                let generation = state.databases.get(&id).map(|it| it.counters.token_generation);
+                TenantState::from_generation(token_generation, generation)
+            }
+            Tenant::Prefix { token_id } => match state.prefix_tokens.get(&token_id) {
+                Some(token) if !token.is_revoking => TenantState::Active,
+                _ => TenantState::Revoked,
+            },
+        }
     }
 
     fn check_health(&self) -> Result<Health, ApiError> {

@@ -111,6 +111,8 @@ impl LogServer {
             max_connections: MAX_CONNECTIONS,
             runtimes: vec![Handle::current()],
             has_http_api: false,
+            // Only the admin token can make a request.
+            get_tenant_state: Arc::new(|_| pagestore_node::TenantState::Revoked),
             router: create_monitoring_router(
                 move || health.check_health(),
                 move || encode_metrics(&metrics_node),

@@ -7,11 +7,13 @@
 //!   HTTP, their requests and `/health` and `/metrics` are answered even beyond the limit.
 //! - Every step before authentication has a timeout, and a connection that has not been admitted
 //!   with a valid token loses its slot when a new one needs it.
-//! - Tenants share the other slots by the rule of [`ConnectionShares`].
+//! - Tenants share the other slots by the rule of [`ConnectionShares`]. A connection beyond the limit is
+//!   served if that rule lets it replace another one.
 //! - A connection ends when the admin token that is, or has signed, its token is removed.
 
 use std::{
     borrow::BorrowMut,
+    future::pending,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -24,7 +26,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use pagestore_platform::{AcceptedConnection, Environment, Listener, Stream};
 use pagestore_protocol::{
     Authentication, Authenticator, ConnectionLimits, DetectedProtocol, FrameWriter,
-    HANDSHAKE_TIMEOUT, Principal, RequestId, accept_handshake, detect_protocol,
+    HANDSHAKE_TIMEOUT, Principal, RequestId, accept_handshake_with_admission, detect_protocol,
 };
 use pagestore_types::ApiError;
 use tokio::{
@@ -37,7 +39,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    connection_shares::{ConnectionPermit, ConnectionShares},
+    connection_shares::{ConnectionPermit, ConnectionShares, TenantLookup},
     http::{get_token, route_last_request, route_request, serve_http},
     unauthenticated::{Registration, UnauthenticatedConnections},
 };
@@ -71,6 +73,7 @@ pub struct Acceptor {
     /// Whether `router` has calls that need a token. Otherwise no HTTP connection is authenticated.
     pub has_http_api: bool,
     pub router: Router,
+    pub get_tenant_state: TenantLookup,
 }
 
 /// What the connections of one [`Acceptor`] share.
@@ -79,6 +82,14 @@ struct AcceptorState {
     unreserved_shares: ConnectionShares,
     /// Has one further reference for each HTTP call with the admin token that is in progress.
     admin_calls: Arc<()>,
+}
+
+/// How a connection counts against the limits of an [`Acceptor`].
+#[derive(Clone, Copy)]
+enum Capacity<'a> {
+    Slot(&'a ConnectionSlot),
+    /// It is beyond the limit. The token is cancelled once it has replaced another connection.
+    Overflow(&'a CancellationToken),
 }
 
 impl Acceptor {
@@ -97,8 +108,11 @@ impl Acceptor {
         let refusal_permits = Arc::new(Semaphore::new(MAX_REFUSAL_COUNT));
         let reserved_count = (max_connections / 8).min(MAX_RESERVED_CONNECTIONS);
         let state = Arc::new(AcceptorState {
+            unreserved_shares: ConnectionShares::new(
+                max_connections - reserved_count,
+                self.get_tenant_state.clone(),
+            ),
             settings: self,
-            unreserved_shares: ConnectionShares::new(max_connections - reserved_count),
             admin_calls: Arc::default(),
         });
         let runtimes = &state.settings.runtimes;
@@ -125,14 +139,25 @@ impl Acceptor {
                 slot = acquire_slot();
             }
             if let Some(slot) = slot {
-                let runtime = &runtimes[slot.runtime_index];
+                let runtime = &runtimes[slot.count.runtime_index];
                 let task = state.clone().run_connection(connection, slot, serve_connection.clone());
                 tasks.spawn_on(task, runtime);
             } else if let Ok(permit) = refusal_permits.clone().try_acquire_owned() {
-                let refusal = state.clone().refuse_connection(connection, serve_connection.clone());
+                let (state, counts, serve_connection) =
+                    (state.clone(), counts.clone(), serve_connection.clone());
                 let task = async move {
-                    let _ = timeout(CLOSE_TIMEOUT, refusal).await;
-                    drop(permit);
+                    let replacement = CancellationToken::new();
+                    let limit_lifetime = async {
+                        timeout(CLOSE_TIMEOUT, replacement.cancelled()).await.ok()?;
+                        let _count = ConnectionCount::new(counts, 0);
+                        drop(permit);
+                        pending::<Option<()>>().await
+                    };
+                    tokio::select! {
+                        biased;
+                        _ = limit_lifetime => {}
+                        () = state.run_overflow_connection(connection, &replacement, serve_connection) => {}
+                    }
                 };
                 tasks.spawn_on(task, &runtimes[0]);
             }
@@ -148,12 +173,26 @@ impl AcceptorState {
         ))
     }
 
-    /// `registration` is `None` for a connection beyond the limit.
-    async fn serve_http_connection(
+    fn acquire_share(
         &self,
-        stream: Box<dyn Stream>,
-        registration: Option<&Registration>,
-    ) {
+        principal: Principal,
+        capacity: Capacity,
+        eviction: &CancellationToken,
+    ) -> Option<ConnectionPermit<'_>> {
+        let (has_slot, now) =
+            (matches!(capacity, Capacity::Slot(_)), self.settings.environment.get_wall_time());
+        let permit = self.unreserved_shares.try_acquire(principal, has_slot, now, eviction)?;
+        if let Capacity::Overflow(replacement) = capacity {
+            replacement.cancel();
+        }
+        Some(permit)
+    }
+
+    async fn serve_http_connection(&self, stream: Box<dyn Stream>, capacity: Capacity<'_>) {
+        let registration = match capacity {
+            Capacity::Slot(slot) => Some(&slot.registration),
+            Capacity::Overflow(_) => None,
+        };
         let Acceptor { authenticator, environment, has_http_api, router, .. } = &self.settings;
         // The first valid token, and the permit with which the connection may stay open.
         let (admission, eviction) = (OnceLock::new(), CancellationToken::new());
@@ -162,13 +201,7 @@ impl AcceptorState {
                 && let Some(token) = get_token(&request).filter(|_| *has_http_api)
                 && let Ok(principal) = authenticator.authenticate(token, environment)
             {
-                let permit = registration.and_then(|_| {
-                    self.unreserved_shares.try_acquire(
-                        principal,
-                        environment.get_wall_time(),
-                        &eviction,
-                    )
-                });
+                let permit = self.acquire_share(principal, capacity, &eviction);
                 // A connection that is being refused stays evictable.
                 if permit.is_some() || principal.is_admin() {
                     registration.map(Registration::mark_as_authenticated);
@@ -193,19 +226,19 @@ impl AcceptorState {
         eviction.run_until_cancelled(serve_http(stream, handle_request)).await;
     }
 
-    async fn refuse_connection<F: Future<Output = ()>>(
-        self: Arc<Self>,
+    async fn run_overflow_connection<F: Future<Output = ()>>(
+        &self,
         connection: Box<dyn AcceptedConnection>,
+        replacement: &CancellationToken,
         serve_connection: impl FnOnce(AuthenticatedConnection) -> F,
     ) {
+        let capacity = Capacity::Overflow(replacement);
         match open_stream(connection).await {
-            Ok(DetectedProtocol::Http(stream)) => self.serve_http_connection(stream, None).await,
-            // The HTTP API executes a call as a client of its own node.
-            Ok(DetectedProtocol::Binary(stream)) if Arc::strong_count(&self.admin_calls) > 1 => {
-                self.serve_binary_connection(stream, None, serve_connection).await;
+            Ok(DetectedProtocol::Http(stream)) => {
+                self.serve_http_connection(stream, capacity).await
             }
             Ok(DetectedProtocol::Binary(stream)) => {
-                close_with_error(stream, FrameWriter::new(), &self.create_refusal()).await;
+                self.serve_binary_connection(stream, capacity, serve_connection).await;
             }
             Err(_) => {}
         }
@@ -222,7 +255,7 @@ impl AcceptorState {
         match Box::pin(registration.run_until_evicted(open_stream(connection))).await {
             Some(Ok(DetectedProtocol::Http(stream))) => {
                 let serve =
-                    |stream| Box::pin(self.serve_http_connection(stream, Some(registration)));
+                    |stream| Box::pin(self.serve_http_connection(stream, Capacity::Slot(&slot)));
                 // Without an HTTP API no token will arrive, so there is no grace period.
                 if !self.settings.has_http_api {
                     registration.count_http_connection();
@@ -230,7 +263,7 @@ impl AcceptorState {
                 Box::pin(registration.run_http_connection(stream, serve)).await;
             }
             Some(Ok(DetectedProtocol::Binary(stream))) => {
-                self.serve_binary_connection(stream, Some(&slot), serve_connection).await;
+                self.serve_binary_connection(stream, Capacity::Slot(&slot), serve_connection).await;
             }
             Some(Err(error)) => tracing::debug!(%error, "cannot open a connection"),
             None => {}
@@ -242,48 +275,63 @@ impl AcceptorState {
     async fn admit_stream(
         &self,
         mut stream: Box<dyn Stream>,
-        has_slot: bool,
+        capacity: Capacity<'_>,
     ) -> Option<(Box<dyn Stream>, Authentication, Option<ConnectionPermit<'_>>)> {
         let Acceptor { authenticator, environment, limits, .. } = &self.settings;
-        match accept_handshake(&mut *stream, authenticator, environment, *limits).await {
-            Ok(authentication) if authentication.principal.is_admin() => {
-                return Some((stream, authentication, None));
-            }
-            Ok(mut authentication) => {
+        let admit = |mut authentication: Authentication| {
+            let (principal, mut permit) = (authentication.principal, None);
+            if !principal.is_admin() {
                 // An eviction closes the connection like the removal of its key.
                 authentication.key_removal = authentication.key_removal.child_token();
-                let Authentication { principal, ref key_removal, .. } = authentication;
-                let (shares, now) = (&self.unreserved_shares, environment.get_wall_time());
-                if has_slot && let Some(permit) = shares.try_acquire(principal, now, key_removal) {
-                    return Some((stream, authentication, Some(permit)));
-                }
-                close_with_error(stream, FrameWriter::new(), &self.create_refusal()).await;
+                permit = self.acquire_share(principal, capacity, &authentication.key_removal);
             }
+            // The HTTP API executes a call as a client of its own node.
+            let is_own_call = principal.is_admin() && Arc::strong_count(&self.admin_calls) > 1;
+            match matches!(capacity, Capacity::Slot(_)) || permit.is_some() || is_own_call {
+                true => Ok((authentication, permit)),
+                false => Err(self.create_refusal()),
+            }
+        };
+        let handshake = accept_handshake_with_admission(
+            &mut *stream,
+            authenticator,
+            environment,
+            *limits,
+            admit,
+        );
+        match handshake.await {
+            Ok((authentication, None)) if !authentication.principal.is_admin() => {
+                close_with_error(stream, FrameWriter::new(), &self.create_refusal()).await;
+                None
+            }
+            Ok((authentication, permit)) => Some((stream, authentication, permit)),
             Err(error) => {
                 tracing::debug!(%error, "handshake failed");
                 let _ = timeout(CLOSE_TIMEOUT, discard_input(stream)).await;
+                None
             }
         }
-        None
     }
 
-    /// `slot` is `None` for a connection beyond the limit.
     async fn serve_binary_connection<F: Future<Output = ()>>(
         &self,
         stream: Box<dyn Stream>,
-        slot: Option<&ConnectionSlot>,
+        capacity: Capacity<'_>,
         serve_connection: impl FnOnce(AuthenticatedConnection) -> F,
     ) {
         let admission = Box::pin(async {
-            let admission = self.admit_stream(stream, slot.is_some());
-            let Some(ConnectionSlot { registration, .. }) = slot else { return admission.await };
+            let admission = self.admit_stream(stream, capacity);
+            let Capacity::Slot(ConnectionSlot { registration, .. }) = capacity else {
+                return admission.await;
+            };
             let outcome = registration.run_until_evicted(admission).await.flatten();
             outcome.filter(|_| registration.mark_as_authenticated())
         });
         let Some((stream, authentication, _permit)) = admission.await else { return };
         let Authentication { principal, key_removal, has_process_id, is_follower_link } =
             authentication;
-        let runtime_index = slot.map_or(0, |slot| slot.runtime_index);
+        let runtime_index =
+            if let Capacity::Slot(slot) = capacity { slot.count.runtime_index } else { 0 };
         let connection = AuthenticatedConnection {
             stream,
             principal,
@@ -303,14 +351,25 @@ impl AcceptorState {
 }
 
 /// Counts one connection against its runtime until it is dropped.
-struct ConnectionSlot {
+struct ConnectionCount {
     counts: Arc<[AtomicUsize]>,
     runtime_index: usize,
+}
+
+impl ConnectionCount {
+    fn new(counts: Arc<[AtomicUsize]>, runtime_index: usize) -> Self {
+        counts[runtime_index].fetch_add(1, Relaxed);
+        Self { counts, runtime_index }
+    }
+}
+
+struct ConnectionSlot {
+    count: ConnectionCount,
     registration: Registration,
 }
 
 impl ConnectionSlot {
-    /// Only the accept loop increments the counts, so the check cannot race with an increment.
+    /// Besides the accept loop, only a connection that replaces another one increments the counts.
     fn acquire(
         counts: &Arc<[AtomicUsize]>,
         max_connections: usize,
@@ -320,16 +379,14 @@ impl ConnectionSlot {
             return None;
         }
         let runtime_index = (0..counts.len()).min_by_key(|&index| counts[index].load(Relaxed))?;
-        counts[runtime_index].fetch_add(1, Relaxed);
         Some(Self {
-            counts: counts.clone(),
-            runtime_index,
+            count: ConnectionCount::new(counts.clone(), runtime_index),
             registration: unauthenticated.register_connection(),
         })
     }
 }
 
-impl Drop for ConnectionSlot {
+impl Drop for ConnectionCount {
     fn drop(&mut self) {
         self.counts[self.runtime_index].fetch_sub(1, Relaxed);
     }

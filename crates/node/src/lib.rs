@@ -15,6 +15,7 @@ mod unauthenticated;
 mod unconfirmed;
 
 pub use acceptor::{Acceptor, AuthenticatedConnection, close_with_error};
+pub use connection_shares::{TenantLookup, TenantState};
 pub use data_directory::{claim_directory, list_directory_entries};
 pub use http::{Health, create_monitoring_router};
 pub use log_queue::LogQueue;

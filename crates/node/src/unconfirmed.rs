@@ -1,12 +1,16 @@
 //! What a page server or log server answers while it waits for a confirmation of its object store.
 
+use std::sync::Arc;
+
 use pagestore_platform::{Environment, Listener};
 use pagestore_protocol::{Authenticator, ConnectionLimits, FrameWriter};
 use pagestore_store_identity::StoreIdentity;
 use pagestore_types::ApiError;
 use tokio::runtime::Handle;
 
-use crate::{Acceptor, AuthenticatedConnection, close_with_error, create_monitoring_router};
+use crate::{
+    Acceptor, AuthenticatedConnection, TenantState, close_with_error, create_monitoring_router,
+};
 
 const MAX_CONNECTIONS: usize = 256;
 
@@ -33,6 +37,7 @@ pub async fn refuse_connections_during<T>(
             max_connections: MAX_CONNECTIONS,
             runtimes: vec![Handle::current()],
             has_http_api: false,
+            get_tenant_state: Arc::new(|_| TenantState::Inactive),
             router: create_monitoring_router(
                 move || Err::<(), _>(create_health_error()),
                 || "# EOF\n".to_owned(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::{io::AsyncReadExt, time::timeout};
 
 use crate::{
-    Authentication, Authenticator, FrameWriter, Principal, RequestClass,
+    Authentication, Authenticator, FrameWriter, RequestClass,
     frame::{
         Frame, FrameHeader, HEADER_BYTES, RequestId, create_transport_error, decode_json,
         encode_json, kind,
@@ -91,6 +91,17 @@ pub async fn accept_handshake(
     environment: &Environment,
     limits: ConnectionLimits,
 ) -> Result<Authentication, ApiError> {
+    accept_handshake_with_admission(stream, authenticator, environment, limits, Ok).await
+}
+
+/// Like [`accept_handshake`], but `admit` can still refuse the authenticated client.
+pub async fn accept_handshake_with_admission<T>(
+    stream: &mut dyn Stream,
+    authenticator: &Authenticator,
+    environment: &Environment,
+    limits: ConnectionLimits,
+    admit: impl FnOnce(Authentication) -> Result<T, ApiError>,
+) -> Result<T, ApiError> {
     let verify_hello = async {
         let hello = read_hello(stream).await?;
         let authentication =
@@ -104,7 +115,7 @@ pub async fn accept_handshake(
         }
         Ok(Authentication { has_process_id, is_follower_link, ..authentication })
     };
-    let result = apply_handshake_timeout(verify_hello).await;
+    let result = apply_handshake_timeout(verify_hello).await.and_then(admit);
     let mut output = FrameWriter::new();
     match &result {
         Ok(_) => {

@@ -36,8 +36,8 @@ pub use frame::{Frame, MAX_REQUEST_FRAME_BYTES, MAX_RESPONSE_FRAME_BYTES, Reques
 pub use frame_reader::FrameReader;
 pub use frame_writer::FrameWriter;
 pub use handshake::{
-    ConnectionLimits, HANDSHAKE_TIMEOUT, PROTOCOL_VERSION, accept_handshake, initiate_handshake,
-    open_follower_link,
+    ConnectionLimits, HANDSHAKE_TIMEOUT, PROTOCOL_VERSION, accept_handshake,
+    accept_handshake_with_admission, initiate_handshake, open_follower_link,
 };
 pub use node_url::parse_node_url;
 pub use request::{

@@ -250,6 +250,7 @@ impl Server {
             max_connections: state.settings.max_connections,
             runtimes: reactors[..primary_reactor_count].to_vec(),
             has_http_api: false,
+            get_tenant_state: crate::token_lifetime::create_tenant_lookup(state.engine.clone()),
             router: create_monitoring_router(
                 move || health.check_health(),
                 move || encode_metrics(&sources),

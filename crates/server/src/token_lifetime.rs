@@ -2,10 +2,11 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pagestore_node::{TenantLookup, TenantState};
 use pagestore_platform::Environment;
-use pagestore_protocol::{Permission, Principal};
-use pagestore_storage::{Attachment, Replica, TokenPermit};
-use pagestore_types::ApiError;
+use pagestore_protocol::{Permission, Principal, Tenant};
+use pagestore_storage::{Attachment, Replica, StorageEngine, TokenPermit};
+use pagestore_types::{ApiError, ReadTarget, Receipt};
 
 /// Every request passes this check where it obtains its attachment.
 #[inline]
@@ -49,4 +50,17 @@ pub(crate) fn acquire_token_permit(
     let Principal::Database(grant) = principal else { return Ok(None) };
     principal.authorize(Permission::Authenticated, environment)?;
     attachment.revocations.acquire_token_permit(grant.token_generation).map(Some)
+}
+
+pub(crate) fn create_tenant_lookup(engine: Arc<StorageEngine>) -> TenantLookup {
+    Arc::new(move |tenant| match tenant {
+        Tenant::Database { id, token_generation } => {
+            let replica = engine.get_replica(id, ReadTarget::AnyReplica(Receipt::default()));
+            TenantState::from_generation(
+                token_generation,
+                replica.map(|it| it.get_token_generation()),
+            )
+        }
+        Tenant::Prefix { .. } => TenantState::Revoked,
+    })
 }

@@ -5,6 +5,7 @@ mod attach_queue;
 mod authorization;
 mod bad_input;
 mod commits;
+mod connection_shares;
 mod eviction;
 mod holds;
 mod import_cycles;
