@@ -6,7 +6,8 @@
 - **Fix:** name lookups and the log server's file operations start their threads themselves, and treat a failure as an error. A page server restarts if its
   heartbeat task or its store monitor ends.
 - **Cost:** a thread per lookup and per background file operation of a log server.
-- **Remains:** the S3 library resolves the name of a credential service in the blocking pool.
+- **Overlooked at first:** the S3 library resolved the name of a credential service in that pool, and accepts another resolver. So did the check of `listen` on a controller and a log server.
+  The parser of a large HTTP body ran there too, and starts its own thread. The test is `the_name_of_a_service_is_resolved_without_the_blocking_pool`; the other three have none.
 - **Tests:** `failure_to_start_a_thread_gives_the_previous_addresses_or_an_error`. The restart and the log server have none.
 
 ## During a restart

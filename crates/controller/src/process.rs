@@ -5,9 +5,9 @@ use std::{env, sync::Arc};
 use axum::Router;
 use pagestore_bucket::Bucket;
 use pagestore_node::ProcessSignals;
-use pagestore_platform::{Reactors, RuntimeConfig, raise_descriptor_limit};
+use pagestore_platform::{NameResolver, Reactors, RuntimeConfig, raise_descriptor_limit};
 use pagestore_store_identity::StoreIdentity;
-use tokio::{net::lookup_host, runtime::Builder};
+use tokio::runtime::Builder;
 
 use crate::{ControllerError, ControllerOptions, ControllerServices, RouterContext, start};
 
@@ -31,9 +31,9 @@ pub fn run(
     let reactor_threads = Reactors::start(reactor_count, |_| None)?;
     let reactors = reactor_threads.get_runtimes().to_vec();
     Builder::new_multi_thread().worker_threads(2).enable_all().build()?.block_on(async {
-        let mut addresses = (lookup_host(config.listen.clone()).await)
+        let addresses = (NameResolver::default().resolve_address(&config.listen).await)
             .map_err(|source| ControllerError::Listen { address: config.listen.clone(), source })?;
-        addresses.try_for_each(|address| security.check_listen_address(address))?;
+        addresses.into_iter().try_for_each(|address| security.check_listen_address(address))?;
         let environment = security.create_environment()?;
         let (bucket, catalog_bucket) = (Bucket::connect(&bucket)?, Bucket::connect(&bucket)?);
 

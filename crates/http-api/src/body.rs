@@ -171,8 +171,11 @@ async fn run_parser<T: Send + 'static>(
     if byte_count <= MAX_SMALL_BODY_BYTES {
         return step();
     }
-    let result = tokio::task::spawn_blocking(step).await;
-    result.map_err(|error| ApiError::unavailable(format!("the parser stopped: {error}")))?
+    // Tokio's blocking pool would panic if no thread can be created.
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    (std::thread::Builder::new().name("parser".into()).spawn(move || _ = sender.send(step())))
+        .map_err(|error| ApiError::unavailable(format!("cannot start the parser: {error}")))?;
+    receiver.await.map_err(|_| ApiError::unavailable("the parser has stopped"))?
 }
 
 async fn receive_body(

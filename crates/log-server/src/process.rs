@@ -9,10 +9,7 @@ use pagestore_platform::raise_descriptor_limit;
 use pagestore_protocol::parse_node_url;
 use pagestore_store_identity::{SentinelFiles, StoreIdentity, WitnessId};
 use pagestore_types::{ApiError, ServerId, Zone};
-use tokio::{
-    net::lookup_host,
-    runtime::{Builder, Handle},
-};
+use tokio::runtime::{Builder, Handle};
 
 use crate::{
     JOURNAL_FILE_BYTES, LogServer, LogServerError, LogServerServices, LogServerSettings,
@@ -140,8 +137,9 @@ async fn start_server(config: LogServerConfig) -> Result<LogServer, LogServerErr
 }
 
 async fn validate_config(config: &LogServerConfig) -> Result<(), LogServerError> {
-    let addresses = (lookup_host(&config.listen).await)
-        .map_err(LogServerError::wrap_system(format!("listen on {}", config.listen)))?;
+    let addresses =
+        (pagestore_platform::NameResolver::default().resolve_address(&config.listen).await)
+            .map_err(LogServerError::wrap_system(format!("listen on {}", config.listen)))?;
     for address in addresses {
         config.security.check_listen_address(address)?;
         if address.ip().is_unspecified() && config.advertise_address.is_none() {

@@ -6,6 +6,7 @@ mod inspection;
 mod integrity;
 mod list_response;
 mod range;
+mod resolver;
 mod transport;
 
 use std::{

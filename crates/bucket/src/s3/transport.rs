@@ -18,9 +18,6 @@ use object_store::{
         HttpResponseBody, HttpService,
     },
 };
-use pagestore_platform::NameResolver;
-use rand::seq::SliceRandom;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use url::Url;
 
 use super::{
@@ -29,6 +26,7 @@ use super::{
     integrity::ContentDigest,
     list_response::{EMPTY_LISTING, ListResponse},
     range::normalize_range_response,
+    resolver::ShufflingResolver,
 };
 use crate::{
     request_context::{CLUSTER_ID_HEADER, REQUEST_TARGET, WRITE_SEQUENCE_HEADER},
@@ -114,21 +112,6 @@ impl SharedTransport {
 impl HttpConnector for SharedTransport {
     fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(self.0.clone())
-    }
-}
-
-/// Spreads connections over all addresses of an endpoint.
-#[derive(Default)]
-struct ShufflingResolver(Arc<NameResolver>);
-
-impl Resolve for ShufflingResolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        let resolver = self.0.clone();
-        Box::pin(async move {
-            let mut addresses = resolver.resolve_address(&format!("{}:0", name.as_str())).await?;
-            addresses.shuffle(&mut rand::rng());
-            Ok(Box::new(addresses.into_iter()) as Addrs)
-        })
     }
 }
 

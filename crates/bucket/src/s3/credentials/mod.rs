@@ -2,6 +2,8 @@
 
 mod renewal;
 
+use std::sync::Arc;
+
 use object_store::{
     Certificate, ClientOptions, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey as Key},
@@ -9,7 +11,7 @@ use object_store::{
 use url::Url;
 
 pub(super) use self::renewal::RenewableCredentials;
-use super::inspection::is_loopback;
+use super::{inspection::is_loopback, resolver::ShufflingResolver};
 use crate::{BucketConfig, ConfigError, CredentialSource};
 
 type Settings = Vec<(Key, String)>;
@@ -105,8 +107,9 @@ fn create_client_options(
         *key == Key::StsEndpoint && Url::parse(value).is_ok_and(|url| is_loopback(&url))
     };
     let uses_sts = source == Some(CredentialSource::WebIdentity);
-    let mut options =
-        ClientOptions::new().with_no_system_certificates(!uses_sts || authorities_pem.is_some());
+    let mut options = ClientOptions::new()
+        .with_dns_resolver(Arc::new(ShufflingResolver::default()))
+        .with_no_system_certificates(!uses_sts || authorities_pem.is_some());
     if !uses_sts || settings.iter().any(is_local_sts) {
         // The service is local to this machine. Only an explicit proxy turns `HTTP_PROXY` off, so
         // this names one and excludes every host from it.

@@ -276,3 +276,17 @@ async fn unanswered_fetch_does_not_block_the_next_one() {
     // The library ends the unanswered fetch after 30 s.
     timeout(Duration::from_secs(25), refuse_requests).await.expect("no other fetch has started");
 }
+
+#[test]
+fn the_name_of_a_service_is_resolved_without_the_blocking_pool() {
+    // No thread of that pool can start with such a stack.
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.enable_all().thread_stack_size(1 << 60).build().unwrap().block_on(async {
+        let exchanges =
+            &[("/api/token", "token"), ("credentials/ ", "role"), ("/role", JSON_CREDENTIALS)];
+        let address = start_mock(TlsConfig::default(), exchanges).await;
+        let url = format!("http://{}", address.replace("127.0.0.1", "localhost"));
+        let variables = [("AWS_EC2_METADATA_SERVICE_ENDPOINT", url.as_str())];
+        assert_credentials(create_provider(CredentialSource::Instance, None, &variables)).await;
+    });
+}
