@@ -26,7 +26,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all};
 use pagestore_platform::{ClockReading, ClockSource, Environment};
 use pagestore_types::{ClusterId, envelope::FormatLevel};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     BucketError, BucketStatistics, LOG_PREFIX, ObjectVersion, Payload, RequestKind, Result,
@@ -88,6 +88,8 @@ pub struct Bucket {
     cluster_id: Arc<OnceLock<ClusterId>>,
     verifier: Arc<OnceLock<Arc<dyn StoreVerifier>>>,
     pairing: Option<Arc<BucketPairing>>,
+    /// The error of the last operation that has failed after its retries.
+    pub(crate) last_failure: Arc<watch::Sender<Option<BucketError>>>,
 }
 
 impl Bucket {
@@ -103,6 +105,7 @@ impl Bucket {
             cluster_id: Arc::default(),
             verifier: Arc::default(),
             pairing: None,
+            last_failure: Arc::default(),
         }
     }
 
@@ -126,6 +129,7 @@ impl Bucket {
             format_level: other.format_level.clone(),
             cluster_id: other.cluster_id.clone(),
             verifier: other.verifier.clone(),
+            last_failure: other.last_failure.clone(),
             ..self
         }
     }
@@ -168,7 +172,7 @@ impl Bucket {
     /// Reads a whole object. Returns `None` if `key` does not exist.
     pub async fn get(&self, key: &str) -> Result<Option<StoredObject>> {
         let attempt = || self.send_get(self.routes.find_backend(key), key, None);
-        self.retry_policy.run_with_retries(RequestKind::Get, key, attempt).await
+        self.run_with_retries(RequestKind::Get, key, attempt).await
     }
 
     /// Reads `range` of an object. The result is shorter only if the object ends before
@@ -178,7 +182,7 @@ impl Bucket {
             return Ok(Bytes::new());
         }
         let attempt = || self.send_get(self.routes.find_backend(key), key, Some(range.clone()));
-        match self.retry_policy.run_with_retries(RequestKind::Get, key, attempt).await? {
+        match self.run_with_retries(RequestKind::Get, key, attempt).await? {
             Some(object) => Ok(object.content),
             None => Err(BucketError::NotFound { key: key.to_owned() }),
         }
@@ -190,7 +194,7 @@ impl Bucket {
         let content = content.into();
         let endpoint = self.routes.find_backend(key);
         let attempt = || self.send_put(endpoint, key, &content, &Precondition::None);
-        self.retry_policy.run_with_retries(RequestKind::Put, key, attempt).await.map(drop)
+        self.run_with_retries(RequestKind::Put, key, attempt).await.map(drop)
     }
 
     /// Writes if `key` does not exist. An existing object with identical bytes counts as written,
@@ -282,6 +286,17 @@ impl Bucket {
         })
     }
 
+    /// Repeats `attempt` according to the retry policy.
+    pub async fn run_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
+        &self,
+        kind: RequestKind,
+        key: &str,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        let result = self.retry_policy.run_with_retries(kind, key, attempt).await;
+        result.inspect_err(|error| _ = self.last_failure.send_replace(Some(error.clone())))
+    }
+
     async fn write_conditionally(
         &self,
         key: &str,
@@ -332,7 +347,7 @@ impl Bucket {
                 _ => Ok(WriteOutcome::Conflict(current)),
             }
         };
-        self.retry_policy.run_with_retries(RequestKind::Put, key, attempt).await
+        self.run_with_retries(RequestKind::Put, key, attempt).await
     }
 
     /// MinIO closes a connection after status 412 without announcing it, so this read may use a closed
@@ -368,7 +383,7 @@ impl Bucket {
                     failures.iter().map(|failure| keys[failure.key_index]).collect();
                 failures.pop().map_or(Ok(()), |failure| Err(failure.error))
             };
-            self.retry_policy.run_with_retries(RequestKind::Delete, batch[0], attempt).await?;
+            self.run_with_retries(RequestKind::Delete, batch[0], attempt).await?;
         }
         Ok(())
     }

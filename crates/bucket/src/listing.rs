@@ -98,8 +98,7 @@ impl Bucket {
                 let request = apply_timeout(timeout + MAX_LISTING_TRANSFER_TIME, request);
                 self.send_verified(endpoint, RequestKind::List, request)
             };
-            let mut page =
-                self.retry_policy.run_with_retries(RequestKind::List, prefix, attempt).await?;
+            let mut page = self.run_with_retries(RequestKind::List, prefix, attempt).await?;
             if cursor.is_some() && page.next_cursor == cursor {
                 let (kind, key) = (RequestKind::List, prefix.to_owned());
                 let reason = "the store repeats a page instead of continuing the listing".into();

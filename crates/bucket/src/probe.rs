@@ -8,7 +8,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::{FutureExt, future::join_all, join, try_join};
 use pagestore_platform::Environment;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Bucket, BucketError, RequestKind, RetryPolicy, WriteOutcome, backend::Digests,
@@ -21,6 +21,10 @@ const DIRECTORY_NAMES: [&str; 2] = ["a", "b"];
 const KEY_SUFFIX: &str = "/pagestore-probe";
 /// How many writes with one condition compete.
 const CONTENDER_COUNT: usize = 8;
+/// A step that waits for the store fails more often than this.
+const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(30);
+/// A larger probe repeats its content. No store compresses across this distance.
+const MAX_RANDOM_BYTES: usize = 4 << 20;
 const MAX_DELETION_COUNT: usize = 3;
 /// Older objects belong to a probe that was interrupted. It is far above any usable clock error.
 const MAX_PROBE_AGE: Duration = Duration::from_secs(24 * 60 * 60);
@@ -113,6 +117,29 @@ impl From<BucketError> for ProbeError {
 }
 
 impl Bucket {
+    /// Returns once operations keep failing although every store serves other writes and reads. A node runs
+    /// this beside its first start, whose steps wait for the end of an outage.
+    pub async fn wait_for_persistent_failure(&self, environment: &Environment) -> BucketError {
+        let (mut failures, mut failure_count) = (self.last_failure.subscribe(), 0);
+        loop {
+            let start_time = Instant::now();
+            failures.changed().await.expect("self holds the sender");
+            let error = failures.borrow().clone().expect("only errors are sent");
+            if start_time.elapsed() > MAX_FAILURE_INTERVAL {
+                failure_count = 0;
+            }
+            let stores = Vec::from_iter(self.split_into_stores().map(|(_, store)| store));
+            let checks = join_all(stores.iter().map(|store| is_available(store, environment)));
+            failure_count = if checks.await.contains(&false) { 0 } else { failure_count + 1 };
+            if failure_count == MAX_FAILED_PROBE_COUNT {
+                return error;
+            }
+            // An operation that has begun in an outage is no evidence.
+            sleep(self.retry_policy.retry_period).await;
+            failures.mark_unchanged();
+        }
+    }
+
     /// Returns whether every store accepts one write of `byte_count` bytes. The objects are deleted.
     pub async fn probe_free_space(&self, environment: &Environment, byte_count: usize) -> bool {
         // A store that compresses would need no space for zeros.

@@ -309,7 +309,8 @@ impl Node {
         address: String,
         stop: CancellationToken,
     ) -> Result<(), ControllerError> {
-        let startup = Box::pin(self.startup.finish(&self.authenticator));
+        let finish = Box::pin(self.startup.finish(&self.authenticator));
+        let startup = async { self.startup.identity.limit_start(finish).await? };
         let Some(marker) = stop.run_until_cancelled(startup).await.transpose()? else {
             return Ok(());
         };

@@ -64,6 +64,14 @@ impl LogServer {
         settings: LogServerSettings,
         services: LogServerServices,
     ) -> Result<Self, LogServerError> {
+        let identity = services.identity.clone();
+        identity.limit_start(Box::pin(Self::run_start_steps(settings, services))).await?
+    }
+
+    async fn run_start_steps(
+        settings: LogServerSettings,
+        services: LogServerServices,
+    ) -> Result<Self, LogServerError> {
         let mut listener = (services.environment.network.listen(&settings.listen).await)
             .map_err(LogServerError::wrap_system(format!("listen on {}", settings.listen)))?;
         let address = (settings.advertise_address.clone()).unwrap_or(listener.get_local_address());

@@ -113,6 +113,11 @@ impl Server {
             storage,
             identity.clone(),
         );
+        let (start_identity, is_restart) = (identity.clone(), settings.is_restart);
+        let start = async move {
+            let start = Box::pin(start);
+            if is_restart { start.await } else { start_identity.limit_start(start).await? }
+        };
         let start = AbortOnDropHandle::new(foreground.get_runtime().spawn(start));
         let (log, marker, engine) = refuse_connections_during(
             start,

@@ -123,6 +123,16 @@ impl StoreIdentity {
         self.verified_cluster_id.get_or_try_init(wait).await.copied()
     }
 
+    /// Runs `start`, the first start of a process. It fails if the store keeps failing a request of that
+    /// start, and has no outage.
+    pub async fn limit_start<T>(&self, start: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            output = start => Ok(output),
+            error = self.bucket.wait_for_persistent_failure(&self.environment) => Err(error.into()),
+        }
+    }
+
     /// Follows why the store is unconfirmed, once that has lasted longer than an ordinary start.
     pub fn watch_wait_reason(&self) -> watch::Receiver<Option<String>> {
         self.wait_reason.subscribe()

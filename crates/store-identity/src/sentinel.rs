@@ -111,7 +111,7 @@ impl CheckedStore {
         {
             let (prefix, attempt) =
                 (self.sentinels.get_prefix(), || self.renew_sentinel(cluster_id));
-            self.bucket.retry_policy.run_with_retries(RequestKind::Put, &prefix, attempt).await?;
+            self.bucket.run_with_retries(RequestKind::Put, &prefix, attempt).await?;
         }
         Ok(())
     }

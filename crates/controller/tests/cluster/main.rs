@@ -15,6 +15,7 @@ mod drain;
 mod erasure;
 mod evidence;
 mod excluded_history;
+mod failing_starts;
 mod failover;
 mod fill;
 mod finalization;
