@@ -9,15 +9,17 @@
 - **Rejected:** large probes at all times, which would load a slow link.
 - **Cost:** up to 2.5 small PUTs a second per probe and store, while a store reports a full disk. Each other server sends up to two large PUTs a second until the failover, or one
   every 5 s if the store is full for it too. Heartbeats and their replies have one more optional field.
-- **Remains:** refused writes above 16 MiB, which only a very large checkpoint has, are not probed. Servers and controllers of release 0.2.0 take no part.
 - **Only layers refused:** a server's health covered only its log. While the store rejects an object of a database, the server now sends a probe of that size under a key of no database. If that is refused too, it reports the size,
   and a stall for as long as another server stores it. A refusal of one database's keys therefore fails no server over. Its next process would have got the databases back within 2 s, so the controller has it
   repeat the probe, and withholds them until that succeeds. This costs one probe per 2 s during a refusal.
 - **Only `databases/` refused:** the probes succeeded, because they were outside that prefix. They are now under `databases/probes/`, which costs one more LIST at each start. A refused probe must not count as
   a refused layer, or the probes never end. The test is `server_whose_gateway_refuses_only_the_keys_of_databases_is_failed_over`.
-- **Not fixed,** each with an expected failure. Neither fix was tried, because a wrong failover pauses all databases of a healthy server.
-  - A size limit above 16 MiB. Every healthy server would generate and hash the larger probes in the task that also measures its latency.
-  - Layers that time out. So do those of a server whose own transfers fill its link, and its probes.
+- **A limit above 16 MiB:** a server tries one byte, 16 MiB and the whole refused size, in that order, and reports the first that fails. A large probe repeats 4 MiB of random bytes. An accepted one counts for as
+  long as the next takes. A transient error counts like a rejection, since a gateway that refuses a body may reset the connection.
+- **Timeouts** start a probe of one byte. A probe of the layer's size was rejected: it would also time out on a link that the server's own transfers fill, and a wrong failover pauses all its databases.
+  So a gateway that silently stalls only large bodies still looks like a slow link.
+- **Leaked probes:** with probes in every outage, the simulation found their objects after late writes and crashes. The controller's audit deletes them, for one more LIST per store every 30 s.
+- **Cost of both:** during a refusal above 16 MiB, the other servers upload probes of that size until the failover. In an outage, each server with a failed flush sends four more small PUTs per round.
 - **Tests:** `full_store_is_a_stall_only_if_the_probes_fail`, `server_whose_gateway_refuses_large_writes_is_failed_over`,
   `store_that_refuses_large_writes_of_all_servers_causes_no_failover`, `server_whose_gateway_refuses_only_layers_is_failed_over`,
   `refusal_of_the_layers_of_all_servers_or_of_one_database_causes_no_failover`.

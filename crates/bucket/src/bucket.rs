@@ -162,11 +162,11 @@ impl Bucket {
         endpoints.map(|endpoint| endpoint.state.get_refused_log_write_bytes()).max().unwrap_or(0)
     }
 
-    /// Returns the size of the largest object of a database that a store has rejected, or refused for lack
-    /// of space, in the last 5 s, or 0.
+    /// Returns the size of the largest object of a database whose write a store has failed in the last 5 s,
+    /// or 0. A timeout counts as 1 byte, since on a saturated link it says nothing about a size.
     pub fn get_refused_database_write_bytes(&self) -> u64 {
         let endpoints = self.routes.get_backends().iter();
-        endpoints.map(|it| it.state.refused_database_writes.get_max_bytes()).max().unwrap_or(0)
+        endpoints.map(|it| it.state.get_refused_database_write_bytes()).max().unwrap_or(0)
     }
 
     /// Reads a whole object. Returns `None` if `key` does not exist.
@@ -442,15 +442,24 @@ impl Bucket {
         let byte_count = content.get_byte_count();
         let upload = endpoint.backend.put(key, content, precondition);
         let request = self.upload_timer.run_upload(self.retry_policy.request_timeout, upload);
+        let start_time = Instant::now();
         let result = self.send_verified(endpoint, RequestKind::Put, request).await;
         if let Err(RequestError::Full(_)) = result {
             endpoint.state.record_full_disk(key.starts_with(LOG_PREFIX).then_some(byte_count));
         }
-        if let Err(RequestError::Full(_) | RequestError::Permanent(_)) = result
-            && key.starts_with("databases/")
-            && !key.starts_with(SPACE_PROBE_PREFIX)
-        {
-            endpoint.state.refused_database_writes.record_refusal(byte_count);
+        if key.starts_with("databases/") {
+            let state = &endpoint.state;
+            match result {
+                Ok(_) => state.has_stalled_database_write.store(false, Relaxed),
+                Err(RequestError::PreconditionFailed) => {}
+                _ if key.starts_with(SPACE_PROBE_PREFIX) => {}
+                Err(RequestError::Transient(_) | RequestError::Busy(_))
+                    if start_time.elapsed() >= self.retry_policy.request_timeout =>
+                {
+                    state.has_stalled_database_write.store(true, Relaxed);
+                }
+                Err(_) => state.refused_database_writes.record_refusal(byte_count),
+            }
         }
         let version = result?;
         self.count_bytes(RequestKind::Put, byte_count);

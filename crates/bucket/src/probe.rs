@@ -143,9 +143,11 @@ impl Bucket {
     /// Returns whether every store accepts one write of `byte_count` bytes. The objects are deleted.
     pub async fn probe_free_space(&self, environment: &Environment, byte_count: usize) -> bool {
         // A store that compresses would need no space for zeros.
-        let mut content = vec![0; byte_count];
-        rand::fill(&mut content[..]);
-        let content = &Bytes::from(content);
+        let mut chunk = vec![0; byte_count.min(MAX_RANDOM_BYTES)];
+        rand::fill(&mut chunk[..]);
+        let (chunk, offsets) = (Bytes::from(chunk), (0..byte_count).step_by(MAX_RANDOM_BYTES));
+        let content =
+            &Vec::from_iter(offsets.map(|it| chunk.slice(..chunk.len().min(byte_count - it))));
         // A gateway can have a rule for the keys of layers.
         let key =
             &format!("{}layers{KEY_SUFFIX}", generate_prefix(SPACE_PROBE_PREFIX, environment));
@@ -157,6 +159,16 @@ impl Bucket {
             result.is_ok()
         });
         !join_all(probes).await.contains(&false)
+    }
+
+    /// Deletes what [`Self::probe_free_space`] has left after a late write, a failed deletion or a crash. A
+    /// running probe does not need its object.
+    pub async fn delete_space_probes(&self) -> Result<(), BucketError> {
+        let deletions = self.split_into_stores().map(|(_, store)| async move {
+            let objects = store.list(SPACE_PROBE_PREFIX).await?;
+            store.delete(&Vec::from_iter(objects.into_iter().map(|object| object.key))).await
+        });
+        join_all(deletions).await.into_iter().collect()
     }
 
     /// Finds out which stores verify the CRC-64, for a process that has skipped [`probe_store`]. Until

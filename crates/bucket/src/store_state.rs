@@ -54,6 +54,8 @@ pub struct StoreState {
     refused_log_write: RefusedWrites,
     /// The writes of databases' objects that the store has answered with an error.
     pub(crate) refused_database_writes: RefusedWrites,
+    /// Such a write has timed out, and neither one of them nor a probe has succeeded since.
+    pub(crate) has_stalled_database_write: AtomicBool,
     /// The bytes of objects sent and received so far, also by requests in progress.
     pub(crate) transferred_bytes: AtomicU64,
 }
@@ -71,6 +73,7 @@ impl Default for StoreState {
             full_disk_time_us: 0.into(),
             refused_log_write: RefusedWrites::default(),
             refused_database_writes: RefusedWrites::default(),
+            has_stalled_database_write: false.into(),
             transferred_bytes: 0.into(),
         }
     }
@@ -121,6 +124,11 @@ impl StoreState {
 
     pub(crate) fn get_refused_log_write_bytes(&self) -> u64 {
         self.refused_log_write.get_max_bytes()
+    }
+
+    pub(crate) fn get_refused_database_write_bytes(&self) -> u64 {
+        let stalled_bytes = self.has_stalled_database_write.load(SeqCst).into();
+        self.refused_database_writes.get_max_bytes().max(stalled_bytes)
     }
 
     pub(crate) fn was_full_within(&self, max_age: Duration) -> bool {

@@ -231,6 +231,9 @@ impl Purger {
                 previous_key_count += key_count;
                 sleep(Duration::from_secs_f64(key_count as f64 / AUDIT_KEYS_PER_S)).await;
             }
+            if let Err(error) = self.term.bucket.delete_space_probes().await {
+                tracing::warn!(%error, "cannot delete the objects of servers' probes");
+            }
         }
     }
 

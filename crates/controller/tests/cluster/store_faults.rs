@@ -245,18 +245,41 @@ async fn server_whose_gateway_refuses_only_the_keys_of_databases_is_failed_over(
     check_flush_through_gateway(&cluster, &counter, Interception::RefuseAbove(0)).await;
 }
 
-/// A known issue: a timeout starts no probe.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the database cannot flush")]
 async fn server_whose_gateway_lets_only_the_writes_of_databases_time_out_is_failed_over() {
     let cluster = Cluster::start(2).await;
     let counter = cluster.create_counter("orders", 0).await;
     check_flush_through_gateway(&cluster, &counter, Interception::Stall).await;
 }
 
-/// A known issue: no probe exceeds 16 MiB.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the database cannot flush")]
+async fn server_whose_gateway_fails_only_the_writes_of_databases_is_failed_over() {
+    let cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    check_flush_through_gateway(&cluster, &counter, Interception::Fail).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_of_databases_that_time_out_or_fail_on_all_servers_cause_no_failover() {
+    for interception in [Interception::Stall, Interception::Fail] {
+        for (server_count, probability) in [(2, 0.3), (2, 0.7), (2, 0.9), (2, 1.0), (3, 0.7)] {
+            let cluster = Cluster::start(server_count).await;
+            let counters =
+                join_all((0..server_count).map(|it| cluster.create_counters(2, it))).await;
+            sleep(Duration::from_secs(30)).await;
+            let processes = cluster.list_processes().await;
+            let filter =
+                RequestFilter::new(RequestKind::Put, "databases/").with_probability(probability);
+            let fault = cluster.store.intercept_requests(filter, interception);
+            run_commits_and_flushes(counters.into_iter().flatten()).await;
+            drop(fault);
+            sleep(Duration::from_secs(60)).await;
+            assert_eq!(cluster.list_processes().await, processes, "{interception:?} {probability}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn server_whose_gateway_refuses_only_layers_above_16_mib_is_failed_over() {
     const PAGE_BYTES: usize = 512;
     const PAGES_PER_MIB: u64 = (1 << 20) / PAGE_BYTES as u64;

@@ -1,13 +1,14 @@
 //! Finds out whether the store refuses large writes of this server alone.
 //!
 //! While it refuses a log's writes as if it were full, the other servers try writes of that size. So they
-//! do while it refuses this server's layers, and also its own probes of that size.
+//! do while it fails this server's layers in any way, and also its own probes of that size.
 //!
 //! A store that refuses a fraction of all writes must not look like the fault of one server. So a server
 //! counts as refused only while all its probes are, and as accepted only while none has been recently.
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use pagestore_bucket::Bucket;
 use pagestore_platform::Environment;
 use pagestore_protocol::control::WriteSizes;
@@ -24,14 +25,16 @@ const FULL_STORE_PERIOD: Duration = Duration::from_secs(5);
 const SPACE_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const LAYER_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SPACE_PROBE_AGE: Duration = Duration::from_secs(2);
-/// Segments and packs are smaller.
-const MAX_SPACE_PROBE_BYTES: u64 = 16 << 20;
+/// Each refused size is first tried up to these, so that an outage or a low limit needs no large probe.
+const PROBE_SIZE_STEPS: [u64; 3] = [1, 16 << 20, MAX_SPACE_PROBE_BYTES];
+/// Layers are smaller.
+const MAX_SPACE_PROBE_BYTES: u64 = 1 << 30;
 
 pub(crate) struct WriteRefusals {
     bucket: Bucket,
     /// From the last reply of a controller.
     cluster_write_sizes: watch::Sender<WriteSizes>,
-    /// The end and the size of the last probe of free space, if that has succeeded.
+    /// Until when the last probe of free space counts, and its size, if it has succeeded.
     accepted_probe: Mutex<Option<(Instant, u64)>>,
     /// When the store last refused any probe.
     refusal_time: Mutex<Option<Instant>>,
@@ -55,7 +58,7 @@ impl WriteRefusals {
         let probe = self
             .accepted_probe
             .lock()
-            .filter(|(time, _)| time.elapsed() < MAX_SPACE_PROBE_AGE && !self.has_recent_refusal());
+            .filter(|(time, _)| Instant::now() < *time && !self.has_recent_refusal());
         let layer_bytes = self.refused_layer_probe.lock().map_or(0, |(.., bytes)| bytes);
         let refused_bytes = self.bucket.get_refused_log_write_bytes().max(layer_bytes);
         WriteSizes { refused_bytes, accepted_bytes: probe.map_or(0, |(_, bytes)| bytes) }
@@ -105,11 +108,31 @@ impl WriteRefusals {
             let sizes =
                 receiver.wait_for(|it| (1..=MAX_SPACE_PROBE_BYTES).contains(&it.refused_bytes));
             let byte_count = sizes.await.expect("self holds the sender").refused_bytes;
+            let start_time = Instant::now();
             let is_accepted =
                 !self.has_recent_refusal() && self.send_probe(environment, byte_count).await;
-            *self.accepted_probe.lock() = is_accepted.then(|| (Instant::now(), byte_count));
+            // It must count until the next one has ended, which takes as long.
+            let end_time = Instant::now() + start_time.elapsed() + MAX_SPACE_PROBE_AGE;
+            *self.accepted_probe.lock() = is_accepted.then_some((end_time, byte_count));
             sleep_until(Instant::now() + SPACE_PROBE_INTERVAL).await;
         }
+    }
+
+    /// Returns the lowest size up to `max_bytes` at which several probes are all refused.
+    async fn find_refused_size(&self, environment: &Environment, max_bytes: u64) -> Option<u64> {
+        let mut sizes = PROBE_SIZE_STEPS.map(|bytes| bytes.min(max_bytes)).to_vec();
+        sizes.dedup();
+        for bytes in sizes.into_iter().filter(|&bytes| bytes > 0) {
+            // They are concurrent, because each may wait for its timeout.
+            let repetitions =
+                (1..REPEATED_PROBE_COUNT).map(|_| self.send_probe(environment, bytes));
+            if !self.send_probe(environment, bytes).await
+                && !join_all(repetitions).await.contains(&true)
+            {
+                return Some(bytes);
+            }
+        }
+        None
     }
 
     /// While the store refuses the objects of a database, tests whether it also refuses one that belongs to
@@ -122,13 +145,10 @@ impl WriteRefusals {
                 self.refused_layer_probe.lock().map_or(MAX_SPACE_PROBE_BYTES, |(.., bytes)| bytes);
             let bytes = self.bucket.get_refused_database_write_bytes().min(max_bytes);
             let probe_time = Instant::now();
-            let mut is_refused = bytes > 0;
-            for _ in 0..REPEATED_PROBE_COUNT {
-                is_refused = is_refused && !self.send_probe(environment, bytes).await;
-            }
+            let refused_bytes = self.find_refused_size(environment, bytes).await;
             let mut probe = self.refused_layer_probe.lock();
             let start_time = probe.map_or_else(Instant::now, |(time, ..)| time);
-            *probe = is_refused.then_some((start_time, probe_time, bytes));
+            *probe = refused_bytes.map(|bytes| (start_time, probe_time, bytes));
         }
     }
 }
