@@ -256,6 +256,9 @@ impl Node {
             HasLogServer { server } => {
                 encode_result(Ok(LogServerRecord::is_registered(&leader.bucket, &server).await?))
             }
+            FindBranchDamage { database_id } => {
+                encode_result(leader.term.find_branch_damage(database_id).await)
+            }
             GetCluster => encode_result(Ok(leader.servers.describe_cluster())),
             SetRebalancePaused { is_paused } => {
                 encode_result(leader.servers.set_rebalance_paused(is_paused, fence).await)

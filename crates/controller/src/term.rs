@@ -10,7 +10,7 @@ use pagestore_manifest::{
     read_existing_manifest, replace_manifest,
 };
 use pagestore_platform::Environment;
-use pagestore_types::{ApiError, DatabaseId, LogId};
+use pagestore_types::{ApiError, DatabaseId, ErrorCode, LogId};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -62,6 +62,13 @@ impl Term {
             self.read_manifest(id).await?;
         }
         Ok(result?)
+    }
+
+    pub async fn find_branch_damage(&self, id: DatabaseId) -> Result<Option<String>, ApiError> {
+        match self.load_branch_references(&self.read_manifest(id).await?).await {
+            Err(error) if error.code == ErrorCode::DataCorrupt => Ok(Some(error.message)),
+            _ => Ok(None),
+        }
     }
 
     /// Returns the tombstone of a database that the catalog has purged, after making it unrecoverable.

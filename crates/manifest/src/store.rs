@@ -23,8 +23,17 @@ pub enum ManifestError {
     /// This is corruption only if the manifest that names the list is still current.
     #[error("layer list {key} does not exist")]
     MissingLayerList { key: String },
-    #[error("the manifest of branch {id} has not been created yet, or keeps changing")]
+    #[error("the manifest of branch {id} {PENDING_BRANCH_TEXT}")]
     PendingBranch { id: DatabaseId },
+}
+
+const PENDING_BRANCH_TEXT: &str = "has not been created yet, or keeps changing";
+
+impl ManifestError {
+    /// Returns whether `error` was converted from [`Self::PendingBranch`].
+    pub fn is_pending_branch(error: &ApiError) -> bool {
+        error.message.contains(PENDING_BRANCH_TEXT)
+    }
 }
 
 impl From<ManifestError> for ApiError {

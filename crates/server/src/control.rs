@@ -5,9 +5,10 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, TryFutureExt};
 use pagestore_lifecycle::{Spawner, TaskError};
+use pagestore_manifest::ManifestError;
 use pagestore_protocol::{
     CallHeader, Fence, FencingNumber, MAX_TOKEN_GENERATION, Principal, Response, WriterState,
-    control::{ServerRequest, StreamProgress, WithNameVersion},
+    control::{ControllerRequest, ServerRequest, StreamProgress, WithNameVersion},
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, TokenValidity, WriterCondition};
@@ -26,6 +27,7 @@ use crate::{
 };
 
 const MAX_HOLD_ATTEMPT_COUNT: usize = 3;
+const BRANCH_SEARCH_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a delayed request must not change after a later one has.
 #[derive(Hash)]
@@ -189,9 +191,15 @@ async fn execute_request(
             encode_result(get_attachment().await?.settings.raise_name_version(name_version).await)
         }
         ServerRequest::Flush => encode_result(get_attachment().await?.flusher.flush().await),
-        ServerRequest::Compact => {
-            encode_result(get_attachment().await?.maintenance.compact().await)
-        }
+        ServerRequest::Compact => match get_attachment().await?.maintenance.compact().await {
+            Err(error) if ManifestError::is_pending_branch(&error) => {
+                let request = ControllerRequest::FindBranchDamage { database_id };
+                let search =
+                    server.controller_link.call::<Option<String>>(request, BRANCH_SEARCH_TIMEOUT);
+                Err(Box::pin(search).await.ok().flatten().map_or(error, ApiError::data_corrupt))
+            }
+            result => encode_result(result),
+        },
         ServerRequest::Evict => {
             let maintenance = &get_attachment().await?.maintenance;
             maintenance.evict().await?;

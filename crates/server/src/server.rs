@@ -170,6 +170,7 @@ impl Server {
         engine.set_reservation_keeper(reservations.clone());
         let state = Arc::new(ServerState {
             bucket: foreground_bucket.clone(),
+            controller_link: create_link(),
             load_reports: reports.clone(),
             completed_calls: Default::default(),
             change_sequencer: ChangeSequencer::new(environment.generate_u64()),

@@ -34,6 +34,7 @@ pub(crate) struct ServerState {
     pub change_sequencer: Arc<ChangeSequencer>,
     pub engine: Arc<StorageEngine>,
     pub bucket: Bucket,
+    pub controller_link: pagestore_protocol::ControllerLink,
     pub foreground: Executor,
     pub load_reports: watch::Receiver<LoadReport>,
     pub resources: FrontEndResources,

@@ -193,3 +193,19 @@ async fn a_lost_manifest_of_a_branch_is_not_taken_for_a_pending_creation() {
     parent.expire_versions(Lsn(2)).await.unwrap();
     assert_eq!(get_error_code(parent.compact().await), Some(ErrorCode::DataCorrupt));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_reports_a_descendant_that_has_lost_its_manifest_and_all_copies() {
+    let cluster = Cluster::start(1).await;
+    let root = cluster.create_counter("root", 0).await.database;
+    let parent = create_branch(&cluster, root.get_id(), "parent", None).await;
+    let child = create_branch(&cluster, parent.get_id(), "child", None).await;
+    child.detach().await.unwrap();
+    add_value(&root, [0], 1, 1).await;
+    root.expire_versions(Lsn(2)).await.unwrap();
+    let prefix = format!("databases/{}/", child.get_id());
+    cluster.store.list_keys(&prefix).iter().for_each(|key| cluster.store.remove_object(key));
+    let result = tokio::time::timeout(Duration::from_secs(30), root.compact()).await;
+    let error = result.expect("compact keeps getting a retryable error").unwrap_err();
+    assert!(error.code == ErrorCode::DataCorrupt && error.message.contains(&prefix), "{error}");
+}

@@ -118,6 +118,9 @@ pub enum ControllerRequest {
         #[serde(default)]
         state_id: Option<ProcessId>,
     },
+    /// -> `Option<String>`, the damage that keeps a search of the database's descendants from ending. Only
+    /// the catalog tells a lost manifest from a pending creation.
+    FindBranchDamage { database_id: DatabaseId },
     /// -> [`HeartbeatReply`]. The first one registers the server.
     Heartbeat(Heartbeat),
     /// -> `Vec<`[`FollowerCandidate`](pagestore_types::FollowerCandidate)`>`.
