@@ -7,7 +7,7 @@
   holds. Without a veto, the command says that it cannot know, and to rotate the admin token.
 - **Rejected:** raising the token generation of every database, which needs an attach of each while the tokens still work. Ending the tokens in every acceptance
   would also hit a current store whose servers have lost their disks.
-- **Cost:** One listing per start of a node. After such an acceptance, applications need new tokens. A node of 0.4.0 ignores the salt.
+- **Cost:** One listing per start of a node. After such an acceptance, applications need new tokens. A [rollback](rollback-ignored-the-token-salt.md) is then refused.
 - **Test:** `an_acceptance_ends_all_tokens_only_if_it_overrules_a_veto`.
 
 ## A veto that arrives after the acceptance
@@ -16,7 +16,7 @@
 - **Cause:** an overruled sentinel file only abstained, although it is the same evidence as a veto.
 - **Fix:** every acceptance starts a salt, and the earlier ones stay valid until a veto is known. A node whose file the acceptance has overruled stores that fact, and running nodes then drop the earlier salts.
 - **Rejected:** ending all tokens at that time. A disk that returns weeks later would lock out the applications that have long had new tokens. Token generations from the time of the acceptance would depend on clocks.
-- **Cost:** after an acceptance without a veto, each controller sends one listing per second. A node of 0.4.0 refuses the tokens that are issued after any acceptance. The first such node starts 2 s later.
+- **Cost:** after an acceptance without a veto, each controller sends one listing per second. The first such node starts 2 s later.
 - **Test:** `a_veto_after_the_acceptance_ends_only_the_tokens_from_before_it`.
 
 ## A copy from just before a shutdown

@@ -446,7 +446,7 @@ async fn execute_request(
         }
         ServerRequest::ListFollowers => encode_result(Ok(engine.list_followers(database_id))),
         ServerRequest::GetSigningKeyId => {
-            encode_result(Ok(server.authenticator.get_signing_key_id()))
+            encode_result(Ok(server.authenticator.list_unsalted_key_ids()[0]))
         }
         ServerRequest::Failpoint(request) => {
             encode_result(server.failpoint_control.execute_request(database_id, request).await)

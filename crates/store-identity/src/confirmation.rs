@@ -271,7 +271,7 @@ impl Confirmation<'_> {
             record = WitnessRecord::update(bucket, environment, edit).await?;
         }
         if let Some(veto) = veto.filter(|veto| veto.lineage.is_superseded_by(&record.lineage))
-            && record_overruled_veto(bucket, &veto.lineage, &record.lineage).await?
+            && record_overruled_veto(bucket, environment, &veto.lineage, &record.lineage).await?
         {
             tracing::warn!(%veto, "the tokens from before the acceptance of the store are revoked");
             sleep(SALT_PROPAGATION_DELAY).await;
@@ -397,7 +397,12 @@ impl Confirmation<'_> {
         let (_, record) = try_join!(rejoin, async { Ok(WitnessRecord::read(bucket).await?) })?;
         // A salt is stored before its acceptance, so it is read after the record.
         let acceptances = Acceptances::read(bucket, &record.lineage).await?;
-        *self.salts.lock() = acceptances.list_salts();
+        let mut salts = acceptances.list_salts();
+        // The upgrade of a stopped cluster needs an acceptance, and release 0.3.0 knows only the first salt.
+        if !bucket.get_format_level().is_finalized() {
+            salts.reverse();
+        }
+        *self.salts.lock() = salts;
         Ok(record)
     }
 

@@ -5,7 +5,7 @@ use pagestore_bucket::{Bucket, ObjectVersion, StorePosition, StoredObject, Write
 use pagestore_platform::Environment;
 use pagestore_types::{
     ClusterId,
-    envelope::{FormatError, FormatLevel, StoredFormat, decode_body},
+    envelope::{FormatError, FormatLevel, StoredFormat, decode_body, encode_envelope},
 };
 use serde::{Deserialize, Serialize};
 
@@ -27,11 +27,23 @@ pub struct ClusterMarker {
     pub required_level: FormatLevel,
     /// The formats that may be written. It is below `required_level` during a finalization.
     pub format_level: FormatLevel,
+    /// An acceptance has ended tokens that releases up to 0.4.0 would accept. They refuse version 3, which
+    /// stands for this field and has the body of version 2.
+    #[serde(skip)]
+    pub has_ended_tokens: bool,
 }
 
 impl StoredFormat for ClusterMarker {
     const MAGIC: [u8; 4] = *b"PSCL";
-    const FORMAT_VERSION: u32 = 2;
+    const FORMAT_VERSION: u32 = 3;
+
+    fn encode(&self) -> Bytes {
+        encode_envelope(Self::MAGIC, if self.has_ended_tokens { 3 } else { 2 }, self)
+    }
+
+    fn decode_current_version(body: &[u8]) -> std::result::Result<Self, FormatError> {
+        decode_body(body).map(|marker| Self { has_ended_tokens: true, ..marker })
+    }
 
     fn decode_earlier_version(
         version: u32,
@@ -39,9 +51,21 @@ impl StoredFormat for ClusterMarker {
     ) -> Option<std::result::Result<Self, FormatError>> {
         let convert = |MarkerV1 { cluster_id, position, is_complete, nonce }| {
             let (required_level, format_level) = (FormatLevel::V1, FormatLevel::V1);
-            Self { cluster_id, position, is_complete, nonce, required_level, format_level }
+            Self {
+                cluster_id,
+                position,
+                is_complete,
+                nonce,
+                required_level,
+                format_level,
+                has_ended_tokens: false,
+            }
         };
-        (version == 1).then(|| decode_body(body).map(convert))
+        match version {
+            1 => Some(decode_body(body).map(convert)),
+            2 => Some(decode_body(body)),
+            _ => None,
+        }
     }
 }
 
@@ -72,7 +96,12 @@ pub async fn raise_marker_levels(
     format_level: FormatLevel,
 ) -> Result<()> {
     for store in Store::list_all(bucket, environment).iter().rev() {
-        store.raise_levels(required_level, format_level).await?;
+        let raise_levels = |current: ClusterMarker| ClusterMarker {
+            required_level: current.required_level.max(required_level),
+            format_level: current.format_level.max(format_level),
+            ..current
+        };
+        store.update_marker(raise_levels).await?;
     }
     bucket.raise_format_level(format_level);
     Ok(())
@@ -101,18 +130,10 @@ impl<'a> Store<'a> {
         self.read_marker().await?.ok_or_else(|| self.create_missing_marker_error())
     }
 
-    async fn raise_levels(
-        &self,
-        required_level: FormatLevel,
-        format_level: FormatLevel,
-    ) -> Result<()> {
+    pub async fn update_marker(&self, edit: impl Fn(ClusterMarker) -> ClusterMarker) -> Result<()> {
         loop {
             let (current, version) = self.read_existing_marker().await?;
-            let next = ClusterMarker {
-                required_level: current.required_level.max(required_level),
-                format_level: current.format_level.max(format_level),
-                ..current
-            };
+            let next = edit(current);
             if next == current {
                 return Ok(());
             }
@@ -134,6 +155,7 @@ impl<'a> Store<'a> {
             nonce: 0,
             required_level: format_level,
             format_level,
+            has_ended_tokens: false,
         };
         match self.bucket.create(CLUSTER_KEY, self.encode_marker(marker)).await? {
             WriteOutcome::Written(version) => Ok((marker, version)),

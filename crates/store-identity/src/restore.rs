@@ -49,6 +49,7 @@ pub async fn restore_markers(
         nonce: 0,
         required_level: format_level,
         format_level,
+        has_ended_tokens: false,
     };
     let fallback = fallback.filter(|_| stores.len() == 1).map(create_marker);
     let Some(template) = template.or(fallback) else { return Ok(None) };

@@ -20,7 +20,7 @@ use pagestore_types::ProcessId;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    error::ConfirmationError,
+    error::{ConfirmationError, VerificationError},
     keys::{PROCESS_MARKER_PREFIX, STATEMENT_PREFIX},
     record::{WitnessId, WitnessRecord},
     token_salt::accept_losses,
@@ -240,7 +240,7 @@ pub async fn find_waiting_log_server(bucket: &Bucket) -> Result<Option<WitnessId
 pub async fn confirm_waiting_log_servers(
     bucket: &Bucket,
     environment: &Environment,
-) -> Result<(), BucketError> {
+) -> Result<(), VerificationError> {
     let (deadline, mut is_accepted) = (Instant::now() + STATEMENT_VALIDITY, false);
     loop {
         let (keys, _) = list_statement_keys(bucket).await?;

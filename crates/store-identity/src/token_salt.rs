@@ -11,7 +11,9 @@ use pagestore_platform::Environment;
 use pagestore_types::Timestamp;
 
 use crate::{
+    error::Result,
     keys::TOKEN_SALT_PREFIX,
+    marker::{ClusterMarker, Store},
     record::{Lineage, WitnessRecord, get_first_store},
 };
 
@@ -55,9 +57,18 @@ impl Acceptances {
 }
 
 /// The content depends only on the key, so a repeated or delayed write changes nothing.
-async fn store_acceptance(bucket: &Bucket, time: u64, has_veto: bool) -> Result<(), BucketError> {
+async fn store_acceptance(
+    bucket: &Bucket,
+    environment: &Environment,
+    time: u64,
+    has_veto: bool,
+) -> Result<()> {
+    if has_veto {
+        let edit = |marker| ClusterMarker { has_ended_tokens: true, ..marker };
+        Store::list_all(bucket, environment)[0].update_marker(edit).await?;
+    }
     let suffix = if has_veto { VETO_SUFFIX } else { "" };
-    get_first_store(bucket).put(&format!("{TOKEN_SALT_PREFIX}{time:016x}{suffix}"), "").await
+    Ok(get_first_store(bucket).put(&format!("{TOKEN_SALT_PREFIX}{time:016x}{suffix}"), "").await?)
 }
 
 /// Records that an operator has accepted the loss of objects, so that no node vetoes the store for it.
@@ -66,7 +77,7 @@ pub(crate) async fn accept_losses(
     bucket: &Bucket,
     environment: &Environment,
     edit: impl Fn(&mut WitnessRecord),
-) -> Result<(), BucketError> {
+) -> Result<()> {
     let mut record = WitnessRecord::read(bucket).await?;
     loop {
         let has_veto = record.veto.is_some();
@@ -74,7 +85,7 @@ pub(crate) async fn accept_losses(
         let min_time = Timestamp(previous_time.map_or(0, |time| time + 1));
         record.accept_losses(environment.get_wall_time().max(min_time));
         let time = record.lineage.get_acceptance_time();
-        store_acceptance(bucket, time, has_veto).await?;
+        store_acceptance(bucket, environment, time, has_veto).await?;
         let mut is_accepted = false;
         let accept = |current: &mut WitnessRecord| {
             is_accepted = has_veto || current.veto.is_none();
@@ -94,13 +105,14 @@ pub(crate) async fn accept_losses(
 /// false if they have ended already.
 pub(crate) async fn record_overruled_veto(
     bucket: &Bucket,
+    environment: &Environment,
     vetoing_lineage: &Lineage,
     lineage: &Lineage,
-) -> Result<bool, BucketError> {
+) -> Result<bool> {
     let mut acceptances = Acceptances::read(bucket, lineage).await?.0;
     acceptances.retain(|&time, _| time > vetoing_lineage.get_acceptance_time());
     match acceptances.keys().next().filter(|_| acceptances.values().all(|has_veto| !has_veto)) {
-        Some(&time) => store_acceptance(bucket, time, true).await.map(|()| true),
+        Some(&time) => store_acceptance(bucket, environment, time, true).await.map(|()| true),
         None => Ok(false),
     }
 }

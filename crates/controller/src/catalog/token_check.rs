@@ -58,7 +58,7 @@ impl TokenCheck {
         let request = ServerRequest::GetSigningKeyId;
         let key_id =
             connection.call_server(DatabaseId(0), request, HANDSHAKE_TIMEOUT).await.ok()?;
-        Some(self.authenticator.find_key_removal(key_id).is_some())
+        Some(self.authenticator.find_admin_token_removal(key_id).is_some())
     }
 
     /// Presents the token to a `leader` that has just written the head.

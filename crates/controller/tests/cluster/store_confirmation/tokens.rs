@@ -1,8 +1,9 @@
 //! The tokens from before the acceptance of a store.
 
 use pagestore_client::Access;
-use pagestore_protocol::Connection;
-use pagestore_types::{ErrorCode, Secret};
+use pagestore_protocol::{Authenticator, Connection};
+use pagestore_store_identity::create_cluster_at_level;
+use pagestore_types::{ErrorCode, Secret, envelope::FormatLevel};
 
 use super::*;
 use crate::tokens::issue_prefix_token;
@@ -137,4 +138,45 @@ async fn an_acceptance_reports_a_veto_that_arrives_during_it() {
     assert!(futures::join!(client.accept_store(&description), veto_store).0.unwrap().has_veto);
     deployment.start_servers([1]).await;
     check_tokens(&deployment.cluster, &counter, &tokens, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_an_acceptance_that_ends_tokens_makes_earlier_releases_refuse_the_store() {
+    for (is_older_copy, is_veto_late) in [(false, true), (true, false), (true, true)] {
+        let (mut deployment, mut counter) = Deployment::start(1, 0).await;
+        let copy = deployment.copy_and_commit(&mut counter).await;
+        deployment.kill_all_nodes().await;
+        if is_older_copy {
+            deployment.restore_objects(&copy, "");
+        }
+        deployment.start_nodes((!is_veto_late).then_some(0)).await;
+        deployment.accept_store().await;
+        deployment.start_servers(is_veto_late.then_some(0)).await;
+        let marker = deployment.cluster.store.get_object("cluster").unwrap();
+        let expected_version: u32 = if is_older_copy { 3 } else { 2 };
+        assert_eq!(marker[4..8], expected_version.to_le_bytes());
+        // A standby of any release compares this id before it takes over.
+        let connection = deployment.cluster.connect("server-0").await.unwrap();
+        let key_id =
+            connection.call_server(counter.id, ServerRequest::GetSigningKeyId, SETTLING_TIME);
+        assert_eq!(
+            key_id.await,
+            Ok(Authenticator::parse(ADMIN_TOKEN).unwrap().get_signing_key_id())
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_acceptance_in_an_unfinished_upgrade_gives_tokens_that_outlast_a_rollback() {
+    let mut cluster = Cluster::new();
+    let environment = Environment::simulated(&cluster.network, "creator");
+    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V3).await.unwrap();
+    cluster.requires_witnesses = true;
+    cluster.start_controller(CONTROLLER).await;
+    cluster.client.accept_store(&cluster.client.describe_store().await.unwrap()).await.unwrap();
+    cluster.start_server(0);
+    sleep(SETTLING_TIME).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let token = cluster.client.issue_token(id, Access::Read, SETTLING_TIME).await.unwrap().token;
+    Authenticator::parse(ADMIN_TOKEN).unwrap().authenticate(token.expose(), &environment).unwrap();
 }
