@@ -41,8 +41,8 @@ const MAX_PURGE_COUNT_PER_ROUND: usize = 4096;
 const PURGE_CONCURRENCY: usize = 256;
 const REFERENCE_SEARCH_CONCURRENCY: usize = 16;
 const SERVER_PURGE_TIMEOUT: Duration = Duration::from_secs(5);
-/// The second pass removes uploads that were in flight. A shutdown takes at most 30 s.
-const SECOND_PURGE_DELAY: Duration = Duration::from_secs(45);
+/// The second pass removes uploads that were in flight. A shutdown takes at most 30 s, and an erasure 45 s.
+const SECOND_PURGE_DELAY: Duration = Duration::from_secs(40);
 /// A purge that has found damage succeeds only after a repair, and each attempt can delay a round.
 const DAMAGE_RETRY_DELAY: Duration = Duration::from_secs(30);
 
