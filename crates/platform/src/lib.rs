@@ -34,7 +34,7 @@ pub use disk::{
 };
 pub use environment::Environment;
 pub use executor::{
-    Executor, get_runtime_busy_time, move_to_service_worker, yield_after_time_slice,
+    Executor, PriorityBoost, get_runtime_busy_time, move_to_service_worker, yield_after_time_slice,
 };
 pub use failpoints::{FailpointAction, FailpointHandle, Failpoints, InjectedFailure};
 pub use network::{AcceptedConnection, Listener, NameResolver, Network, Stream, TcpNetwork};

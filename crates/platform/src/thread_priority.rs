@@ -1,6 +1,6 @@
 //! The scheduling priority of a thread.
 
-use std::io;
+use std::{io, time::Duration};
 
 use rustix::process::{getpriority_process, setpriority_process};
 
@@ -13,6 +13,17 @@ pub(crate) fn lower_thread_priority(thread_id: rustix::thread::Pid) {
     if let Err(error) = setpriority_process(Some(thread_id), LOW_PRIORITY_NICE_VALUE) {
         tracing::debug!(%error, "kept the nice value of a thread");
     }
+}
+
+/// Returns the CPU time of a thread of this process, or zero if it has ended.
+pub(crate) fn read_thread_cpu_time(thread_id: rustix::thread::Pid) -> Duration {
+    // Linux derives the clock id like this. `pthread_getcpuclockid` does the same, but needs a `pthread_t`.
+    const THREAD_SCHEDULER_CLOCK: libc::clockid_t = 6;
+    let clock_id = (!thread_id.as_raw_nonzero().get() << 3) | THREAD_SCHEDULER_CLOCK;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is valid for writes, and the kernel rejects an unknown `clock_id`.
+    unsafe { libc::clock_gettime(clock_id, &raw mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Gives the calling thread about nine times the CPU share of a worker. That needs `CAP_SYS_NICE`, or an

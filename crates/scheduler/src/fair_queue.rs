@@ -32,6 +32,8 @@ pub(crate) struct Ticket(u64);
 pub(crate) struct Waiter {
     pub ticket: Ticket,
     pub cost: u64,
+    /// The cost that decides the order of service.
+    rank_cost: u64,
     arrival_time: Instant,
     pub waker: Waker,
 }
@@ -58,7 +60,7 @@ struct Account {
 impl Account {
     fn get_rank(&self, database_id: DatabaseId) -> Option<Rank> {
         let first = self.waiters.front()?;
-        let virtual_finish_time = self.virtual_start_time + u128::from(first.cost);
+        let virtual_finish_time = self.virtual_start_time + u128::from(first.rank_cost);
         Some(Rank { held: self.held, virtual_finish_time, ticket: first.ticket, database_id })
     }
 
@@ -84,6 +86,8 @@ struct ClassQueue {
 
 pub(crate) struct FairQueue {
     pub capacity: u64,
+    /// Makes accounts of one class that hold equal amounts be served in order of arrival, whatever their costs.
+    pub is_fifo: bool,
     usage: u64,
     accounts: FxHashMap<Consumer, Account>,
     classes: [ClassQueue; WorkClass::ALL.len()],
@@ -99,6 +103,7 @@ impl FairQueue {
             |class: WorkClass| ClassQueue { share: class.compute_share(0.0), ..Default::default() };
         Self {
             capacity,
+            is_fifo: false,
             usage: 0,
             accounts: FxHashMap::default(),
             classes: WorkClass::ALL.map(create_class),
@@ -142,6 +147,10 @@ impl FairQueue {
         accounts.map(|(consumer, it)| (consumer.database_id, it.held + it.requested)).collect()
     }
 
+    pub fn sum_requested_costs(&self) -> u64 {
+        self.accounts.values().map(|account| account.requested).sum()
+    }
+
     pub fn get_oldest_arrival_time(&self, consumer: Consumer) -> Option<Instant> {
         Some(self.accounts.get(&consumer)?.waiters.front()?.arrival_time)
     }
@@ -168,13 +177,14 @@ impl FairQueue {
         let ticket = self.next_ticket;
         self.next_ticket.0 += 1;
         let virtual_time = self.classes[consumer.class as usize].database_virtual_time;
+        let rank_cost = if self.is_fifo { 0 } else { cost };
         let (arrival_time, waker) = (Instant::now(), Waker::noop().clone());
         self.update_account(consumer, |account| {
             if account.waiters.is_empty() {
                 account.virtual_start_time = virtual_time;
             }
             account.requested += cost;
-            account.waiters.push_back(Waiter { ticket, cost, arrival_time, waker });
+            account.waiters.push_back(Waiter { ticket, cost, rank_cost, arrival_time, waker });
         });
         ticket
     }
@@ -190,6 +200,11 @@ impl FairQueue {
         self.update_account(consumer, |account| {
             account.find_waiter(ticket).and_then(|index| account.remove_waiter(index)).is_some()
         })
+    }
+
+    /// Removes the first waiter of `consumer`.
+    pub fn take_waiter(&mut self, consumer: Consumer) -> Option<Waiter> {
+        self.update_account(consumer, |account| account.remove_waiter(0))
     }
 
     /// Charges the cost of the next waiter if it fits, and returns it.

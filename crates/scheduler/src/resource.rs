@@ -17,11 +17,14 @@ use crate::{
     Consumer, READ_QUEUE_TIMEOUT, ResourceReport, WorkClass,
     fair_queue::{FairQueue, Ticket},
     report::RecentUse,
+    request_admission::{admit_request, is_request_admitted},
 };
 
 /// A queue is a burst, and not an overload, within these limits.
 const MAX_BURST_WAITER_COUNT: usize = 1024;
 const MAX_BURST_DURATION: Duration = Duration::from_secs(1);
+/// The longest wait of an admitted request for one permit.
+const MAX_ADMITTED_WAIT: Duration = Duration::from_secs(3);
 /// An overload lasts until this long after its latest refusal.
 const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
 
@@ -79,6 +82,13 @@ impl Resource {
         Self { name, state: Arc::new(Mutex::new(state)) }
     }
 
+    /// Lets no smaller request overtake a larger one of the same class, if their consumers hold nothing.
+    #[must_use]
+    pub fn with_fifo_order(self) -> Self {
+        self.state.lock().queue.is_fifo = true;
+        self
+    }
+
     /// Returns a permit if [`Self::acquire`] would not wait.
     pub fn try_acquire(&self, consumer: Consumer, cost: u64) -> Option<Permit> {
         self.submit_request(consumer, cost).map_or_else(QueuedRequest::withdraw, Some)
@@ -124,7 +134,32 @@ impl Resource {
         consumer: Consumer,
         cost: u64,
     ) -> Result<Permit, Overloaded> {
-        if self.is_overloaded() {
+        self.acquire_until(consumer, cost, Self::ends_burst).await
+    }
+
+    /// Like [`Self::acquire_unless_overloaded`], and [admits](crate::RequestAdmission) the caller's request.
+    /// Once it is admitted, it waits longer, and in an overload too, unless the queue is too long.
+    pub async fn acquire_for_request(
+        &self,
+        consumer: Consumer,
+        cost: u64,
+    ) -> Result<Permit, Overloaded> {
+        // Another fetch of the request can admit it during this wait.
+        let must_refuse = |resource: &Self, duration| match is_request_admitted() {
+            true => resource.has_long_queue() || duration >= MAX_ADMITTED_WAIT,
+            false => resource.ends_burst(duration),
+        };
+        self.acquire_until(consumer, cost, must_refuse).await.inspect(|_| admit_request())
+    }
+
+    /// `must_refuse` gets the duration of the wait.
+    async fn acquire_until(
+        &self,
+        consumer: Consumer,
+        cost: u64,
+        must_refuse: impl Fn(&Self, Duration) -> bool,
+    ) -> Result<Permit, Overloaded> {
+        if must_refuse(self, Duration::ZERO) {
             return self.acquire_within(consumer, cost, READ_QUEUE_TIMEOUT).await;
         }
         let (mut request, start_time) = (pin!(self.acquire(consumer, cost)), Instant::now());
@@ -132,21 +167,22 @@ impl Resource {
             if let Ok(permit) = timeout(READ_QUEUE_TIMEOUT, &mut request).await {
                 return Ok(permit);
             }
-            if self.is_overloaded() || start_time.elapsed() >= MAX_BURST_DURATION {
+            if must_refuse(self, start_time.elapsed()) {
                 return Err(self.record_refusal());
             }
         }
     }
 
-    /// Fails if [`Self::acquire_unless_overloaded`] would fail without waiting.
-    pub fn check_overload(&self, consumer: Consumer) -> Result<(), Overloaded> {
-        match self.get_queue_age(consumer) >= Some(READ_QUEUE_TIMEOUT / 2) && self.is_overloaded() {
-            true => Err(self.record_refusal()),
-            false => Ok(()),
-        }
+    fn ends_burst(&self, wait_duration: Duration) -> bool {
+        self.is_overloaded() || wait_duration >= MAX_BURST_DURATION
     }
 
-    fn is_overloaded(&self) -> bool {
+    fn has_long_queue(&self) -> bool {
+        self.state.lock().queue.get_waiter_count() > MAX_BURST_WAITER_COUNT
+    }
+
+    /// Returns whether [`Self::acquire_unless_overloaded`] lets no burst of new requests wait.
+    pub fn is_overloaded(&self) -> bool {
         let state = self.state.lock();
         state.queue.get_waiter_count() > MAX_BURST_WAITER_COUNT
             || state.last_refusal_time.is_some_and(|time| time.elapsed() < OVERLOAD_DURATION)
@@ -218,6 +254,11 @@ impl Resource {
     /// Returns for how long the oldest request of `consumer` has waited, if any waits.
     pub fn get_queue_age(&self, consumer: Consumer) -> Option<Duration> {
         self.state.lock().queue.get_oldest_arrival_time(consumer).map(|time| time.elapsed())
+    }
+
+    /// Returns the sum of the costs that are waited for. It visits every consumer.
+    pub fn sum_requested_costs(&self) -> u64 {
+        self.state.lock().queue.sum_requested_costs()
     }
 
     pub fn has_waiters(&self) -> bool {

@@ -229,3 +229,27 @@ proptest! {
         prop_assert_eq!(report.heaviest_databases, []);
     }
 }
+
+#[test]
+fn tasks_of_the_server_keep_their_share_of_a_long_run_queue() {
+    use pagestore_scheduler::RunQueue;
+
+    const POLL_COUNT: usize = 10_000;
+    for database_count in [10, 1000] {
+        let (mut queue, server) =
+            (RunQueue::new("cpus", 1), Consumer::for_server(WorkClass::Commit));
+        let databases =
+            (1..=database_count).map(|id| Consumer::new(WorkClass::Commit, DatabaseId(id)));
+        databases.chain([server]).for_each(|consumer| queue.push_item(consumer, 50_000, consumer));
+        let mut server_count = 0;
+        for _ in 0..POLL_COUNT {
+            let consumer = queue.pop_item().unwrap();
+            server_count += usize::from(consumer == server);
+            queue.push_item(consumer, 50_000, consumer);
+        }
+        assert!(
+            (POLL_COUNT / 10..POLL_COUNT / 3).contains(&server_count),
+            "{server_count} polls at database_count {database_count}"
+        );
+    }
+}

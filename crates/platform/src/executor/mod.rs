@@ -15,13 +15,17 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_lifecycle::Spawner;
 use pagestore_scheduler::{Consumer, Scheduler};
+use pagestore_types::DatabaseId;
 use tokio::runtime::Handle;
 
-pub use self::time_slice::{move_to_service_worker, yield_after_time_slice};
 pub(crate) use self::{
     supervisor::start_workers,
     time_slice::is_in_executor_task,
     worker_pool::{WorkerConfig, WorkerPool},
+};
+pub use self::{
+    time_slice::{move_to_service_worker, yield_after_time_slice},
+    worker_pool::PriorityBoost,
 };
 
 /// The worker threads of a server, and the tokio runtimes that serve the timers and sockets of one
@@ -45,6 +49,12 @@ impl Executor {
     /// reactor, so a long computation must call [`yield_after_time_slice`] or [`move_to_service_worker`].
     pub fn create_spawner(&self, consumer: Consumer) -> impl Spawner {
         ConsumerSpawner { executor: self, consumer }
+    }
+
+    /// Gives the queued and future polls of a database's tasks, on all executors of the server, at least
+    /// the share of commits. Returns `None` if the executor has no run queue.
+    pub fn boost_tasks(&self, database_id: DatabaseId) -> Option<PriorityBoost> {
+        self.pool.as_ref().map(|pool| pool.boost_tasks(database_id))
     }
 
     /// Returns a runtime like the one where `tokio::spawn` puts a task. Its tasks are not isolated

@@ -2,13 +2,7 @@
 //!
 //! A replaced thread finishes its poll on the CPUs of the service workers, and then exits.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, io, sync::Arc, thread, time::Duration};
 
 use parking_lot::Mutex;
 use rustix::thread::{Pid, gettid};
@@ -18,19 +12,23 @@ use super::{
     worker::run_worker,
     worker_pool::{ThreadKey, WorkerConfig, WorkerPool},
 };
-use crate::{set_affinity, thread_priority::lower_thread_priority};
+use crate::{
+    set_affinity,
+    thread_priority::{lower_thread_priority, read_thread_cpu_time},
+};
 
 /// How long one poll may delay the connections and the other tasks of a worker. With the supervisor's
 /// interval, it is within the 20 ms by which one database may delay another.
 const STUCK_TIMEOUT: Duration = Duration::from_millis(12);
-/// A replaced thread keeps its priority for this long, because most polls are only slow.
-const LOW_PRIORITY_DELAY: Duration = Duration::from_millis(100);
+/// A replaced thread keeps its priority until it has used this much more CPU time, because most polls are
+/// only slow or preempted. On a saturated host, a low priority delays its task and the exit of the process.
+const LOW_PRIORITY_CPU_TIME: Duration = Duration::from_millis(100);
 const MAX_REPLACED_THREAD_COUNT: usize = 512;
 
 struct ThreadEntry {
     thread_id: Pid,
-    /// When to lower the priority of a replaced thread.
-    low_priority_time: Option<Instant>,
+    /// The CPU time at which to lower the priority of a replaced thread.
+    low_priority_time: Option<Duration>,
 }
 
 /// The last thread that exits drops it, and so the runtimes.
@@ -100,9 +98,9 @@ impl Supervisor {
                     tracing::error!(%error, "cannot start a worker thread");
                 }
             }
-            let now = Instant::now();
             for thread in self.threads.lock().values_mut() {
-                if thread.low_priority_time.take_if(|time| *time <= now).is_some() {
+                let is_due = |time: &mut Duration| *time <= read_thread_cpu_time(thread.thread_id);
+                if thread.low_priority_time.take_if(is_due).is_some() {
                     lower_thread_priority(thread.thread_id);
                 }
             }
@@ -114,7 +112,8 @@ impl Supervisor {
         let key = self.pool.replace_thread(stuck_key)?;
         if let Some(thread) = self.threads.lock().get_mut(&stuck_key) {
             set_affinity(Some(thread.thread_id), &self.service_cpus);
-            thread.low_priority_time = Some(Instant::now() + LOW_PRIORITY_DELAY);
+            thread.low_priority_time =
+                Some(read_thread_cpu_time(thread.thread_id) + LOW_PRIORITY_CPU_TIME);
         }
         Some(key)
     }

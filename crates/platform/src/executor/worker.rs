@@ -15,6 +15,7 @@ use std::{
 };
 
 use pagestore_scheduler::WorkClass;
+use rustix::time::{ClockId, clock_gettime};
 use tokio::{runtime::Runtime, task::yield_now};
 
 use super::{
@@ -28,6 +29,8 @@ use super::{
 const REACTOR_TIME_SLICE: Duration = Duration::from_micros(75);
 /// Each switch to the runtime costs two system calls and a pass through the run queue, or about 2%.
 const SERVICE_TIME_SLICE: Duration = Duration::from_micros(200);
+/// A longer poll is charged its CPU time, which takes a system call to read.
+const MAX_UNVERIFIED_POLL_TIME: Duration = Duration::from_micros(400);
 /// The longest time for which a service worker starts tasks without returning to its runtime.
 const MAX_SERVICE_PERIOD: Duration = Duration::from_millis(2);
 /// On the only worker of a server, busy connections get this many times as long as flushes and compactions.
@@ -42,6 +45,10 @@ pub(super) fn run_worker(pool: &WorkerPool, key: ThreadKey, runtime: &Runtime) {
         Some(idle_signal) => thread.run_reactor(idle_signal),
         None => thread.run_service_worker(),
     };
+}
+
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 struct WorkerThread<'a> {
@@ -116,7 +123,7 @@ impl WorkerThread<'_> {
         let index = self.key.worker_index;
         let is_on_service_worker = self.pool.workers[index].config.is_service_worker;
         let mut now = Instant::now();
-        let end_time = now + duration;
+        let (start_time, start_cpu_time, end_time) = (now, get_thread_cpu_time(), now + duration);
         while now < end_time {
             let task = first_task.take().map(Poll::Ready);
             let Poll::Ready(task) = task.unwrap_or_else(|| self.pool.poll_next_task(index, None))
@@ -133,11 +140,18 @@ impl WorkerThread<'_> {
                 }));
             });
             let poll_time = now.elapsed();
+            // A charge for the time in which the thread was preempted would suspend the task until every
+            // other database has had as much, which can take many seconds.
+            let mut cost = poll_time;
+            if poll_time > MAX_UNVERIFIED_POLL_TIME {
+                let cpu_time = get_thread_cpu_time() - start_cpu_time;
+                cost = cpu_time.saturating_sub(now - start_time).min(poll_time);
+            }
             now += poll_time;
             if account.consumer.class > WorkClass::Commit {
                 self.background_time += poll_time;
             }
-            account.last_poll_ns.store(poll_time.as_nanos() as u64, Relaxed);
+            account.last_poll_ns.store(cost.as_nanos() as u64, Relaxed);
             if !self.pool.finish_poll(self.key, poll_time) {
                 return Break(());
             }

@@ -6,12 +6,13 @@
 //!
 //! Invariants:
 //! - A service worker registers its waker in the critical section in which it finds the queue empty.
-//!   Every task therefore runs, however busy the other workers are.
+//!   Every task therefore runs, however busy the other workers are. A task that yields may wake no worker,
+//!   so a thread that exits after that poll wakes one.
 //! - Exactly one thread, that of the current `generation`, may drive a worker's runtime. The generation
 //!   changes only while that thread polls a task, and the thread checks it after each poll.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     io,
     pin::Pin,
     sync::{
@@ -24,6 +25,7 @@ use std::{
 
 use async_task::{ScheduleInfo, WithInfo};
 use pagestore_scheduler::{Consumer, RunQueue, Scheduler, WorkClass};
+use pagestore_types::DatabaseId;
 use parking_lot::Mutex;
 use tokio::{
     runtime::{Builder, Handle, Runtime},
@@ -39,6 +41,7 @@ use super::{
 const MIN_POLL_COST_NS: u64 = 5000;
 /// For name resolution. Disk calls have threads of their own.
 const MAX_BLOCKING_THREAD_COUNT: usize = 64;
+const BOOSTED_CLASS: WorkClass = WorkClass::Commit;
 
 pub(super) type Task = async_task::Runnable<Arc<TaskAccount>>;
 
@@ -81,6 +84,8 @@ struct PoolState {
     queue: RunQueue<Task>,
     /// Tasks that have left `queue`, and that a reactor has passed on to the service workers.
     service_queue: VecDeque<Task>,
+    /// The number of [`PriorityBoost`]s of each database that has one.
+    boost_counts: BTreeMap<DatabaseId, usize>,
     workers: Vec<WorkerState>,
     /// The service workers that are not polling a task.
     available_service_worker_count: usize,
@@ -93,6 +98,22 @@ struct WorkerState {
     poll_start_time: Option<Instant>,
     /// Of a service worker that waits for a task.
     waker: Option<Waker>,
+}
+
+/// While it exists, the flushes, compactions and downloads of one database have the share of commits.
+#[must_use = "the boost ends when it is dropped"]
+pub struct PriorityBoost {
+    pool: Arc<WorkerPool>,
+    database_id: DatabaseId,
+}
+
+impl Drop for PriorityBoost {
+    fn drop(&mut self) {
+        let boost_counts = &mut self.pool.state.lock().boost_counts;
+        if let Some(count @ 2..) = boost_counts.remove(&self.database_id) {
+            boost_counts.insert(self.database_id, count - 1);
+        }
+    }
 }
 
 impl PoolState {
@@ -110,6 +131,7 @@ impl WorkerPool {
         let state = Mutex::new(PoolState {
             queue: RunQueue::new("executor_cpus", configs.len()),
             service_queue: VecDeque::new(),
+            boost_counts: BTreeMap::new(),
             workers: configs.iter().map(|_| WorkerState::default()).collect(),
             available_service_worker_count: configs
                 .iter()
@@ -150,6 +172,16 @@ impl WorkerPool {
         self.state.lock().queue.register_with(scheduler);
     }
 
+    pub(super) fn boost_tasks(self: &Arc<Self>, database_id: DatabaseId) -> PriorityBoost {
+        let mut state = self.state.lock();
+        *state.boost_counts.entry(database_id).or_default() += 1;
+        let create_consumer = |class| Consumer::new(class, database_id);
+        for class in WorkClass::ALL.into_iter().filter(|&class| class > BOOSTED_CLASS) {
+            state.queue.move_items(create_consumer(class), create_consumer(BOOSTED_CLASS));
+        }
+        PriorityBoost { pool: self.clone(), database_id }
+    }
+
     /// The task uses one of `runtimes`.
     pub fn spawn_task(
         self: &Arc<Self>,
@@ -171,8 +203,12 @@ impl WorkerPool {
     /// If the task `has_yielded`, the calling worker is about to become available.
     fn schedule_task(&self, task: Task, has_yielded: bool) {
         let account = task.metadata();
-        let (consumer, cost) = (account.consumer, account.last_poll_ns.load(Relaxed));
+        let (mut consumer, cost) = (account.consumer, account.last_poll_ns.load(Relaxed));
         let mut state = self.state.lock();
+        if consumer.class > BOOSTED_CLASS && state.boost_counts.contains_key(&consumer.database_id)
+        {
+            consumer.class = BOOSTED_CLASS;
+        }
         match has_yielded && requires_service_worker() {
             true => state.service_queue.push_back(task),
             false => state.queue.push_item(consumer, cost.max(MIN_POLL_COST_NS), task),
@@ -229,6 +265,11 @@ impl WorkerPool {
         let is_current = state.workers[thread.worker_index].generation == thread.generation;
         if is_current {
             self.release_worker(&mut state, thread.worker_index);
+        } else if state.queue.count_items() + state.service_queue.len() > 0 {
+            // If the task has yielded, `schedule_task` has left it to this thread.
+            let waker = state.workers.iter_mut().find_map(|worker| worker.waker.take());
+            drop(state);
+            waker.into_iter().for_each(Waker::wake);
         }
         is_current
     }

@@ -92,9 +92,8 @@ fn spawn_commit_chain(executor: Executor, commit_count: Weak<AtomicUsize>) {
     });
 }
 
-/// A known issue: a cancelled task ends only at its next poll, which still has the low share of its class.
+/// A cancelled task ends only at its next poll, which without a boost has the low share of its class.
 #[tokio::test]
-#[should_panic(expected = "the cancelled downloads have waited behind other work")]
 async fn cancelled_downloads_get_the_share_of_commits() {
     const DOWNLOAD_COUNT: usize = 1000;
     let runtimes = start_runtimes(1);
@@ -108,6 +107,7 @@ async fn cancelled_downloads_get_the_share_of_commits() {
                     executor.create_spawner(Consumer::new(WorkClass::Prefetch, DatabaseId(2)));
                 scope.spawn(spawner, "download", std::future::pending::<()>()).unwrap();
             }
+            let _boost = executor.boost_tasks(DatabaseId(2));
             scope.cancel();
             scope.get_gate().close();
             scope.get_gate().wait_until_empty().await;
@@ -208,4 +208,64 @@ async fn task_that_is_stuck_on_a_reactor_does_not_stop_it() {
     let _release_sender = timeout(HANG_TIMEOUT, stuck_receiver.recv()).await.unwrap().unwrap();
     let timer = runtimes.get_reactors()[0].spawn(async { sleep(Duration::from_millis(1)).await });
     timeout(HANG_TIMEOUT, timer).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn task_that_yields_after_the_replacement_of_its_thread_runs_again() {
+    let runtimes = start_runtimes(1);
+    let executor = runtimes.get_foreground();
+    let task =
+        runtimes.get_foreground().create_spawner(create_consumer(1)).spawn_task(async move {
+            // Only the successor of this thread can run the other task. It then finds the queue empty.
+            let (sender, receiver) = mpsc::channel();
+            executor
+                .create_spawner(create_consumer(2))
+                .spawn_detached(async move { _ = sender.send(()) });
+            receiver.recv().unwrap();
+            std::thread::sleep(Duration::from_millis(50));
+            tokio::task::yield_now().await;
+        });
+    timeout(HANG_TIMEOUT, task).await.expect("the task has stayed in the run queue").unwrap();
+}
+
+#[tokio::test]
+async fn task_is_not_charged_for_the_time_in_which_its_thread_did_not_run() {
+    let runtimes = start_runtimes(1);
+    let (executor, commit_count) = (runtimes.get_background(), Arc::<AtomicUsize>::default());
+    (0..16).for_each(|_| spawn_commit_chain(executor.clone(), Arc::downgrade(&commit_count)));
+    let task = executor.create_spawner(create_consumer(2)).spawn_task(async move {
+        let mut min_count = usize::MAX;
+        // The CPU time of a thread can include a pause of its virtual machine, so one sample suffices.
+        for _ in 0..5 {
+            // This is the charge of 20,000 new tasks.
+            std::thread::sleep(Duration::from_millis(100));
+            let initial_count = commit_count.load(SeqCst);
+            tokio::task::yield_now().await;
+            min_count = min_count.min(commit_count.load(SeqCst) - initial_count);
+            if min_count < 10_000 {
+                return;
+            }
+        }
+        panic!("the task has waited for {min_count} others");
+    });
+    timeout(HANG_TIMEOUT, task).await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn replaced_thread_loses_its_priority_only_by_using_cpu_time() {
+    let get_nice_value =
+        || rustix::process::getpriority_process(Some(rustix::thread::gettid())).unwrap();
+    let (runtimes, initial_value) = (start_runtimes(1), get_nice_value());
+    let task =
+        runtimes.get_foreground().create_spawner(create_consumer(1)).spawn_task(async move {
+            // For the supervisor, this is like a preemption.
+            std::thread::sleep(Duration::from_millis(500));
+            assert_eq!(
+                get_nice_value(),
+                initial_value,
+                "a thread that has not run has lost its priority"
+            );
+            while get_nice_value() < 10 {}
+        });
+    timeout(HANG_TIMEOUT, task).await.unwrap().unwrap();
 }

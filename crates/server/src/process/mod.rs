@@ -135,6 +135,7 @@ async fn serve_until_stopped(
         biased;
         () = signals.wait_for_termination() => {
             tracing::info!("shutting down");
+            populator::request_population_stop();
             server.shut_down().await;
             Ok(StopReason::Signal)
         }

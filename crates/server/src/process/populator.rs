@@ -41,11 +41,16 @@ const IDLE_BYTES: u64 = 256 << 20;
 static IS_STOPPED: AtomicBool = AtomicBool::new(false);
 static THREADS: Mutex<Vec<JoinHandle<()>>> = Mutex::new(Vec::new());
 
+/// Lets the threads end during a shutdown, so that [`stop_population`] need not wait for them.
+pub(super) fn request_population_stop() {
+    IS_STOPPED.store(true, Relaxed);
+}
+
 /// Ends the threads before the process exits. The last thread of a process frees its memory, which at
 /// their priority on a busy machine can take longer than a whole shutdown may. The wait needs no timeout,
 /// since the exit would wait for them too.
 pub(super) fn stop_population() {
-    IS_STOPPED.store(true, Relaxed);
+    request_population_stop();
     let threads = std::mem::take(&mut *THREADS.lock());
     threads.iter().for_each(|handle| handle.thread().unpark());
     threads.into_iter().for_each(|handle| _ = handle.join());
