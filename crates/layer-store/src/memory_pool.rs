@@ -97,7 +97,8 @@ impl MemoryPool {
                 (shared_memory_bytes / 6).max(MIN_SCAN_BYTES),
             ),
             log_tail: create_resource("log_tail_bytes", config.get_max_outage_bytes()),
-            attachments: create_resource("attachment_bytes", config.max_attachment_bytes),
+            attachments: create_resource("attachment_bytes", config.max_attachment_bytes)
+                .with_fifo_order(),
             stream_merge_count: AtomicU64::new(0),
             has_store_outage: AtomicBool::new(false),
             pressure: Notify::new(),

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use pagestore_layers::PageHashState;
 use pagestore_lifecycle::Spawner;
 use pagestore_manifest::LayerId;
-use pagestore_platform::{Environment, Executor};
+use pagestore_platform::{Environment, Executor, PriorityBoost};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::{DatabaseId, LogId};
 
@@ -66,6 +66,11 @@ impl Process {
         let executor =
             if priority == Priority::Foreground { &self.foreground } else { &self.background };
         executor.create_spawner(Consumer::new(priority.get_class(), database_id))
+    }
+
+    /// See [`Executor::boost_tasks`].
+    pub(crate) fn boost_tasks(&self, database_id: DatabaseId) -> Option<PriorityBoost> {
+        self.background.boost_tasks(database_id)
     }
 
     /// Returns an id that no other layer, file or directory in the cluster has.

@@ -11,16 +11,17 @@ use crate::{StorageConfig, process::Priority};
 
 /// The memory of a connection, and of the longest range that one read asks for.
 const BYTES_PER_READ: u64 = 512 << 10;
-/// Each is a task of a few kilobytes that no request is charged for.
-const MAX_ABANDONED_FETCH_COUNT: u64 = 1024;
+/// Four times the memory of a load that waits for its buffer.
+const BUFFER_BYTES_PER_PENDING_LOAD: u64 = 4 << 10;
+const MIN_PENDING_LOAD_COUNT: u64 = 256;
 
 pub struct RemoteStorage {
     foreground_bucket: Bucket,
     background_bucket: Bucket,
     /// Concurrent reads of layers.
     pub reads: Resource,
-    /// Fetches of blocks that continue after their caller has been dropped.
-    pub(crate) abandoned_fetches: Resource,
+    /// Loads of whole layers, from their start to their end.
+    pub(crate) pending_loads: Resource,
     /// The layer objects of attached databases that are corrupt or missing.
     pub damaged_keys: Mutex<BTreeSet<String>>,
     /// When the next search for orphans may start.
@@ -39,7 +40,11 @@ impl RemoteStorage {
             foreground_bucket,
             background_bucket,
             reads: scheduler.create_resource("store_reads", read_count),
-            abandoned_fetches: Resource::new("abandoned_fetches", MAX_ABANDONED_FETCH_COUNT),
+            pending_loads: Resource::new(
+                "pending_loads",
+                (config.file_buffer_bytes / BUFFER_BYTES_PER_PENDING_LOAD)
+                    .max(MIN_PENDING_LOAD_COUNT),
+            ),
             damaged_keys: Mutex::default(),
             next_sweep_time: Mutex::new(Instant::now()),
         }

@@ -57,6 +57,11 @@ impl FileServices {
         self.remote.get_bucket(priority)
     }
 
+    /// Returns whether clients' reads from object storage are being refused.
+    pub fn are_store_reads_overloaded(&self) -> bool {
+        self.remote.reads.is_overloaded()
+    }
+
     /// Returns the seconds since the start of the engine, as of the last [`Self::advance_clock`].
     #[inline]
     pub fn get_clock_s(&self) -> u32 {

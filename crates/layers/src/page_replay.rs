@@ -33,6 +33,8 @@ fn compute_extra_work(operation: Operation<'_>, page: &PageBuffer) -> usize {
 #[derive(Clone)]
 pub(crate) struct ChunkRecords {
     pub chunk: Chunk,
+    /// Set while `chunk` is a placeholder. See [`crate::BlockSource::defer_chunk`].
+    pub deferred_index: Option<u32>,
     pub first_lsn: Lsn,
     pub floor_lsn: Lsn,
     pub lsn: Lsn,
@@ -40,9 +42,13 @@ pub(crate) struct ChunkRecords {
 }
 
 impl ChunkRecords {
-    /// Applies the next records. Returns `false` if `remaining_work` does not suffice for all.
+    /// Applies the next records. Returns `false` if `remaining_work` does not suffice for all, or the chunk
+    /// is deferred.
     #[inline]
     pub fn apply_records(&mut self, page: &mut PageBuffer, remaining_work: &mut usize) -> bool {
+        if self.deferred_index.is_some() {
+            return false;
+        }
         let records = self.chunk.iter_records(self.first_lsn);
         let records = records.skip_while(|&(lsn, _)| lsn <= self.floor_lsn);
         for (_, operation) in
@@ -138,9 +144,27 @@ impl PageReplay {
         let (first_lsn, floor_lsn, lsn) = (Lsn(1), Lsn::ZERO, Lsn(u64::MAX));
         Self {
             page,
-            chunks: vec![ChunkRecords { chunk, first_lsn, floor_lsn, lsn, applied_count: 0 }],
+            chunks: vec![ChunkRecords {
+                chunk,
+                deferred_index: None,
+                first_lsn,
+                floor_lsn,
+                lsn,
+                applied_count: 0,
+            }],
             memory_records: Vec::new(),
         }
+    }
+
+    /// Returns the index of the deferred chunk without which the replay cannot continue, if any.
+    pub fn get_deferred_index(&self) -> Option<u32> {
+        self.chunks.last()?.deferred_index
+    }
+
+    /// Adds the chunk of [`Self::get_deferred_index`].
+    pub fn supply_chunk(&mut self, chunk: Chunk) {
+        let records = self.chunks.last_mut().expect("the replay lacks a chunk");
+        (records.chunk, records.deferred_index) = (chunk.without_image(), None);
     }
 
     /// Returns the page if this was the last slice.

@@ -8,7 +8,8 @@
 //! A search that lacks only one chunk can be suspended, and replayed once that has been read.
 //!
 //! One attempt replays at most one slice. It hands the rest of a long replay to the source, which
-//! runs it in slices before the next attempt.
+//! runs it in slices before the next attempt. The source can *defer* chunks to that replay, which drops each
+//! once it is applied, so that the memory of a read does not depend on the number of records.
 
 use std::{borrow::Borrow, sync::Arc};
 
@@ -256,9 +257,15 @@ impl<'a> PageSearch<&'a Arc<MemoryLayer>> {
             return;
         }
         let outcome = source.visit_chunks(layer, &summary, page, lsn, |source, entry| {
-            let (first_lsn, chunk) = (entry.get_first_lsn(), source.get_chunk(layer, entry));
+            let first_lsn = entry.get_first_lsn();
+            let has_base = entry.has_image() && first_lsn > floor_lsn;
+            let deferred_index = if has_base { None } else { source.defer_chunk(layer, entry) };
+            let chunk = match deferred_index {
+                Some(_) => Some(Chunk::default()),
+                None => source.get_chunk(layer, entry),
+            };
             self.change_lsn.get_or_insert(lsn);
-            if entry.has_image() && first_lsn > floor_lsn {
+            if has_base {
                 self.base_origin = create_origin(BaseKey::for_block(layer_id, entry.get_address()));
                 self.base =
                     chunk.as_ref().and_then(Chunk::get_image).cloned().map(PageImage::Plain);
@@ -269,7 +276,8 @@ impl<'a> PageSearch<&'a Arc<MemoryLayer>> {
                 self.is_incomplete |= self.missing_chunk.replace(missing_chunk).is_some();
             }
             let chunk = chunk.map_or_else(Chunk::default, Chunk::without_image);
-            let records = ChunkRecords { chunk, first_lsn, floor_lsn, lsn, applied_count: 0 };
+            let records =
+                ChunkRecords { chunk, deferred_index, first_lsn, floor_lsn, lsn, applied_count: 0 };
             self.chunk_steps.push(ChunkStep { records, base_key: base_key.take() });
             !self.has_ended && first_lsn > floor_lsn
         });

@@ -57,6 +57,13 @@ pub trait BlockSource<L: LayerHandle> {
     /// record is 1.
     fn put_base(&mut self, key: BaseKey, page: &[u8], work: usize);
 
+    /// Returns an index for the chunk of `entry` if a search must not hold it. The replay then goes to
+    /// [`Self::get_replay_result`], and asks for that index when it reaches the chunk.
+    #[inline]
+    fn defer_chunk(&mut self, _layer: &Arc<L>, _entry: &IndexEntry) -> Option<u32> {
+        None
+    }
+
     /// Returns the result of the long `replay`, which is `page` as of `lsn`. Returning
     /// `None` obliges the source to run it before the next attempt.
     fn get_replay_result(

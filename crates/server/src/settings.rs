@@ -23,6 +23,9 @@ const BUFFER_MEMORY_DIVISOR: u64 = 16;
 const WAIT_MEMORY_DIVISOR: u64 = 32;
 /// A checkpoint of the commit log starts when its segments take this fraction, or earlier.
 const CHECKPOINT_MEMORY_DIVISOR: u64 = 128;
+/// A checkpoint builds up to six packs at once without a charge. It does so after a store outage too, when
+/// the cache has nothing left to yield.
+const PACK_MEMORY_DIVISOR: u64 = 512;
 
 /// Returns how long a request with `timeout_ms` may wait for a commit. A client that needs longer
 /// repeats the request.
@@ -102,6 +105,9 @@ impl ServerSettings {
                 checkpoint_tail_bytes: log
                     .checkpoint_tail_bytes
                     .min(memory_bytes / CHECKPOINT_MEMORY_DIVISOR),
+                rewritten_pack_bytes: log
+                    .rewritten_pack_bytes
+                    .min(memory_bytes / PACK_MEMORY_DIVISOR),
                 ..log
             },
             storage,

@@ -4,7 +4,6 @@
 //! that fails a checksum is an error, never a page.
 
 use std::{
-    future::pending,
     io::ErrorKind,
     ops::Range,
     pin::pin,
@@ -19,7 +18,6 @@ use pagestore_manifest::{LayerCatalog, Manifest, Ownership, read_existing_manife
 use pagestore_platform::is_disk_unavailable;
 use pagestore_scheduler::Overloaded;
 use pagestore_types::{ApiError, envelope::FormatError};
-use tokio::sync::oneshot;
 
 use super::{Layer, shared_window::WindowRole};
 use crate::{Result, cache::CachedLayer, memory_pool::NEW_FILE_OVERHEAD_BYTES, process::Priority};
@@ -72,34 +70,15 @@ impl Layer {
                 Err(error.into())
             }
             Err(_) => {
-                if priority == Priority::Foreground {
-                    // A refusal must cost no task on the threads that also serve commits.
-                    store.remote.reads.check_overload(store.get_consumer(priority))?;
-                }
-                // The refusal of one block drops the fetches of its whole read. Those that have begun
-                // still cache their blocks, so that a retry makes progress, but only a limited number.
-                let (layer, (mut caller, _receiver)) = (self.clone(), oneshot::channel::<()>());
-                let fetch = async move {
-                    if caller.is_closed() {
-                        return Err(layer.store.create_refusal());
-                    }
-                    let cancellation = async {
-                        caller.closed().await;
-                        let consumer = layer.store.get_consumer(priority);
-                        let fetches = &layer.store.remote.abandoned_fetches;
-                        if let Some(_permit) = fetches.try_acquire(consumer, 1) {
-                            pending::<()>().await;
-                        }
-                    };
-                    let block = tokio::select! {
+                // The fetch can wait for the task of another one, which may be stuck.
+                let fetch = async {
+                    tokio::select! {
                         biased;
-                        block = layer.clone().fetch_remote_block(priority, address) => block?,
-                        () = cancellation => return Err(layer.store.create_refusal()),
-                    };
-                    layer.cache_block(address, block.clone(), None);
-                    Ok(block)
+                        block = self.fetch_remote_block(priority, address) => block,
+                        () = store.scope.cancelled() => Err(store.create_refusal()),
+                    }
                 };
-                Box::pin(store.run_task(&store.scope, priority, "remote read", fetch)).await
+                Box::pin(fetch).await
             }
         }
     }
@@ -134,9 +113,41 @@ impl Layer {
         Err(LocalMiss::Unreadable)
     }
 
-    /// Reads `range` of the object. A failed checksum is retried once, since the network may have
-    /// caused it.
+    /// Waits for a permit, and reads `range` of the object. The caller runs on the executor of `priority`.
     pub(crate) async fn read_remote<T>(
+        &self,
+        priority: Priority,
+        range: Range<u64>,
+        decode: impl Fn(Bytes) -> Result<T, FormatError>,
+    ) -> Result<T> {
+        let _permit = self.store.acquire_store_read(priority).await?;
+        self.read_range(priority, range, decode).await
+    }
+
+    /// Waits for a permit of `store_reads`, and runs `read` as a task that holds it.
+    ///
+    /// The permit precedes the task, so that a refusal costs no task. The run queue would otherwise fill
+    /// with tasks that are about to be refused, and those with a permit would wait behind them.
+    ///
+    /// The refusal of one block drops the fetches of its whole read. A task that has begun still caches
+    /// its block, so that a retry makes progress.
+    async fn run_remote_read<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        read: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let store = &self.store;
+        let permit = store.acquire_store_read(priority).await?;
+        let task = async move {
+            let _permit = permit;
+            read.await
+        };
+        store.run_task(&store.scope, priority, "remote read", task).await
+    }
+
+    /// Reads `range` of the object, for a caller with a permit of `store_reads`. A failed checksum is
+    /// retried once, since the network may have caused it.
+    async fn read_range<T>(
         &self,
         priority: Priority,
         range: Range<u64>,
@@ -155,7 +166,6 @@ impl Layer {
         let mut is_retry = false;
         let problem = loop {
             store.reach_failpoint("download.before_request").await?;
-            let _permit = store.acquire_for_read(&store.remote.reads, priority, 1).await?;
             let (bucket, _guard) = store.enter_bucket(priority, "read object")?;
             match bucket.get_range(&key, range.clone()).await.map(&decode) {
                 Ok(Ok(value)) => return Ok(value),
@@ -193,39 +203,26 @@ impl Layer {
             })
     }
 
+    /// Runs in the caller's task. Only a request to object storage has a task of its own.
     async fn fetch_remote_block(
-        self: Arc<Self>,
+        self: &Arc<Self>,
         priority: Priority,
         address: BlockAddress,
     ) -> Result<Block> {
         let store = &self.store;
         let (range, byte_count) = (address.extent.get_range(), self.descriptor.byte_count);
         if byte_count <= REQUEST_EQUIVALENT_BYTES {
-            let _download = self.download_lock.lock().await;
-            if let Some(block) = store.block_cache.get(&*self, address) {
+            let download_guard = self.download_lock.clone().lock_owned().await;
+            if let Some(block) = store.block_cache.get(&**self, address) {
                 return Ok(block);
             }
             if self.remote_read_count.fetch_add(1, Ordering::Relaxed) == 0 {
-                store.counters.remote_block_reads.add(1);
-                let content = self.read_whole_object(priority).await?;
-                self.fill_block_cache(&content.clone().into(), &[]).await;
-                let block = self.decode_block(0, &content, address);
-                // On a full disk, only repeated reads earn a layer a local copy.
-                let consumer = self.store.get_consumer(Priority::Prefetch);
-                if store.disk_cache.has_room_for_download(byte_count)
-                    && let Some(memory) = store
-                        .memory
-                        .new_files
-                        .try_acquire(consumer, byte_count + NEW_FILE_OVERHEAD_BYTES)
-                {
-                    let layer = self.clone();
-                    let write = async move {
-                        layer.write_local_file(content.into(), Priority::Prefetch).await;
-                        drop(memory);
-                    };
-                    self.store.spawn(&self.store.scope, Priority::Prefetch, "download", write)?;
-                }
-                if let Ok(block) = block {
+                let layer = self.clone();
+                let download = async move {
+                    let _download_guard = download_guard;
+                    layer.download_small_object(priority, address).await
+                };
+                if let Some(block) = self.run_remote_read(priority, Box::pin(download)).await? {
                     return Ok(block);
                 }
             }
@@ -233,26 +230,74 @@ impl Layer {
         self.count_remote_read();
         store.counters.remote_block_reads.add(1);
 
-        let decode = |stored: &[u8]| {
-            Block::decode(address, stored, &self.get_identity())
-                .inspect(|_| self.offer_remote_block(address, stored))
-        };
         let role = self.shared_windows.enter_window(&range, byte_count);
         if let WindowRole::Follower(window) = &role {
-            let read_window = || self.read_remote(priority, window.range.clone(), Ok);
+            let read_window = || {
+                let (layer, range) = (self.clone(), window.range.clone());
+                let read = async move { layer.read_range(priority, range, Ok).await };
+                self.run_remote_read(priority, Box::pin(read))
+            };
             let content = window.content.get_or_init(read_window).await.clone()?;
 
             // A block that fails its checksum is read again by itself.
             let [start, end] =
                 [range.start, range.end].map(|it| (it - window.range.start) as usize);
+            let decode = |stored| self.decode_remote_block(address, stored);
             if let Some(Ok(block)) = content.get(start..end).map(decode) {
+                self.cache_block(address, block.clone(), None);
                 return Ok(block);
             }
         }
-        match address.kind {
-            BlockKind::Summary { .. } => self.fetch_remote_summary(priority, address).await,
-            _ => self.read_remote(priority, range, |stored| decode(&stored)).await,
+        let layer = self.clone();
+        let read = async move {
+            let decode = |stored: Bytes| layer.decode_remote_block(address, &stored);
+            let block = match address.kind {
+                BlockKind::Summary { .. } => layer.fetch_remote_summary(priority, address).await?,
+                _ => layer.read_range(priority, range, decode).await?,
+            };
+            layer.cache_block(address, block.clone(), None);
+            Ok(block)
+        };
+        self.run_remote_read(priority, Box::pin(read)).await
+    }
+
+    fn decode_remote_block(
+        self: &Arc<Self>,
+        address: BlockAddress,
+        stored: &[u8],
+    ) -> Result<Block, FormatError> {
+        Block::decode(address, stored, &self.get_identity())
+            .inspect(|_| self.offer_remote_block(address, stored))
+    }
+
+    /// Reads the whole object into the caches. Returns the block at `address`, unless that is corrupt.
+    async fn download_small_object(
+        self: Arc<Self>,
+        priority: Priority,
+        address: BlockAddress,
+    ) -> Result<Option<Block>> {
+        let (store, byte_count) = (&self.store, self.descriptor.byte_count);
+        store.counters.remote_block_reads.add(1);
+        let check_length = |content| check_content_length(content, byte_count);
+        let content = self.read_range(priority, 0..byte_count, check_length).await?;
+        store.counters.downloaded_bytes.add(byte_count);
+        self.fill_block_cache(&content.clone().into(), &[]).await;
+        let block = self.decode_block(0, &content, address).ok();
+        block.iter().for_each(|block| self.cache_block(address, block.clone(), None));
+        // On a full disk, only repeated reads earn a layer a local copy.
+        let consumer = store.get_consumer(Priority::Prefetch);
+        if store.disk_cache.has_room_for_download(byte_count)
+            && let Some(memory) =
+                store.memory.new_files.try_acquire(consumer, byte_count + NEW_FILE_OVERHEAD_BYTES)
+        {
+            let layer = self.clone();
+            let write = async move {
+                layer.write_local_file(content.into(), Priority::Prefetch).await;
+                drop(memory);
+            };
+            store.spawn(&store.scope, Priority::Prefetch, "download", write)?;
         }
+        Ok(block)
     }
 
     /// Reads the summary together with the index and commit blocks that lie just before it, which
@@ -268,7 +313,7 @@ impl Layer {
         let decode = |content: Bytes| {
             self.decode_block(start, &content, address).map(|block| (block, content))
         };
-        let (block, content) = self.read_remote(priority, start..summary_range.end, decode).await?;
+        let (block, content) = self.read_range(priority, start..summary_range.end, decode).await?;
         if let Block::Summary(summary) = &block {
             let index_addresses = summary.index_blocks.iter().map(|block| block.get_address());
             let commit_addresses = summary.commit_blocks.iter().map(|block| block.get_address());
@@ -329,10 +374,7 @@ impl Layer {
             if priority == Priority::Handover { URGENT_PART_BYTES } else { byte_count.max(1) };
         let read_part = |start: u64| {
             let end = byte_count.min(start + part_bytes);
-            let check_length = move |content: Bytes| match content.len() as u64 == end - start {
-                true => Ok(content),
-                false => Err(FormatError::Truncated),
-            };
+            let check_length = move |content| check_content_length(content, end - start);
             self.read_remote(priority, start..end, check_length)
         };
         let mut parts =
@@ -340,4 +382,8 @@ impl Layer {
         self.store.counters.downloaded_bytes.add(byte_count);
         Ok(if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() })
     }
+}
+
+fn check_content_length(content: Bytes, byte_count: u64) -> Result<Bytes, FormatError> {
+    if content.len() as u64 == byte_count { Ok(content) } else { Err(FormatError::Truncated) }
 }

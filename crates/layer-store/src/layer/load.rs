@@ -6,7 +6,7 @@
 //!
 //! Invariants:
 //! - A layer is *cold* from its attach until its first load ends, unless it was cached before.
-//! - A layer has at most one load at a time, which is a task of its store.
+//! - A layer has at most one load at a time, which is a task of its store and has a permit of `pending_loads`.
 //! - The content is shared only while the load holds its memory, so a stalled reader retains none.
 
 use std::{
@@ -171,7 +171,8 @@ impl Layer {
         Ok(block)
     }
 
-    /// Starts a load, or joins the one in progress.
+    /// Starts a load, or joins the one in progress. If too many are pending, the handle is finished at once,
+    /// and a later miss starts the load.
     pub fn start_load(self: &Arc<Self>, priority: Priority) -> LoadHandle {
         self.start_or_join_load(priority, true)
     }
@@ -192,15 +193,21 @@ impl Layer {
             };
         }
         let (sender, progress) = watch::channel(LoadProgress::Reading);
-        let start_time = Instant::now();
+        let (start_time, consumer) = (Instant::now(), self.store.get_consumer(priority));
+        let Some(permit) = self.store.remote.pending_loads.try_acquire(consumer, 1) else {
+            return LoadHandle { progress, start_time, scope };
+        };
         let (layer, load) = (self.clone(), Arc::new(Load { progress: sender, start_time }));
         *current = Arc::downgrade(&load);
         drop(current);
         let download_bytes = if self.is_local() { 0 } else { self.descriptor.byte_count };
         let pending_download = self.store.disk_cache.pending_downloads.reserve(download_bytes);
         let task = async move {
-            let _pending_download = pending_download;
-            _ = layer.run_load(&load, priority, writes_file).await;
+            let _guards = (permit, pending_download);
+            let downloads = &layer.store.memory.downloads;
+            let _memory = downloads.acquire(consumer, layer.descriptor.byte_count).await;
+            // The box keeps the state of the load out of the tasks that wait above.
+            _ = Box::pin(layer.run_load(&load, priority, writes_file)).await;
             layer.load_state.is_cold.store(false, Relaxed);
         };
         _ = self.store.spawn(&scope, priority, "download", task);
@@ -215,7 +222,6 @@ impl Layer {
     ) -> Result<()> {
         let (store, byte_count) = (&self.store, self.descriptor.byte_count);
         let downloads = &store.memory.downloads;
-        let _memory = downloads.acquire(store.get_consumer(priority), byte_count).await;
         let content = match self.read_local(priority, 0..byte_count, Ok).await {
             Ok(content) => content,
             Err(_) => self.read_whole_object(priority).await?,

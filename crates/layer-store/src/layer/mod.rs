@@ -58,7 +58,7 @@ pub struct Layer {
     block_file: ArcSwapOption<BlockFile>,
     load_state: LoadState,
     /// Held while a read fetches the whole of a small object, so that it is read once.
-    download_lock: tokio::sync::Mutex<()>,
+    download_lock: Arc<tokio::sync::Mutex<()>>,
     shared_windows: SharedWindows,
     /// The reads from object storage since the layer last had a local file.
     remote_read_count: AtomicU32,
@@ -123,7 +123,7 @@ impl Layer {
             buffer: ArcSwapOption::empty(),
             local_file: ArcSwapOption::empty(),
             block_file: ArcSwapOption::empty(),
-            download_lock: tokio::sync::Mutex::new(()),
+            download_lock: Arc::default(),
             shared_windows: SharedWindows::default(),
             remote_read_count: AtomicU32::new(0),
             remote_read_start_s: AtomicU32::new(0),

@@ -2,15 +2,16 @@
 //!
 //! Fetched blocks stay pinned until the search ends, so each round makes progress however small
 //! the cache is. A search that holds many records is charged their decompressed size. If that is refused,
-//! it drops them and waits for twice as much, so it never waits while it holds memory.
+//! it drops them and waits for twice as much, so it never waits while it holds memory. Beyond
+//! [`MAX_HELD_CHUNK_BYTES`], the older chunks of a page are deferred to its replay.
 
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_layers::{
-    BaseKey, Block, BlockAddress, BlockKind, BlockSource, Chunk, LayerHandle, PageHashState,
-    PageReplay,
+    BaseKey, Block, BlockAddress, BlockKind, BlockSource, Chunk, IndexEntry, LayerHandle,
+    PageHashState, PageReplay,
 };
 use pagestore_manifest::LayerId;
 use pagestore_scheduler::Permit;
@@ -27,6 +28,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
+/// A search holds about this much of a page's newest records, and its replay as much of the older ones.
+const MAX_HELD_CHUNK_BYTES: u64 = 4 << 20;
 /// A search may hold chunks of this many pages, of at least `MIN_COUNTED_PAGE_BYTES`, without a charge.
 const MAX_UNCHARGED_PAGE_COUNT: u64 = 8;
 const MIN_COUNTED_PAGE_BYTES: u64 = 8 << 10;
@@ -61,6 +64,27 @@ impl PinnedBlocks {
         self.blocks.insert(key, block);
     }
 
+    fn contains_block(&self, (layer, address): &BlockRequest) -> bool {
+        self.blocks.contains_key(&BaseKey::for_block(layer.get_cache_id(), *address))
+    }
+
+    fn take_block(&mut self, (layer, address): &BlockRequest) -> Option<Block> {
+        let block = self.blocks.remove(&BaseKey::for_block(layer.get_cache_id(), *address))?;
+        self.chunk_bytes -= get_chunk_bytes(&block);
+        Some(block)
+    }
+
+    /// Returns the expected decompressed size of the block at `address` if that is a chunk, or else 0.
+    fn estimate_chunk_bytes(&self, address: BlockAddress) -> u64 {
+        match address.kind {
+            BlockKind::Chunk { is_compressed: true, .. } => {
+                self.max_chunk_bytes.max(address.extent.length.into())
+            }
+            BlockKind::Chunk { .. } => address.extent.length.into(),
+            _ => 0,
+        }
+    }
+
     /// Returns the expected size of the chunks of `requests`, which are newest first. Only its content
     /// tells how large a compressed chunk is. So of many in one file, the first round gets just one.
     fn plan_fetch(&self, requests: &mut Vec<BlockRequest>) -> u64 {
@@ -75,14 +99,7 @@ impl PinnedBlocks {
             let groups = requests.chunk_by(is_same_file);
             *requests = groups.map(|group| group.get(1).unwrap_or(&group[0]).clone()).collect();
         }
-        let estimate_bytes = |(_, address): &BlockRequest| match address.kind {
-            BlockKind::Chunk { is_compressed: true, .. } => {
-                self.max_chunk_bytes.max(address.extent.length.into())
-            }
-            BlockKind::Chunk { .. } => address.extent.length.into(),
-            _ => 0,
-        };
-        requests.iter().map(estimate_bytes).sum()
+        requests.iter().map(|(_, address)| self.estimate_chunk_bytes(*address)).sum()
     }
 
     /// Returns whether the search may hold `byte_count` bytes of chunks.
@@ -144,6 +161,52 @@ pub(crate) async fn run_replay(mut replay: PageReplay) -> Bytes {
     }
 }
 
+/// Runs `replay`, whose deferred indexes refer to `deferred`. `window` holds the chunks that are fetched
+/// and not yet applied.
+async fn run_deferred_replay(
+    provider: &mut impl BlockProvider,
+    mut replay: PageReplay,
+    deferred: Vec<BlockRequest>,
+    mut window: PinnedBlocks,
+) -> Result<Bytes> {
+    loop {
+        if let Some(page) = replay.run_slice() {
+            return Ok(page);
+        }
+        tokio::task::yield_now().await;
+        while let Some(index) = replay.get_deferred_index() {
+            let remaining = &deferred[..=index as usize];
+            let request @ (layer, address) = &deferred[index as usize];
+            match window.take_block(request).or_else(|| provider.get_cached(layer, *address)) {
+                Some(Block::Chunk(chunk)) => replay.supply_chunk(chunk),
+                Some(_) => unreachable!("a chunk address yields a chunk"),
+                None => fill_window(provider, remaining, &mut window).await?,
+            }
+        }
+    }
+}
+
+/// Fetches the last of `remaining`, which are newest first, and as many before it as get memory at once.
+/// The search holds a permit, so waiting for another could deadlock.
+async fn fill_window(
+    provider: &mut impl BlockProvider,
+    remaining: &[BlockRequest],
+    window: &mut PinnedBlocks,
+) -> Result<()> {
+    let (mut requests, mut byte_count) = (Vec::new(), window.chunk_bytes);
+    for request in remaining.iter().rev().filter(|request| !window.contains_block(request)) {
+        requests.push(request.clone());
+        byte_count += window.estimate_chunk_bytes(request.1);
+        if byte_count >= MAX_HELD_CHUNK_BYTES {
+            break;
+        }
+    }
+    if !window.try_reserve_memory(provider.get_cache_provider(), byte_count) {
+        requests.truncate(1);
+    }
+    provider.fetch_blocks(requests, window).await
+}
+
 /// Supplies the blocks of layers.
 pub trait BlockProvider: Sized + Send + Sync {
     /// Returns a block if that needs no I/O.
@@ -178,7 +241,7 @@ pub trait BlockProvider: Sized + Send + Sync {
             loop {
                 let mut attempt = Attempt::new(self, Some(&pinned));
                 match search(&mut attempt) {
-                    None if attempt.missing.is_empty() => {
+                    None if attempt.missing.is_empty() && attempt.deferred.is_empty() => {
                         let replay = attempt.replay;
                         pinned.run_requested_replay(replay).await;
                     }
@@ -200,7 +263,7 @@ pub trait BlockProvider: Sized + Send + Sync {
                 if let Some(value) = search(&mut attempt) {
                     return Ok(value);
                 }
-                let Attempt { mut missing, replay, cached_chunk_bytes, .. } = attempt;
+                let Attempt { mut missing, deferred, replay, cached_chunk_bytes, .. } = attempt;
                 // The blocks of the other layers may show that a damaged one is not needed.
                 if missing.iter().any(|(layer, _)| !layer.is_damaged()) {
                     missing.retain(|(layer, _)| !layer.is_damaged());
@@ -211,13 +274,19 @@ pub trait BlockProvider: Sized + Send + Sync {
                     + if replay.is_some() { cached_chunk_bytes } else { 0 };
                 let provider = self.get_cache_provider();
                 if !pinned.try_reserve_memory(provider, byte_count) {
-                    drop((missing, replay));
+                    drop((missing, deferred, replay));
                     Box::pin(pinned.wait_for_memory(provider, 2 * byte_count)).await?;
                     continue;
                 }
-                match missing.is_empty() {
-                    true => pinned.run_requested_replay(replay).await,
-                    false => self.fetch_blocks(missing, &mut pinned).await?,
+                match replay {
+                    _ if !missing.is_empty() => self.fetch_blocks(missing, &mut pinned).await?,
+                    Some(request) if !deferred.is_empty() => {
+                        let max_chunk_bytes = pinned.max_chunk_bytes;
+                        let window = PinnedBlocks { max_chunk_bytes, ..PinnedBlocks::default() };
+                        let replay = run_deferred_replay(self, request.1, deferred, window);
+                        pinned.replay_results.insert(request.0, Box::pin(replay).await?);
+                    }
+                    replay => pinned.run_requested_replay(replay).await,
                 }
             }
         }
@@ -230,7 +299,11 @@ pub struct Attempt<'a, P> {
     /// `None` if no fetch will follow.
     pinned: Option<&'a PinnedBlocks>,
     missing: Vec<BlockRequest>,
+    /// The chunks that are left to a replay, newest first.
+    deferred: Vec<BlockRequest>,
     replay: Option<ReplayRequest>,
+    /// The size of the chunks that the attempt has got, and the expected size of those in `missing`.
+    requested_chunk_bytes: u64,
     /// The size of the chunks that the attempt has got and that are not pinned.
     cached_chunk_bytes: u64,
     /// The first chunk that is missing, if no fetch will follow.
@@ -250,7 +323,9 @@ impl<'a, P> Attempt<'a, P> {
             provider,
             pinned,
             missing: Vec::new(),
+            deferred: Vec::new(),
             replay: None,
+            requested_chunk_bytes: 0,
             cached_chunk_bytes: 0,
             has_failed: false,
             missing_chunk: None,
@@ -271,6 +346,7 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
     fn get_block(&mut self, layer: &Arc<Layer>, address: BlockAddress) -> Option<Block> {
         let Some(pinned) = self.pinned else {
             let block = (!self.has_failed).then(|| self.provider.get_cached(layer, address))?;
+            self.requested_chunk_bytes += block.as_ref().map_or(0, get_chunk_bytes);
             if block.is_none() {
                 self.has_failed = !matches!(address.kind, BlockKind::Chunk { .. })
                     || self.missing_chunk.replace((layer.clone(), address)).is_some();
@@ -282,10 +358,20 @@ impl<P: BlockProvider> BlockSource<Layer> for Attempt<'_, P> {
             let block = self.provider.get_cached(layer, address);
             block.inspect(|block| self.cached_chunk_bytes += get_chunk_bytes(block))
         });
+        self.requested_chunk_bytes +=
+            block.as_ref().map_or_else(|| pinned.estimate_chunk_bytes(address), get_chunk_bytes);
         if block.is_none() {
             self.missing.push((layer.clone(), address));
         }
         block
+    }
+
+    #[inline]
+    fn defer_chunk(&mut self, layer: &Arc<Layer>, entry: &IndexEntry) -> Option<u32> {
+        (self.requested_chunk_bytes >= MAX_HELD_CHUNK_BYTES).then(|| {
+            self.deferred.push((layer.clone(), entry.get_address()));
+            self.deferred.len() as u32 - 1
+        })
     }
 
     #[inline]

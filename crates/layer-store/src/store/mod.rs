@@ -429,6 +429,8 @@ impl LayerStore {
     /// names of what is still running.
     pub async fn close(&self) -> Vec<(&'static str, usize)> {
         let gate = self.scope.get_gate();
+        // A cancelled task ends only at its next poll, for which a download could wait for seconds.
+        let _boost = self.process.boost_tasks(self.database_id);
         self.cancel_tasks();
         let _ = timeout(GATE_TIMEOUT, gate.wait_until_empty()).await;
         self.handle.revoke();
@@ -446,6 +448,15 @@ impl LayerStore {
         } else {
             // A call that is blocked in the kernel can still create the directory, or a file in it.
             disk_cache.defer_removal(path, self.directory_gate.clone());
+        }
+    }
+
+    /// Waits for a permit of `store_reads`. An overload refuses a client's read at its first one.
+    pub(crate) async fn acquire_store_read(&self, priority: Priority) -> Result<Permit> {
+        let (resource, consumer) = (&self.remote.reads, self.get_consumer(priority));
+        match priority {
+            Priority::Foreground => Ok(resource.acquire_for_request(consumer, 1).await?),
+            _ => Ok(resource.acquire(consumer, 1).await),
         }
     }
 

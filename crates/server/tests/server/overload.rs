@@ -353,6 +353,52 @@ async fn a_read_whose_blocks_overload_an_idle_server_without_a_cache_is_served()
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_overload_of_the_store_refuses_reads_before_they_have_used_it() {
+    const PAGE_COUNT: u64 = 72;
+    let node = TestServer::start_simulated(|settings| {
+        let storage = &mut settings.storage;
+        (storage.shared_memory_bytes, storage.local_disk_bytes) = (0, 0);
+        // This leaves 32 concurrent reads of the store.
+        (storage.file_buffer_bytes, storage.is_compression_enabled) = (16 << 20, false);
+    })
+    .await;
+    let mut clients = Vec::new();
+    for _ in 0..200 {
+        let (id, mut client) = (node.create_database(PAGE_COUNT).await, node.connect().await);
+        for request in [ServerRequest::Flush, ServerRequest::Evict] {
+            client.call(create_control(id, request)).await.unwrap();
+        }
+        clients.push((id, client));
+    }
+    node.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(300)));
+    // Returns the reads that are served in `duration`. Each needs several requests to the store in sequence.
+    let count_served_reads = async |clients: &mut [(DatabaseId, TestClient)], duration| {
+        let end_time = Instant::now() + duration;
+        let run_client = async |(id, client): &mut (DatabaseId, TestClient)| {
+            let (pages, mut served_count) = ([0, 35, 70], 0);
+            while Instant::now() < end_time {
+                match client.call(create_read(*id, 1, pages)).await {
+                    Err(error) if error.code == Throttled => sleep(Duration::from_millis(50)).await,
+                    outcome => {
+                        assert_pages(outcome, 1, pages);
+                        served_count += 1;
+                    }
+                }
+            }
+            served_count
+        };
+        join_all(clients.iter_mut().map(run_client)).await.into_iter().sum::<u64>()
+    };
+    let duration = Duration::from_secs(20);
+    let capacity = count_served_reads(&mut clients[..16], duration).await;
+    let served_count = count_served_reads(&mut clients, duration).await;
+    assert!(
+        served_count >= capacity / 4 * 3,
+        "{served_count} reads, and {capacity} without overload"
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn queued_open_writer_requests_stay_within_the_buffer_memory() {
     const BUFFER_MEMORY_BYTES: usize = 256 << 10;
     let node = TestServer::start_simulated(|it| it.buffer_memory_bytes = BUFFER_MEMORY_BYTES).await;

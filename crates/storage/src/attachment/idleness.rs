@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagestore_layer_store::{FileMap, SweepSchedule};
+use pagestore_layer_store::{FileMap, StorageConfig, SweepSchedule};
 use pagestore_manifest::{ErasureProgress, Manifest};
 use pagestore_types::{Lsn, Timestamp};
 use tokio::time::Instant;
@@ -34,19 +34,28 @@ pub(crate) struct DeferredMaintenance {
     sweeps: SweepSchedule,
 }
 
+/// Returns the charge for an attachment of `manifest` with `layer_count` layers.
+pub(crate) fn compute_attachment_bytes(
+    config: &StorageConfig,
+    manifest: &Manifest,
+    layer_count: usize,
+) -> u64 {
+    let copied_bytes =
+        size_of_val(&manifest.commit_digests[..]) + size_of_val(&manifest.writer_epochs[..]);
+    let manifest_bytes = 3 * copied_bytes
+        + size_of_val(&manifest.version_holds[..])
+        + manifest.branch_ids.len() * size_of_val(&manifest.database_id);
+    (ATTACHMENT_BASE_BYTES + layer_count as u64 * BYTES_PER_LAYER + manifest_bytes as u64)
+        .min(config.max_attachment_bytes / MIN_ATTACHMENT_COUNT)
+        .max(ATTACHMENT_BASE_BYTES)
+}
+
 impl Attachment {
     /// Excludes unflushed commits and cached blocks, which have their own accounts.
     pub(crate) fn compute_charged_bytes(&self) -> u64 {
-        let layer_count = self.view.load_map().map_or(0, |map| map.iter_files().len() as u64);
+        let layer_count = self.view.load_map().map_or(0, |map| map.iter_files().len());
         let manifest = &self.manifest.peek_committed().stored.manifest;
-        let copied_bytes =
-            size_of_val(&manifest.commit_digests[..]) + size_of_val(&manifest.writer_epochs[..]);
-        let manifest_bytes = 3 * copied_bytes
-            + size_of_val(&manifest.version_holds[..])
-            + manifest.branch_ids.len() * size_of_val(&manifest.database_id);
-        (ATTACHMENT_BASE_BYTES + layer_count * BYTES_PER_LAYER + manifest_bytes as u64)
-            .min(self.store.config.max_attachment_bytes / MIN_ATTACHMENT_COUNT)
-            .max(ATTACHMENT_BASE_BYTES)
+        compute_attachment_bytes(&self.store.config, manifest, layer_count)
     }
 
     pub(crate) fn get_pending_work(&self) -> PendingWork {

@@ -43,7 +43,9 @@ use crate::{
     view::{DatabaseView, applier::LogApplier},
 };
 
-pub(crate) use idleness::{ATTACHMENT_BASE_BYTES, DeferredMaintenance, PendingWork};
+pub(crate) use idleness::{
+    ATTACHMENT_BASE_BYTES, DeferredMaintenance, PendingWork, compute_attachment_bytes,
+};
 pub(crate) use shutdown::ShutdownMode;
 
 /// One generation of a database that this server owns. Callers use its components directly.

@@ -163,7 +163,11 @@ impl StorageEngine {
         database_ids.into_iter().for_each(|database_id| self.start_recovery(database_id));
     }
 
+    /// A database has one such task. If it exists, it makes at least one more attempt.
     pub(super) fn start_recovery(self: &Arc<Self>, database_id: DatabaseId) {
+        if self.pending_recoveries.lock().insert(database_id, true).is_some() {
+            return;
+        }
         let spawner = self.files.process.create_spawner(Priority::Foreground, database_id);
         let _ = self.scope.spawn(spawner, "recovery", self.clone().recover_database(database_id));
     }
@@ -176,9 +180,17 @@ impl StorageEngine {
             Backoff::new(environment, Duration::from_millis(200), Duration::from_secs(10));
         loop {
             backoff.sleep().await;
+            self.pending_recoveries.lock().insert(database_id, false);
             match self.attach(database_id, AttachMode::OnDemand).await {
-                Err(error) if error.is_retryable() && !self.is_handed_over(database_id).await => {}
-                _ => return,
+                Err(error) if error.is_retryable() && !self.is_handed_over(database_id).await => {
+                    continue;
+                }
+                _ => {}
+            }
+            let mut recoveries = self.pending_recoveries.lock();
+            if !recoveries[&database_id] {
+                recoveries.remove(&database_id);
+                return;
             }
         }
     }

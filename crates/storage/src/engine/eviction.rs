@@ -26,7 +26,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{AttachMode, StorageEngine, checks::SCAN_INTERVAL, registry::Eviction};
+use super::{
+    AttachMode, StorageEngine, attach_memory::compute_max_usage, checks::SCAN_INTERVAL,
+    registry::Eviction,
+};
 use crate::{
     Result,
     attachment::{ATTACHMENT_BASE_BYTES, Attachment, PendingWork, ShutdownMode},
@@ -34,8 +37,6 @@ use crate::{
 
 /// One part in this many of the capacity is kept free, so that an attach seldom waits for a release.
 const RESERVE_DIVISOR: u64 = 8;
-/// Busy attachments may exceed the capacity by one part in this many, which the cache yields.
-const MAX_EXCESS_DIVISOR: u64 = 4;
 /// How often victims are searched while attaches wait.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 /// These are multiples of `min_attachment_age`: how long a victim has had no request if no attach waits,
@@ -51,7 +52,7 @@ const MAX_AGE_DIVISOR: u64 = 10;
 const IDLE_SCAN_COUNT: u32 = 16;
 /// Spreads out the releases of databases that became idle together.
 const IDLE_RELEASE_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_STORE_ANSWER_AGE: Duration = Duration::from_secs(1);
+const MAX_STORE_WRITE_AGE: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_RESUMPTIONS: usize = 32;
 const RESUMPTION_RETRY_DELAY: Duration = Duration::from_secs(30);
 
@@ -62,6 +63,7 @@ impl StorageEngine {
         &self,
         database_id: DatabaseId,
         mode: AttachMode,
+        byte_count: u64,
     ) -> Result<Permit> {
         self.attach_signal.notify_one();
         let consumer = Consumer::new(WorkClass::Read, database_id);
@@ -74,7 +76,7 @@ impl StorageEngine {
         let memory = &self.files.memory.attachments;
         tokio::select! {
             biased;
-            permit = memory.acquire(consumer, ATTACHMENT_BASE_BYTES) => Ok(permit),
+            permit = memory.acquire(consumer, byte_count) => Ok(permit),
             Err(error) = check_manifest, if mode != AttachMode::Ordered => Err(error),
         }
     }
@@ -104,11 +106,8 @@ impl StorageEngine {
                 }
                 start = Bound::Excluded(key);
                 if attachment.get_start_time().elapsed() >= idle_timeout
-                    && attachment.is_quiescent()
-                    && self.confirm_store_is_available(attachment.get_id()).await
-                    && attachment.is_quiescent()
+                    && self.evict_if(&attachment, || attachment.is_quiescent()).await
                 {
-                    self.start_eviction(attachment);
                     sleep(IDLE_RELEASE_INTERVAL).await;
                 }
                 consume_budget().await;
@@ -135,14 +134,20 @@ impl StorageEngine {
                 (PendingWork::Maintenance, MAINTENANCE_AGE_FACTOR),
             ] {
                 let is_victim = move |work, age, _| work <= max_work && age >= age_factor * min_age;
-                self.evict_down_to(capacity + capacity / MAX_EXCESS_DIVISOR, is_victim).await;
+                self.evict_down_to(compute_max_usage(capacity), is_victim).await;
             }
             return;
         }
         let reserve_bytes = reserve_bytes.max(ATTACHMENT_BASE_BYTES);
         let waiter_count = self.files.memory.attachments.create_report().waiter_count as u64;
         let request_count = waiter_count.saturating_sub(self.resumption_count.load(Relaxed));
-        let compute_bytes = |count: u64| reserve_bytes.min(count * ATTACHMENT_BASE_BYTES);
+        // An attach that has found many layers waits for more than the base.
+        let layer_bytes = (self.files.memory.attachments.sum_requested_costs())
+            .saturating_sub(waiter_count * ATTACHMENT_BASE_BYTES);
+        let compute_bytes = |count: u64| match count {
+            0 => 0,
+            _ => reserve_bytes.min(count * ATTACHMENT_BASE_BYTES + layer_bytes),
+        };
         let attachment_count = self.files.memory.attachments.count_consumers() as u64;
         let attachment_count = attachment_count.saturating_sub(waiter_count).max(1);
         let age_divisor = request_count.div_ceil(attachment_count * MAX_WAITERS_PER_ATTACHMENT);
@@ -176,32 +181,52 @@ impl StorageEngine {
             let age = attachment.get_start_time().elapsed();
             let idle_duration = key.0.map_or(Duration::MAX, |time| time.elapsed());
             let is_victim = || is_victim(attachment.get_pending_work(), age, idle_duration);
-            if is_victim()
-                && self.confirm_store_is_available(attachment.get_id()).await
-                && is_victim()
-            {
-                self.start_eviction(attachment);
-            }
+            self.evict_if(&attachment, is_victim).await;
             consume_budget().await;
         }
+    }
+
+    /// Starts an eviction if `is_victim` holds both before and after the waits for that. Returns whether it does.
+    async fn evict_if(
+        self: &Arc<Self>,
+        attachment: &Arc<Attachment>,
+        is_victim: impl Fn() -> bool,
+    ) -> bool {
+        if !is_victim() {
+            return false;
+        }
+        let permit =
+            self.evictions.acquire(Consumer::new(WorkClass::Commit, attachment.get_id()), 1).await;
+        let is_confirmed =
+            self.confirm_store_is_available(attachment.get_id()).await && is_victim();
+        if is_confirmed {
+            self.start_eviction(attachment.clone(), permit);
+        }
+        is_confirmed
     }
 
     /// Only a pending write of the log reveals an outage by itself. So an eviction, which would make the
     /// database unavailable in one, needs a recent answer of the store.
     async fn confirm_store_is_available(&self, database_id: DatabaseId) -> bool {
-        if self.store_answer_time.lock().is_none_or(|time| time.elapsed() >= MAX_STORE_ANSWER_AGE) {
-            let bucket = self.files.get_bucket(Priority::Foreground);
+        if self.store_write_time.lock().is_none_or(|time| time.elapsed() >= MAX_STORE_WRITE_AGE) {
+            let (bucket, start_time) =
+                (self.files.get_bucket(Priority::Foreground), Instant::now());
             if Box::pin(bucket.get(&get_manifest_key(database_id))).await.is_err() {
                 sleep(EVICTION_INTERVAL).await;
                 return false;
             }
-            *self.store_answer_time.lock() = Some(Instant::now());
+            self.record_store_write(start_time);
         }
         !self.files.memory.has_store_outage()
     }
 
+    fn record_store_write(&self, time: Instant) {
+        let mut write_time = self.store_write_time.lock();
+        *write_time = Some(time).max(*write_time);
+    }
+
     /// Does nothing if another operation on the database is in progress.
-    fn start_eviction(self: &Arc<Self>, attachment: Arc<Attachment>) {
+    fn start_eviction(self: &Arc<Self>, attachment: Arc<Attachment>, permit: Permit) {
         let database_id = attachment.get_id();
         let slot = self.get_or_create_slot(database_id);
         let Ok(_operation) = slot.operation_lock.try_lock() else { return };
@@ -221,6 +246,10 @@ impl StorageEngine {
         let engine = self.clone();
         let spawner = self.files.process.create_spawner(Priority::Foreground, database_id);
         _ = self.scope.spawn(spawner, "eviction", async move {
+            let _permit = permit;
+            if attachment.wait_for_release().await.is_ok() {
+                engine.record_store_write(Instant::now());
+            }
             let outcome = attachment.wait_for_shutdown().await;
             engine.remove_stopped_attachment(database_id);
             engine

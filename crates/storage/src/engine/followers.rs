@@ -54,6 +54,9 @@ const MIN_SPREAD_READS_PER_S: f64 = 1000.0;
 /// Unsent commits may keep one part in this many of the cache's memory allocated.
 const BACKLOG_MEMORY_DIVISOR: u64 = 16;
 const MAX_BACKLOG_BYTES: u64 = 256 << 20;
+const BACKFILL_TASK: &str = "backfill";
+/// Twice the most followers of a database.
+const MAX_BACKFILL_COUNT: usize = 8;
 /// How long clients use a list of followers that is expected to change, and any other.
 const SHORT_REFRESH_MS: u32 = 1000;
 const LONG_REFRESH_MS: u32 = 5000;
@@ -218,13 +221,23 @@ impl FollowerPlanner {
         links
     }
 
-    /// Does nothing while an earlier start still waits, as it does throughout a store outage.
+    /// Does nothing while an earlier start still waits, as it does throughout a store outage, or while the
+    /// backfills of too many earlier followers do.
     fn start_followers(
         self: &Arc<Self>,
         attachment: &Arc<Attachment>,
         links: Vec<Arc<FollowerLink>>,
     ) {
-        if links.is_empty() || attachment.feed.has_pending_start.swap(true, Relaxed) {
+        let has_backfill_backlog = || {
+            let holders = attachment.store.scope.get_gate().list_holders();
+            holders
+                .iter()
+                .any(|&(name, count)| name == BACKFILL_TASK && count >= MAX_BACKFILL_COUNT)
+        };
+        if links.is_empty()
+            || has_backfill_backlog()
+            || attachment.feed.has_pending_start.swap(true, Relaxed)
+        {
             return;
         }
         let (planner, owner) = (self.clone(), attachment.clone());
@@ -252,7 +265,7 @@ impl FollowerPlanner {
             }
         };
         let scope = attachment.view.get_request_scope();
-        attachment.store.spawn(scope, Priority::Handover, "backfill", backfill)
+        attachment.store.spawn(scope, Priority::Handover, BACKFILL_TASK, backfill)
     }
 
     fn send_hint(&self, attachment: &Attachment, has_new_follower: bool) {

@@ -8,6 +8,7 @@
 //! - A slot is removed only while nothing else refers to it.
 //! - Once `scope` is cancelled, no attachment stays active.
 
+mod attach_memory;
 mod attach_queue;
 mod attempt_error;
 mod checks;
@@ -49,6 +50,7 @@ use tokio::{
 };
 
 use self::{
+    attach_memory::AttachMemory,
     attach_queue::create_attach_queue,
     claims::DEFERRABLE_CLAIM_DIVISOR,
     followers::FollowerPlanner,
@@ -59,9 +61,12 @@ use self::{
 };
 use crate::{
     Attachment, EngineStatistics, MemoryReservation, Result, StorageConfig,
-    attachment::ShutdownMode,
+    attachment::{ATTACHMENT_BASE_BYTES, ShutdownMode},
     follower::registry::FollowerRegistry,
-    services::{AttachmentServices, SigningKeyCheck, reservations::ReservationKeeper},
+    services::{
+        AttachmentServices, SigningKeyCheck, compute_store_operation_count,
+        reservations::ReservationKeeper,
+    },
 };
 
 pub use self::checks::DatabaseLoads;
@@ -161,15 +166,19 @@ pub struct StorageEngine {
     attaches: Resource,
     /// Limits the share of `attaches` for the claims that no request waits for.
     deferrable_claims: Resource,
+    /// The evictions from their start to the end of their shutdown.
+    evictions: Resource,
     /// The slots that may have no active attachment.
     unattached_ids: Mutex<BTreeSet<DatabaseId>>,
     registry: Mutex<Registry>,
+    /// The databases with a recovery task, and whether a shutdown has failed since the start of its last attempt.
+    pending_recoveries: Mutex<FxHashMap<DatabaseId, bool>>,
     /// Notified by each attach before it takes its memory.
     attach_signal: Notify,
     /// The attaches for deferred maintenance that are in progress.
     resumption_count: AtomicU64,
-    /// When the store last answered the check that precedes an eviction.
-    store_answer_time: Mutex<Option<Instant>>,
+    /// When the store last accepted the release of an eviction, or the probe that precedes one.
+    store_write_time: Mutex<Option<Instant>>,
     redirects: Redirects,
     follower_planner: Arc<FollowerPlanner>,
     /// Set once the process is about to exit.
@@ -192,7 +201,9 @@ impl StorageEngine {
             background,
             is_signing_key_accepted,
         } = services;
-        let (scheduler, attach_limit) = (Scheduler::default(), compute_attach_limit(&bucket));
+        let attach_limit =
+            compute_attach_limit(&bucket).min(compute_store_operation_count(&config));
+        let scheduler = Scheduler::default();
         let process = Process::new(environment, log.get_id(), foreground.clone(), background);
         let files = FileServices::new(config, &scheduler, process, disk, bucket, background_bucket);
         files.scan_directories().await.map_err(|error| {
@@ -209,6 +220,7 @@ impl StorageEngine {
         let engine = Arc::new(Self {
             takeover: Takeover::new(files.clone(), attachments.clone(), recovery, server),
             follower_planner: Arc::new(FollowerPlanner::new(&files.config)),
+            evictions: Resource::new("evictions", compute_store_operation_count(&files.config)),
             attach_queue: create_attach_queue(&files.config, &scheduler),
             files,
             attachments,
@@ -221,9 +233,10 @@ impl StorageEngine {
             scheduler,
             unattached_ids: Mutex::default(),
             registry: Mutex::default(),
+            pending_recoveries: Mutex::default(),
             attach_signal: Notify::new(),
             resumption_count: AtomicU64::new(0),
-            store_answer_time: Mutex::default(),
+            store_write_time: Mutex::default(),
             redirects: Redirects::default(),
             restart_warm_up_deadline: OnceLock::new(),
             scope: TaskScope::new(Gate::new()),
@@ -438,34 +451,58 @@ impl StorageEngine {
             return Ok(attachment);
         }
         self.remove_stopped_attachment(database_id);
-        let memory = self.acquire_attachment_memory(database_id, mode).await?;
-        // A database with a waiting request goes before the rest of a failover.
-        let is_urgent = match &mut claim {
-            Some(claim) => self.admit_claim(database_id, slot, claim).await,
-            None => mode != AttachMode::Ordered,
-        };
-        let class = if is_urgent { WorkClass::Read } else { WorkClass::Prefetch };
-        let mut permit = Some(self.attaches.acquire(Consumer::new(class, database_id), 1).await);
-        if let Some(claim) = &mut claim {
-            claim.permits.extend(permit.take());
+        let mut byte_count = ATTACHMENT_BASE_BYTES;
+        loop {
+            let memory = self.acquire_attachment_memory(database_id, mode, byte_count).await?;
+            // A database with a waiting request goes before the rest of a failover.
+            let is_urgent = match &mut claim {
+                Some(claim) => self.admit_claim(database_id, slot, claim).await,
+                None => mode != AttachMode::Ordered,
+            };
+            let class = if is_urgent { WorkClass::Read } else { WorkClass::Prefetch };
+            let mut permit =
+                Some(self.attaches.acquire(Consumer::new(class, database_id), 1).await);
+            if let Some(claim) = &mut claim {
+                claim.permits.extend(permit.take());
+            }
+            // The boxes keep the state of the takeover out of the tasks that wait above.
+            let is_claim = claim.is_some();
+            match Box::pin(self.run_takeover(database_id, mode, claim.take(), memory)).await? {
+                (Ok(attachment), memory) => {
+                    let publication = self.publish_attachment(slot, attachment, memory.permit);
+                    return Ok(Box::pin(publication).await);
+                }
+                // The controller's attach repeats a claim.
+                (Err(error), memory) => {
+                    byte_count = memory.refused_bytes.filter(|_| !is_claim).ok_or(error)?;
+                }
+            }
         }
-        // The box keeps the state of the takeover out of the tasks that wait above.
-        Box::pin(self.start_attachment(database_id, slot, mode, claim, memory)).await
     }
 
-    async fn start_attachment(
+    async fn run_takeover(
         self: &Arc<Self>,
         database_id: DatabaseId,
-        slot: &Slot,
         mode: AttachMode,
         claim: Option<Claim>,
-        memory: MemoryReservation,
-    ) -> Result<Arc<Attachment>> {
+        permit: MemoryReservation,
+    ) -> Result<(Result<Arc<Attachment>>, AttachMemory)> {
         let (priority, _foreground_permit) = self.attachments.select_handover_priority(database_id);
-        let engine = self.clone();
-        let attach =
-            async move { engine.takeover.attach(database_id, mode, priority, claim).await };
-        let attachment = self.run_task(priority, database_id, "takeover", attach).await?;
+        let (engine, mut memory) = (self.clone(), AttachMemory { permit, refused_bytes: None });
+        let attach = async move {
+            let attach = engine.takeover.attach(database_id, mode, priority, claim, &mut memory);
+            Ok((attach.await, memory))
+        };
+        self.run_task(priority, database_id, "takeover", attach).await
+    }
+
+    async fn publish_attachment(
+        self: &Arc<Self>,
+        slot: &Slot,
+        attachment: Arc<Attachment>,
+        memory: MemoryReservation,
+    ) -> Arc<Attachment> {
+        let database_id = attachment.get_id();
         let followers = &self.attachments.followers;
         let promotion = followers.promote_follower(&attachment.store, &attachment.view).await;
         self.follower_planner.clear_move_destination(database_id);
@@ -484,7 +521,7 @@ impl StorageEngine {
         if self.scope.is_cancelled() {
             attachment.start_shutdown(ShutdownMode::Abandon);
         }
-        Ok(attachment)
+        attachment
     }
 
     /// Reserves memory for one part of a commit that is still arriving.

@@ -38,6 +38,7 @@ use pagestore_types::{ApiError, Commit, DatabaseId, ErrorCode, LogId, ServerAddr
 use parking_lot::Mutex;
 
 use super::{
+    attach_memory::AttachMemory,
     attempt_error::{AttemptError, create_log_error},
     early_holds::EarlyHolds,
     manifest_check::check_manifest_is_current,
@@ -210,12 +211,13 @@ impl Takeover {
 
     /// Attaches a database. Any earlier attachment of it in this process must have shut down.
     /// The caller runs on the runtime of `priority`.
-    pub async fn attach(
+    pub(super) async fn attach(
         &self,
         database_id: DatabaseId,
         mode: AttachMode,
         priority: Priority,
         mut claim: Option<Claim>,
+        memory: &mut AttachMemory,
     ) -> Result<Arc<Attachment>> {
         tracing::debug!(%database_id, "attach started");
         let mut suspect_version = None;
@@ -233,6 +235,7 @@ impl Takeover {
             if claim.as_ref().is_some_and(|claim| Some(claim.log_id) != owner_log_id) {
                 return Err(create_not_owner_error(database_id, None));
             }
+            memory.charge_layers(&self.files, manifest)?;
             let generation = manifest.generation.next();
             let store =
                 LayerStore::new(self.files.clone(), database_id, generation, manifest.page_size);
@@ -316,7 +319,11 @@ impl Takeover {
         {
             for layer in layers.iter().filter(|layer| !layer.is_local() && layer.fits_block_cache())
             {
-                layer.start_load(priority);
+                // While attaches wait for memory, an eviction would soon remove the local file.
+                match store.memory.attachments.has_waiters() {
+                    true => layer.start_memory_load(priority),
+                    false => layer.start_load(priority),
+                };
             }
         }
 

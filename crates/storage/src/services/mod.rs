@@ -37,6 +37,12 @@ const MIN_RESEND_CHECK_COUNT: u64 = 2048;
 /// The memory of a resend check's task and of its barrier.
 pub(crate) const BYTES_PER_CHECK: u64 = 2048;
 
+/// Returns how many operations of one kind, such as attaches, the memory allows at once.
+pub(crate) fn compute_store_operation_count(config: &StorageConfig) -> u64 {
+    let (min_count, max_count) = STORE_OPERATION_COUNT_RANGE;
+    (config.file_buffer_bytes / BYTES_PER_STORE_OPERATION).clamp(min_count, max_count)
+}
+
 /// Returns whether the server accepts the database tokens that the key with this id has signed.
 /// The second argument is true if the id is that of an admin token itself.
 pub type SigningKeyCheck = Arc<dyn Fn(u32, bool) -> bool + Send + Sync>;
@@ -82,9 +88,7 @@ impl AttachmentServices {
         followers: Arc<FollowerRegistry>,
         is_signing_key_accepted: SigningKeyCheck,
     ) -> Self {
-        let (min_count, max_count) = STORE_OPERATION_COUNT_RANGE;
-        let operation_count =
-            (config.file_buffer_bytes / BYTES_PER_STORE_OPERATION).clamp(min_count, max_count);
+        let operation_count = compute_store_operation_count(config);
         Self {
             manifest_writes: Resource::new("manifest_writes", operation_count),
             cleanups: Resource::new("cleanups", operation_count / 2),

@@ -42,6 +42,11 @@ impl DatabaseView {
         Ok(self.check_page(query, read.await??))
     }
 
+    /// Returns whether the server is refusing reads that need object storage.
+    pub fn are_store_reads_overloaded(&self) -> bool {
+        self.store.are_store_reads_overloaded()
+    }
+
     /// Reads `page` at the durable `lsn` for the server itself, so the database's usage does not count it.
     pub async fn inspect_page(&self, page: u64, lsn: Lsn) -> Result<Bytes> {
         self.ensure_readable()?;

@@ -327,3 +327,32 @@ async fn nothing_is_evicted_in_an_outage_that_no_write_has_revealed() {
         wait_for_eviction(&cluster, &a, &database).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_attaches_of_databases_with_many_layers_stay_within_the_memory() {
+    const DATABASE_COUNT: u64 = 48;
+    let (mut cluster, a, ..) = start_cluster(create_manual_config()).await;
+    let mut database_ids = Vec::new();
+    for _ in 0..DATABASE_COUNT {
+        let mut database = cluster.create_database(&a).await;
+        database.create_deltas(24).await;
+        database_ids.push(database.id);
+    }
+    // Without their layers, all would fit.
+    let max_attachment_bytes = DATABASE_COUNT * ATTACHMENT_BYTES;
+    cluster.config.max_attachment_bytes = max_attachment_bytes;
+    let server = cluster.crash_and_restart(&a, false).await;
+    let mut attaches = JoinSet::new();
+    for id in database_ids {
+        let engine = server.engine.clone();
+        attaches.spawn(async move {
+            let attachment = engine.attach(id, AttachMode::OnDemand).await.unwrap();
+            let reports = engine.get_scheduler().list_reports();
+            let report = reports.iter().find(|report| report.name == "attachment_bytes").unwrap();
+            assert_eq!(attachment.view.get_durable_lsn(), Lsn(24));
+            report.usage_by_class.iter().map(|(_, usage)| usage).sum::<u64>()
+        });
+    }
+    let peak_bytes = expect_timely(attaches.join_all()).await.into_iter().max().unwrap();
+    assert!(peak_bytes <= max_attachment_bytes / 4 * 5, "{peak_bytes} of {max_attachment_bytes}");
+}

@@ -39,6 +39,7 @@ mod short_lived_layers;
 mod shutdown_races;
 mod stream_memory;
 mod support;
+mod task_limits;
 mod thread_races;
 mod undeletes;
 mod version_1_layers;

@@ -323,3 +323,92 @@ async fn queued_changes_of_limits_do_not_delay_a_revocation() {
         expect_prompt(attachment.revocations.raise_token_generation(1)).await.unwrap();
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_memory_of_a_read_does_not_depend_on_the_records_of_its_page() {
+    for is_compression_enabled in [false, true] {
+        // These are 60 MB without an image.
+        let (_cluster, _server, database) =
+            create_page_without_image(is_compression_enabled, 120_000).await;
+        let mut outcomes = Vec::new();
+        let peak_bytes = measure_peak_bytes(async {
+            outcomes.push(database.attachment.view.read_page(0, Lsn(2)).await);
+            outcomes.push(database.attachment.view.inspect_page(0, Lsn(2)).await);
+        });
+        let peak_bytes = peak_bytes.await;
+        assert!(peak_bytes < 16 << 20, "the reads took {peak_bytes} bytes");
+        outcomes.into_iter().for_each(|outcome| database.check_read(0, 2, outcome));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_of_deferred_chunks_applies_each_record_once_and_in_order() {
+    for is_compression_enabled in [false, true] {
+        let config = StorageConfig {
+            max_concurrent_compactions: 0,
+            is_compression_enabled,
+            ..StorageConfig::new(1 << 30, 0)
+        };
+        let (_cluster, a, b, mut database) = start_cluster(config).await;
+        database.create_deltas(1).await;
+        for lsn in 2..=5 {
+            // The copies shift the writes, so the page depends on the order of the chunks.
+            let create_operations = |index: u64| {
+                let data = vec![(index / 7 + lsn) as u8; 400];
+                [
+                    Operation::Write { offset: 100, data },
+                    Operation::Add { offset: 8, value: index + lsn },
+                    Operation::Copy {
+                        source: 8,
+                        destination: 16 + index as usize / 1200 * 8,
+                        length: 8,
+                    },
+                ]
+            };
+            let operations = (0..12_000).flat_map(create_operations);
+            let records = operations.map(|operation| Record { page: 0, operation }).collect();
+            // The final flush of a move does not wait for the base of an image.
+            database.attachment.maintenance.evict().await.unwrap();
+            let (source, destination) = if lsn % 2 == 0 { (&a, &b) } else { (&b, &a) };
+            let _pause = source.pause_at("download.before_request", &database);
+            database.commit(reference::Commit { lsn, page_count: 4, records }).await;
+            database.move_between(source, destination).await;
+        }
+        for lsn in [5, 3, 4, 2] {
+            database.attachment.maintenance.evict().await.unwrap();
+            database.check_read(0, lsn, database.attachment.view.read_page(0, Lsn(lsn)).await);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uncached_reads_start_no_more_tasks_than_they_have_permits() {
+    let mut config = StorageConfig::new(256 << 20, 0);
+    config.is_compression_enabled = false;
+    let (cluster, server, ..) = start_cluster(config).await;
+    let mut databases = Vec::new();
+    for _ in 0..20 {
+        let mut database = cluster.create_database(&server).await;
+        let operation = Operation::Image { data: vec![1; PAGE_BYTES] };
+        let records = (0..1000).map(|page| Record { page, operation: operation.clone() }).collect();
+        database.commit(reference::Commit { lsn: 1, page_count: 1000, records }).await;
+        database.attachment.flusher.flush().await.unwrap();
+        database.attachment.maintenance.evict().await.unwrap();
+        databases.push(database);
+    }
+    let stall = cluster.intercept(&server, RequestKind::Get, "/layers/", Interception::Stall);
+    let start_reads = |it: &Database| Vec::from_iter((0..40).map(|page| it.start_read(page, 1)));
+    let reads = Vec::from_iter(databases.iter().map(start_reads));
+    sleep(Duration::from_millis(10)).await;
+    let holders = databases.iter().flat_map(|it| it.attachment.describe().gate_holders);
+    let task_count: u64 = holders.filter(|it| it.0 == "remote read").map(|it| it.1 as u64).sum();
+    let reports = server.engine.get_scheduler().list_reports();
+    let permit_count = reports.iter().find(|it| it.name == "store_reads").unwrap().capacity;
+    assert!((1..=permit_count).contains(&task_count), "{task_count} tasks, {permit_count} permits");
+    drop(stall);
+    for (database, reads) in databases.iter().zip(reads) {
+        for (page, outcome) in (0..).zip(join_all(reads).await) {
+            database.check_read(page, 1, outcome.unwrap());
+        }
+    }
+}
