@@ -44,6 +44,19 @@ pub(crate) enum RequestKind {
     LargestMessages,
 }
 
+/// Returns a read of the first `page_count` pages, which wrap around at the end of the database.
+pub(crate) fn create_read(status: &DatabaseStatus, lsn: Lsn, page_count: usize) -> Request {
+    Request::ReadPages(ReadRequest {
+        database_id: status.id,
+        lsn,
+        not_modified_since: None,
+        timeout_ms: u32::MAX,
+        pages: (0..page_count as u64).map(|page| page % status.page_count.max(1)).collect(),
+        deadline_ms: None,
+        target: Default::default(),
+    })
+}
+
 impl RequestKind {
     pub const ALL: [Self; 12] = [
         Self::LargestReads,
@@ -63,17 +76,7 @@ impl RequestKind {
     fn encode_requests(self, status: &DatabaseStatus) -> FrameWriter {
         let (database_id, random) = (status.id, &mut StdRng::seed_from_u64(0));
         let create_control = |request| Request::Server { database_id, request: Box::new(request) };
-        let create_read = |lsn, page_count: usize| {
-            Request::ReadPages(ReadRequest {
-                database_id,
-                lsn,
-                not_modified_since: None,
-                timeout_ms: u32::MAX,
-                pages: (0..page_count as u64).map(|page| page % status.page_count.max(1)).collect(),
-                deadline_ms: None,
-                target: Default::default(),
-            })
-        };
+        let create_read = |lsn, page_count| create_read(status, lsn, page_count);
         let mut output = FrameWriter::new();
         for index in 1..=REQUEST_COUNT {
             let lsn = Lsn(random.random_range(0..=status.durable_lsn.0));

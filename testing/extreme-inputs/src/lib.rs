@@ -2,10 +2,11 @@
 //!
 //! A seed selects an [`Input`]: commits of an extreme shape, and then a flood of one kind of request on
 //! the database that they have built. A client sends it with a token for that database, while an
-//! observer reads from and commits to another one.
+//! observer reads from and commits to another one. A [`ManyDatabasesInput`] sends it to many databases.
 
 mod commits;
 mod flood;
+mod many_databases;
 mod observer;
 
 use std::{fmt, path::Path, time::Duration};
@@ -16,6 +17,9 @@ use pagestore_local_cluster::{ClusterConfig, LocalCluster, Node};
 use rand::{SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tokio::time::{sleep, timeout};
 
+pub use crate::many_databases::{
+    ManyDatabasesInput, ManyDatabasesReport, ServerLimits, StoreFault, run_many_databases,
+};
 use crate::{
     commits::CommitShape,
     flood::{Flood, RequestKind, ResponseHandling},
