@@ -247,6 +247,10 @@ impl ReplayWriter<'_> {
             self.store_slice(&header).await?;
         }
         if let Some(large_commit) = self.large_commit.take() {
+            // The merge reads base pages, which the earlier runs can have only in their objects.
+            while let Some(uploader) = self.uploaders.pop_front() {
+                uploader.finish().await?;
+            }
             let commit = CommitInfo { lsn: header.lsn, time, page_count: header.page_count };
             let uploader = Uploader::new(self.store, self.options.clone());
             let layers =

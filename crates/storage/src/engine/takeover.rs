@@ -598,8 +598,9 @@ impl Takeover {
             let find = || recovery.find_entries(log_id, database_id, generation, flushed.lsn);
             match find().await {
                 // The controller has begun this seal. If damage prevents it, clients get that error.
+                // After a failed release, a running owner inherits its own log.
                 Err(LogError::NotSealed(_))
-                    if generation < manifest.generation
+                    if !matches!(manifest.ownership, Ownership::Owned { log_id: id, .. } if id == log_id)
                         || recovery.get_header(log_id).await?.state != LogState::Open =>
                 {
                     recovery.seal(log_id).await?;

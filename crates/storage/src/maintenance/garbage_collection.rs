@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_layer_store::{LayerStore, Priority};
-use pagestore_manifest::{ObjectName, get_copy_key, get_layer_prefix};
+use pagestore_manifest::{ObjectName, get_copy_key, get_layer_prefix, read_existing_manifest};
 use pagestore_types::Lsn;
 use tokio::time::Instant;
 
@@ -110,7 +110,11 @@ impl GarbageCollector {
                 .map(|layer| layer.get_key())
                 .find(|key| objects.binary_search_by(|object| object.key.cmp(key)).is_err());
             if let Some(key) = missing_key {
-                tracing::error!(key, "a layer object does not exist, so no orphan is deleted");
+                // A later owner can have compacted it away, or the database can have been purged.
+                let stored = read_existing_manifest(bucket, store.database_id).await?;
+                if stored.manifest.is_owned_in(store.generation) {
+                    tracing::error!(key, "a layer object does not exist, so no orphan is deleted");
+                }
                 store.objects.lock().sweeps.record_sweep(start_time, &store.process.environment);
                 return Ok(());
             }

@@ -14,6 +14,7 @@ mod compaction_races;
 mod damage;
 mod discards;
 mod erasure;
+mod false_alarms;
 mod finalization;
 mod flush_age;
 mod flush_races;
