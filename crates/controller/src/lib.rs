@@ -24,6 +24,7 @@ mod catalog;
 mod cleanup;
 mod config;
 mod databases;
+mod default_limits;
 mod deletions;
 mod finalization;
 mod fleet;

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::{
     catalog::{CatalogState, Change, ProcessState, ServerRecord},
+    default_limits::DefaultLimitsWriter,
     fleet::Fleet,
     log_servers::LogServers,
     placement::Placement,
@@ -31,6 +32,7 @@ pub(crate) struct ServerAdministration {
     pub reconciler: Arc<Reconciler>,
     pub routes: Arc<Routes>,
     pub log_servers: Arc<LogServers>,
+    pub default_limits: Arc<DefaultLimitsWriter>,
     pub is_rebalance_enabled: bool,
     pub process_id: Option<ProcessId>,
     pub location_checksum: Option<u32>,
@@ -188,7 +190,8 @@ impl ServerAdministration {
             transaction.push(Change::SetDefaults(defaults));
             Ok(())
         });
-        set_defaults.await.map(|()| self.describe_cluster())
+        set_defaults.await?;
+        self.default_limits.store_limits().await.map(|()| self.describe_cluster())
     }
 
     pub fn get_server(&self, id: &ServerId) -> Result<ServerInfo, ApiError> {

@@ -95,6 +95,23 @@ pub struct StoredReservation {
     pub admin_key_id: Option<u32>,
 }
 
+/// The work that a rate limit has admitted, and has not paid for yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RateDebt {
+    /// The limit per second.
+    pub limit: u64,
+    /// In the unit of the limit.
+    pub cost: u64,
+}
+
+/// The debts of `max_reads_per_s` and `max_ingest_bytes_per_s`, from a release to the next attach.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredRateDebts {
+    pub time: Timestamp,
+    pub reads: Option<RateDebt>,
+    pub ingest: Option<RateDebt>,
+}
+
 /// The database token with which a reservation ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReservationToken {
@@ -113,7 +130,7 @@ pub struct Manifest {
     pub generation: Generation,
     pub ownership: Ownership,
     /// The earlier generations whose entries may not be flushed, in ascending order. Anyone may seal their
-    /// logs. It is empty unless the database is owned, and below format level 4.
+    /// logs, except the owner's own. It is empty unless the database is owned, and below format level 4.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inherited_logs: Vec<LogStream>,
     pub page_size: PageSize,
@@ -173,6 +190,9 @@ pub struct Manifest {
     /// An attach removes it. It is not stored below format level 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reservation: Option<Box<StoredReservation>>,
+    /// An attach removes it. It is not stored below format level 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rate_debts: Option<Box<StoredRateDebts>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,6 +245,7 @@ impl Manifest {
             max_rewind_lsn: Lsn::ZERO,
             erasure_progress: None,
             reservation: None,
+            rate_debts: None,
         }
     }
 

@@ -22,7 +22,8 @@ pub use log_queue::LogQueue;
 pub use process::ProcessSignals;
 pub use process_list::{has_process, move_markers_to_list};
 pub use process_marker::{
-    PROCESS_MARKER_PREFIX, ProcessMarker, SERVER_LOCATION_PREFIX, get_default_limits_key,
+    DEFAULT_LIMITS_KEY, PROCESS_MARKER_PREFIX, ProcessMarker, SERVER_LOCATION_PREFIX,
+    get_default_limits_key,
 };
 pub use security::{SecurityConfig, secure_node_environment};
 pub use unconfirmed::refuse_connections_during;

@@ -24,7 +24,11 @@ use crate::has_process;
 /// The objects of single servers. Followed by a server id alone, it is a record of release 0.3.0.
 pub const SERVER_LOCATION_PREFIX: &str = "servers/";
 
-/// Returns the key of the default limits that a controller has last stated to a server.
+/// The cluster's default limits, for a server that starts while no controller answers. A controller of release
+/// 0.4.0 does not update this object, but its sweep removes it.
+pub const DEFAULT_LIMITS_KEY: &str = "servers/~limits";
+
+/// Returns the key at which a server of release 0.4.0 stores its copy of the default limits.
 pub fn get_default_limits_key(server_id: &pagestore_types::ServerId) -> String {
     format!("{SERVER_LOCATION_PREFIX}{server_id}~limits")
 }

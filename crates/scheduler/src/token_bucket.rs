@@ -36,6 +36,12 @@ impl TokenBucket {
     pub fn charge_cost(&mut self, cost: u64) {
         self.debt += cost as f64;
     }
+
+    /// Returns the cost that `rate_per_s` has not paid for yet, rounded down.
+    pub fn compute_debt(&mut self, rate_per_s: f64) -> u64 {
+        self.pay_debt(rate_per_s);
+        self.debt as u64
+    }
 }
 
 #[cfg(test)]

@@ -241,7 +241,13 @@ async fn execute_request(
                 });
                 encode_result(result.await.map(|()| attachment.limits.get_limits()))
             };
-            sequencer.run_change(attachment.get_generation().0, header, change).await
+            let result = sequencer.run_change(attachment.get_generation().0, header, change).await;
+            if update.max_reads_per_s.is_some()
+                && attachment.limits.get_limits().max_reads_per_s.is_some()
+            {
+                attachment.feed.wait_for_followers().await;
+            }
+            result
         }
         ServerRequest::ListUsage { database_ids } => {
             let mut usages = Vec::with_capacity(database_ids.len());

@@ -211,14 +211,13 @@ impl Server {
             tasks.spawn(follow_candidates(state.clone(), membership.clone()));
             tasks.spawn(run_links(state.clone()));
             let (limits_known, limits_loaded) = (limits_known.clone(), limits_known.clone());
-            let limits = DefaultLimits::new(state.engine.clone(), foreground_bucket, &address.id);
-            let (task_limits, environment) = (limits.clone(), state.environment.clone());
-            let update_records = async move {
-                let record = task_limits.load_record().await;
+            let limits = DefaultLimits::new(state.engine.clone());
+            let (task_limits, server_id) = (limits.clone(), address.id.clone());
+            let load_limits = async move {
+                task_limits.load_record(&foreground_bucket, &server_id).await;
                 limits_loaded.cancel();
-                task_limits.update_record(record, &environment).await;
             };
-            tasks.spawn_on(update_records, state.foreground.get_runtime());
+            tasks.spawn_on(load_limits, state.foreground.get_runtime());
             let monitor_store = membership.clone().monitor_store(
                 state.environment.clone(),
                 marker,

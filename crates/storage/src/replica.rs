@@ -44,7 +44,6 @@ impl Replica {
         if let Self::Owner(attachment) = self {
             list.add_line(&attachment.view);
             list.add_line(&attachment.store);
-            attachment.limits.list_read_lines(list);
             list.add_value(&*attachment.view);
             list.add_value(&*attachment.store);
         }
@@ -62,10 +61,7 @@ impl Replica {
     /// Charges a request for `page_count` pages against `max_reads_per_s`, or refuses it.
     #[inline]
     pub fn charge_reads(&self, page_count: usize) -> Result<()> {
-        match self {
-            Self::Owner(attachment) => attachment.limits.charge_reads(page_count),
-            Self::Follower(follower) => follower.charge_reads(page_count),
-        }
+        Ok(self.get_view().read_limit.try_charge_cost(page_count as u64)?)
     }
 
     /// Returns whether a read that has just arrived may be answered. It includes [`Self::check_lease`].

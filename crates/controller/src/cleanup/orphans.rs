@@ -10,8 +10,8 @@ use std::{
 use futures::{StreamExt, stream};
 use pagestore_bucket::Bucket;
 use pagestore_node::{
-    PROCESS_MARKER_PREFIX, ProcessMarker, SERVER_LOCATION_PREFIX, get_default_limits_key,
-    has_process, move_markers_to_list,
+    DEFAULT_LIMITS_KEY, PROCESS_MARKER_PREFIX, ProcessMarker, SERVER_LOCATION_PREFIX,
+    get_default_limits_key, has_process, move_markers_to_list,
 };
 use pagestore_protocol::{StoreBinding, control::StoredHeartbeat};
 use pagestore_types::{ApiError, LogId, ProcessId};
@@ -153,6 +153,7 @@ impl OrphanScanner {
         // The catalog of a former leader lacks the servers that have registered since.
         self.term.check_lease().await?;
         let mut keys: BTreeSet<_> = objects.into_iter().map(|object| object.key).collect();
+        keys.remove(DEFAULT_LIMITS_KEY);
         for id in catalog.get_state().servers.keys() {
             keys.remove(&format!("{SERVER_LOCATION_PREFIX}{id}"));
             keys.remove(&get_default_limits_key(id));

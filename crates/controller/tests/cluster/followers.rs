@@ -576,3 +576,73 @@ async fn a_revocation_ends_a_read_that_waits_on_a_follower() {
     let result = tokio::time::timeout(ONE_TENTH_SECOND, read).await.expect("the read still waits");
     assert_eq!(get_error_code(result), Some(ErrorCode::Unauthenticated));
 }
+
+async fn set_read_limit(counter: &Counter, limit: Option<u64>) {
+    let update = LimitsUpdate { max_reads_per_s: Some(limit), ..Default::default() };
+    counter.database.update_limits(update).await.unwrap();
+}
+
+/// Reads from all `connections` as fast as they allow, and returns the number of answers.
+async fn count_served_reads(connections: &[Connection], counter: &Counter, duration_s: u64) -> u64 {
+    let (deadline, mut read_count) = (Instant::now() + Duration::from_secs(duration_s), 0);
+    while Instant::now() < deadline {
+        for connection in connections {
+            read_count += u64::from(read_replica(connection, counter, Lsn(1)).await.is_ok());
+        }
+        sleep(Duration::from_millis(2)).await;
+    }
+    read_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_owner_and_its_followers_share_the_read_limit() {
+    let (cluster, mut counter, _) = start_followed_counter(3).await;
+    let update = LimitsUpdate { follower_count: Some(Some(2)), ..Default::default() };
+    counter.database.update_limits(update).await.unwrap();
+    wait_for_followers(&mut counter, 2).await;
+    set_read_limit(&counter, Some(20)).await;
+    let mut connections = Vec::new();
+    for index in 0..3 {
+        connections.push(cluster.connect(get_server_id(index).as_str()).await.unwrap());
+    }
+    for range in [0..3, 1..3, 2..3, 0..1] {
+        let read_count = count_served_reads(&connections[range.clone()], &counter, 30).await;
+        assert!((580..=650).contains(&read_count), "servers {range:?}: {read_count} reads");
+        sleep(Duration::from_secs(3)).await;
+    }
+    // This read uses up the limit for 5 s.
+    counter.database.read_pages(&[0; 120], Lsn(1)).await.unwrap();
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(count_served_reads(&connections, &counter, 3).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_has_the_read_limit_when_the_update_returns() {
+    for is_cut_off in [false, true] {
+        let (cluster, counter, _) = start_followed_counter(2).await;
+        let follower = cluster.connect("server-1").await.unwrap();
+        if is_cut_off {
+            cluster.network.partition_hosts("server-0", "server-1");
+        }
+        let start_time = Instant::now();
+        set_read_limit(&counter, Some(1)).await;
+        assert!(is_cut_off || start_time.elapsed() < ONE_TENTH_SECOND);
+        let read_count = count_served_reads(&[follower], &counter, 1).await;
+        assert!(read_count <= 3, "is_cut_off {is_cut_off}: {read_count} reads");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_read_limit_is_not_charged_for_the_earlier_reads_of_a_follower() {
+    let (cluster, counter, _) = start_followed_counter(2).await;
+    let follower = [cluster.connect("server-1").await.unwrap()];
+    for earlier_limit in [None, Some(1000)] {
+        set_read_limit(&counter, earlier_limit).await;
+        for _ in 0..100 {
+            read_replica(&follower[0], &counter, Lsn(1)).await.unwrap();
+        }
+        set_read_limit(&counter, Some(1)).await;
+        sleep(Duration::from_secs(1)).await;
+        assert!(count_served_reads(&follower, &counter, 1).await > 0, "{earlier_limit:?}");
+    }
+}

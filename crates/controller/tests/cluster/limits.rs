@@ -217,6 +217,38 @@ async fn lowered_rate_limit_applies_only_to_later_work() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_excess_over_both_rates_survives_moves_and_a_release() {
+    let cluster = Cluster::start(2).await;
+    let database = cluster.create_counter("a", 0).await.database.with_retry_budget(false);
+    let update = LimitsUpdate {
+        max_reads_per_s: Some(Some(10)),
+        max_ingest_bytes_per_s: Some(Some(5120)),
+        ..Default::default()
+    };
+    database.update_limits(update).await.unwrap();
+    let (writer, start_time) = (database.open_writer().await.unwrap(), Instant::now());
+    database.read_pages(&[0; 120], Lsn(1)).await.unwrap();
+    writer.submit(Lsn(2), 1, create_images(120)).unwrap().await.unwrap();
+    for index in [1, 0, 1] {
+        cluster.client.move_database(database.get_id(), get_server_id(index)).await.unwrap();
+    }
+    database.detach().await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    let read_page = async {
+        database.read_page(0, Lsn(1)).await.unwrap();
+        start_time.elapsed()
+    };
+    let commit_image = async {
+        writer.submit(Lsn(3), 1, create_images(1)).unwrap().await.unwrap();
+        start_time.elapsed()
+    };
+    // Each request has used up 12 s of its limit, of which the burst covers one. Each release rounds down.
+    for duration in <[_; 2]>::from(tokio::join!(read_page, commit_image)) {
+        assert!((10.0..13.0).contains(&duration.as_secs_f64()), "{duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_delayed_write_does_not_restore_a_withdrawn_default_limit() {
     for has_outage in [false, true] {
         let cluster = Cluster::start(1).await;
@@ -226,10 +258,10 @@ async fn a_delayed_write_does_not_restore_a_withdrawn_default_limit() {
             tokio::time::sleep(std::time::Duration::from_secs(120)).await;
         };
         set_default_limit(1 << 30).await;
-        let key = pagestore_node::get_default_limits_key(&get_server_id(0));
-        let filter = RequestFilter::new(RequestKind::Put, &key).with_max_match_count(1);
+        let key = pagestore_node::DEFAULT_LIMITS_KEY;
+        let filter = RequestFilter::new(RequestKind::Put, key).with_max_match_count(1);
         let delay = cluster.store.intercept_requests(filter, Interception::StallThenApply);
-        let filter = RequestFilter::new(RequestKind::Put, &key);
+        let filter = RequestFilter::new(RequestKind::Put, key);
         let outage =
             has_outage.then(|| cluster.store.intercept_requests(filter, Interception::Fail));
         set_default_limit(1 << 20).await;
@@ -239,7 +271,7 @@ async fn a_delayed_write_does_not_restore_a_withdrawn_default_limit() {
         assert_eq!(delay.get_match_count(), 1);
         delay.release();
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        let record = cluster.store.get_object(&key).unwrap();
+        let record = cluster.store.get_object(key).unwrap();
         let record: serde_json::Value = serde_json::from_slice(&record).unwrap();
         assert_eq!(record["max_size_bytes"], 1 << 30, "{has_outage}");
     }

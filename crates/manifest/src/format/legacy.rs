@@ -129,6 +129,7 @@ impl LegacyFormat for Manifest {
             may_have_followers: _,
             erasure_progress: _,
             reservation: _,
+            rate_debts: _,
             format_level: _,
             inherited_logs: _,
         } = self.clone();

@@ -1,94 +1,50 @@
-//! Keeps the cluster's default limits in object storage, for a restart while no controller answers.
+//! Applies the cluster's default limits: those of the heartbeat replies, and until the first one those that a
+//! controller has stored.
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
-use pagestore_node::get_default_limits_key;
-use pagestore_platform::Environment;
+use pagestore_bucket::Bucket;
+use pagestore_node::{DEFAULT_LIMITS_KEY, get_default_limits_key};
 use pagestore_storage::StorageEngine;
 use pagestore_types::{DatabaseLimits, ServerId};
-use serde::Serialize;
-use tokio::{sync::watch, time::sleep};
+use parking_lot::Mutex;
+use tokio::time::sleep;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct DefaultLimits {
     engine: Arc<StorageEngine>,
-    bucket: Bucket,
-    key: String,
-    /// `None` until a controller has stated them.
-    reported: watch::Sender<Option<DatabaseLimits>>,
-}
-
-#[derive(Serialize)]
-struct LimitsRecord {
-    #[serde(flatten)]
-    limits: DatabaseLimits,
-    /// Makes the bytes of each write distinct, because an ETag can be a hash of the content.
-    nonce: u64,
-}
-
-fn decode_limits(record: &Option<StoredObject>) -> DatabaseLimits {
-    let limits = record.as_ref().map(|record| serde_json::from_slice(&record.content));
-    limits.and_then(Result::ok).unwrap_or_default()
+    /// Whether a controller has stated them.
+    are_reported: Mutex<bool>,
 }
 
 impl DefaultLimits {
-    pub fn new(engine: Arc<StorageEngine>, bucket: Bucket, server_id: &ServerId) -> Arc<Self> {
-        let (key, reported) = (get_default_limits_key(server_id), watch::Sender::new(None));
-        Arc::new(Self { engine, bucket, key, reported })
+    pub fn new(engine: Arc<StorageEngine>) -> Arc<Self> {
+        Arc::new(Self { engine, are_reported: Mutex::new(false) })
     }
 
     /// Applies the limits of a heartbeat reply.
     pub fn set_limits(&self, limits: DatabaseLimits) {
-        self.reported.send_if_modified(|reported| {
-            self.engine.set_default_limits(limits);
-            reported.replace(limits) != Some(limits)
-        });
+        let mut are_reported = self.are_reported.lock();
+        self.engine.set_default_limits(limits);
+        *are_reported = true;
     }
 
     /// Applies the stored limits, unless a controller has answered meanwhile.
-    pub async fn load_record(&self) -> Option<StoredObject> {
+    pub async fn load_record(&self, bucket: &Bucket, server_id: &ServerId) {
+        // Only the second object exists until the controllers have been upgraded.
+        let earlier_key = get_default_limits_key(server_id);
         let record = loop {
-            match self.bucket.get(&self.key).await {
-                Ok(record) => break record,
+            match tokio::try_join!(biased; bucket.get(DEFAULT_LIMITS_KEY), bucket.get(&earlier_key))
+            {
+                Ok((record, earlier_record)) => break record.or(earlier_record),
                 Err(_) => sleep(RETRY_INTERVAL).await,
             }
         };
-        // The borrow keeps `set_limits` out.
-        let reported = self.reported.borrow();
-        if reported.is_none() {
-            self.engine.set_default_limits(decode_limits(&record));
-        }
-        record
-    }
-
-    /// Replaces `record` whenever a controller states other limits. It never returns.
-    ///
-    /// A write with an unknown outcome, also one of an earlier process, can land until another has
-    /// succeeded. So only the limits of this process's last successful write need no further one.
-    pub async fn update_record(&self, mut record: Option<StoredObject>, environment: &Environment) {
-        let (mut receiver, Self { bucket, key, .. }) = (self.reported.subscribe(), self);
-        let mut written_limits = None;
-        loop {
-            let change = receiver.wait_for(|limits| limits.is_some() && *limits != written_limits);
-            let limits = change.await.expect("self holds the sender").expect("they are reported");
-            let next = LimitsRecord { limits, nonce: environment.generate_u64() };
-            let content = bytes::Bytes::from(serde_json::to_vec(&next).expect("limits are JSON"));
-            // The condition keeps a delayed write from replacing later limits.
-            let outcome = match &record {
-                Some(record) => bucket.replace(key, &record.version, content.clone()).await,
-                None => bucket.create(key, content.clone()).await,
-            };
-            written_limits = matches!(outcome, Ok(WriteOutcome::Written(_))).then_some(limits);
-            match outcome {
-                Ok(WriteOutcome::Written(version)) => {
-                    record = Some(StoredObject { content, version })
-                }
-                Ok(WriteOutcome::Conflict(current)) => record = current,
-                Err(error) => tracing::warn!(%error, "cannot record the default limits"),
-            }
-            sleep(RETRY_INTERVAL).await;
+        let limits = record.and_then(|record| serde_json::from_slice(&record.content).ok());
+        let are_reported = self.are_reported.lock();
+        if !*are_reported {
+            self.engine.set_default_limits(limits.unwrap_or_default());
         }
     }
 }

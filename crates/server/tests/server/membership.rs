@@ -243,6 +243,12 @@ async fn server_answers_after_a_suspension_of_its_machine_only_once_it_is_confir
 
 #[tokio::test(start_paused = true)]
 async fn server_that_restarts_without_a_controller_enforces_the_default_limits() {
+    for is_down_during_change in [false, true] {
+        check_default_limits_after_restart(is_down_during_change).await;
+    }
+}
+
+async fn check_default_limits_after_restart(is_down_during_change: bool) {
     let cluster = Cluster::new();
     let start_server = || {
         let environment = Environment::simulated(&cluster.network, "server-0");
@@ -254,23 +260,33 @@ async fn server_that_restarts_without_a_controller_enforces_the_default_limits()
     let (controller, node) = (cluster.start_controller().await, start_server().await);
     wait_until_healthy(&node).await;
     let id = cluster.create_database(&node).await;
-    for max_size_bytes in [1 << 30, 1 << 20] {
+    let set_default_limit = async |max_size_bytes: u64| {
         let update = serde_json::json!({"limits": {"max_size_bytes": max_size_bytes}});
         let update = serde_json::from_value(update).unwrap();
         let request = ControllerRequest::UpdateDefaults { update };
         cluster.call_controller::<serde::de::IgnoredAny>(request).await;
-        sleep(Duration::from_secs(5)).await;
+    };
+    set_default_limit(1 << 30).await;
+    sleep(Duration::from_secs(5)).await;
+    let mut running_node = Some(node);
+    if let Some(node) = running_node.take_if(|_| is_down_during_change) {
+        node.server.shut_down().await;
     }
-    // The controller's sweep keeps the record of a registered server.
-    sleep(Duration::from_secs(600)).await;
-    drop(controller);
-    node.server.shut_down().await;
+    set_default_limit(1 << 20).await;
+    if let Some(node) = running_node {
+        // The controller's sweep keeps the record.
+        sleep(Duration::from_secs(600)).await;
+        drop(controller);
+        node.server.shut_down().await;
+    } else {
+        drop(controller);
+    }
     sleep(Duration::from_secs(1)).await;
 
     let node = start_server().await;
     let status = node.connect().await.call(Request::GetStatus { database_id: id }).await.unwrap();
     let status: pagestore_types::DatabaseStatus = status.decode_json().unwrap();
-    assert_eq!(status.limits.max_size_bytes, Some(1 << 20));
+    assert_eq!(status.limits.max_size_bytes, Some(1 << 20), "{is_down_during_change}");
 }
 
 #[tokio::test(start_paused = true)]

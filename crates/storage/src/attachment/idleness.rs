@@ -68,7 +68,7 @@ impl Attachment {
         } else if self.queue.has_queued_entries()
             || self.store.activity.has_request()
             || self.view.has_waiters()
-            // The next attachment would not know that a limit is used up.
+            // Below format level 4, the next attachment would not know that a limit is used up.
             || self.limits.has_exceeded_rate()
         {
             PendingWork::Requests

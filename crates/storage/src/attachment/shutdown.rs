@@ -357,6 +357,7 @@ impl Attachment {
             manifest.writer_epochs.clone_from(&frozen.writer_epochs);
             self.queue.store_digests(&mut manifest);
             self.pending_holds.store_pending_holds(&mut manifest);
+            manifest.rate_debts = self.limits.export_debts();
             manifest.reservation = successor.as_ref().and_then(|successor| {
                 let keeper = self
                     .services

@@ -364,7 +364,7 @@ impl StorageEngine {
         let may_change = follower_count > 1 || followers.len() != follower_count.min(peer_count);
         Some(FollowerList {
             followers,
-            // Each replica enforces a read limit by itself.
+            // The replicas learn of each other's reads only with a delay, so each would allow a burst.
             spreads_reads: follower_count > 1 && is_hot && limits.max_reads_per_s.is_none(),
             refresh_after_ms: if may_change { SHORT_REFRESH_MS } else { LONG_REFRESH_MS },
         })
@@ -408,8 +408,7 @@ impl StorageEngine {
         loop {
             sleep(SCAN_INTERVAL).await;
             self.update_all_followers().await;
-            let default_limits = **self.attachments.default_limits.load();
-            self.attachments.followers.check_followers(default_limits, SCAN_INTERVAL).await;
+            self.attachments.followers.check_followers(SCAN_INTERVAL).await;
         }
     }
 

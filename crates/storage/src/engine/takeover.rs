@@ -329,6 +329,7 @@ impl Takeover {
 
         let mut manifest = previous.clone();
         (manifest.generation, manifest.reservation) = (store.generation, None);
+        let rate_debts = manifest.rate_debts.take();
         manifest.ownership =
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
@@ -452,6 +453,9 @@ impl Takeover {
             applier,
             digests,
         );
+        if let Some(debts) = rate_debts {
+            attachment.limits.import_debts(&debts);
+        }
         if let Some(memory) = unflushed_memory {
             attachment.queue.adopt_inherited_entries(memory);
         }

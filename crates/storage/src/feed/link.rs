@@ -24,7 +24,8 @@ use tokio::{
 };
 
 use super::message::{
-    DatabaseEvent, FeedControl, FeedMessage, FollowerReport, FollowerStatus, LeaseRequest,
+    DatabaseEvent, FeedControl, FeedMessage, FollowerReport, FollowerStatus, LeaseGrant,
+    LeaseRequest,
 };
 use crate::view::DatabaseView;
 
@@ -291,7 +292,11 @@ impl FollowerLink {
         let mut state = self.state.lock();
         if !state.is_closed {
             state.lease_deadline = Some(Instant::now() + FOLLOWER_LEASE_DURATION);
-            self.push_control(&mut state, FeedControl::LeaseGrant(request));
+            let read_debts = (state.databases.iter())
+                .filter_map(|(&id, database)| Some((id, database.view.read_limit.export_debt()?)))
+                .collect();
+            let grant = LeaseGrant { request, read_debts };
+            self.push_control(&mut state, FeedControl::LeaseGrant(grant));
         }
     }
 
@@ -341,6 +346,9 @@ impl FollowerLink {
         }
         for (id, page_count) in report.served_page_counts {
             state.databases.get(&id).inspect(|it| it.view.count_follower_reads(page_count));
+        }
+        for (id, debt) in report.read_debts {
+            state.databases.get(&id).inspect(|it| it.view.read_limit.add_debt(debt));
         }
         drop(state);
         self.progress.send_if_modified(|number| {

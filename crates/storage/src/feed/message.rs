@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagestore_manifest::{LayerDescriptor, LayerId, Manifest};
+use pagestore_manifest::{LayerDescriptor, LayerId, Manifest, RateDebt};
 use pagestore_types::{
     Commit, CommitInfo, DatabaseId, DatabaseSettings, FollowerState, Generation, Lsn, PageSize,
     Timestamp, WriterEpochStart,
@@ -30,7 +30,7 @@ pub enum FeedMessage {
 pub enum FeedControl {
     Database(DatabaseId, DatabaseEvent),
     /// Renews the lease of every database that the link has started and not ended.
-    LeaseGrant(LeaseRequest),
+    LeaseGrant(LeaseGrant),
     /// Is acknowledged once all earlier messages have taken effect.
     Barrier(u64),
 }
@@ -110,6 +110,15 @@ pub struct LeaseRequest {
     pub(crate) wall_time: Timestamp,
 }
 
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaseGrant {
+    #[serde(flatten)]
+    pub(crate) request: LeaseRequest,
+    /// Those of `max_reads_per_s`, for the reads of the owner and the reported ones of all followers.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) read_debts: Vec<(DatabaseId, RateDebt)>,
+}
+
 /// From a follower's server to an owner.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FollowerReport {
@@ -120,6 +129,9 @@ pub struct FollowerReport {
     pub(crate) statuses: Vec<(DatabaseId, Option<FollowerStatus>)>,
     /// The pages that were served since the previous report.
     pub(crate) served_page_counts: Vec<(DatabaseId, u64)>,
+    /// What `max_reads_per_s` has admitted since the previous report.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) read_debts: Vec<(DatabaseId, RateDebt)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -30,7 +30,7 @@ use std::{
 
 use arc_swap::ArcSwap;
 use pagestore_layer_store::{FileMap, FileServices, LayerStore};
-use pagestore_scheduler::{Permit, Resource, TokenBucket};
+use pagestore_scheduler::{Permit, Resource};
 use pagestore_types::{
     ApiError, CommitInfo, DatabaseId, DatabaseLimits, FollowerState, Generation, Lsn, PageSize,
     ReadTarget,
@@ -47,7 +47,6 @@ use crate::{
         message::{FeedStart, FollowerStatus, ManifestChange},
         receipt::ReceiptKey,
     },
-    rate_limit::check_rate,
     view::{DatabaseView, applier::LogApplier},
 };
 
@@ -75,8 +74,6 @@ struct State {
     /// The served pages that the server's statistics include.
     counted_page_count: u64,
     limits: DatabaseLimits,
-    max_reads_per_s: Option<u64>,
-    read_bucket: TokenBucket,
     /// Covers the follower itself and the handles of its layers.
     memory: Permit,
 }
@@ -93,7 +90,7 @@ pub struct Follower {
     token_generation: AtomicU64,
     /// Is notified when `token_generation` rises.
     revocation_signal: Notify,
-    has_read_limit: AtomicBool,
+    default_limits: Arc<ArcSwap<DatabaseLimits>>,
     /// The owner has released the database to this server.
     is_successor: AtomicBool,
     /// `None` once the follower has ended.
@@ -107,6 +104,7 @@ impl Follower {
         files: &Arc<FileServices>,
         (resource, memory): (&Resource, Permit),
         write_pacer: Arc<WritePacer>,
+        default_limits: Arc<ArcSwap<DatabaseLimits>>,
         database_id: DatabaseId,
         start: &FeedStart,
     ) -> Arc<Self> {
@@ -133,8 +131,6 @@ impl Follower {
             warming: WarmingState::default(),
             counted_page_count: 0,
             limits: DatabaseLimits::default(),
-            max_reads_per_s: None,
-            read_bucket: TokenBucket::default(),
             memory,
         };
         Arc::new(Self {
@@ -146,7 +142,7 @@ impl Follower {
             store,
             token_generation: AtomicU64::new(0),
             revocation_signal: Notify::new(),
-            has_read_limit: AtomicBool::new(false),
+            default_limits,
             is_successor: AtomicBool::new(false),
             applier: Mutex::new(Some(applier)),
             state: Mutex::new(state),
@@ -189,6 +185,7 @@ impl Follower {
             self.revocation_signal.notify_waiters();
         }
         (state.manifest_version, state.limits) = (change.version, change.settings.limits);
+        self.refresh_read_limit(state);
         state.tail.confirm_lsn(change.flushed.lsn);
         state.pending_changes.push_back(PendingChange { change, is_whole });
         self.start_indexing_task(state);
@@ -251,14 +248,9 @@ impl Follower {
         }
     }
 
-    #[inline]
-    pub(crate) fn charge_reads(&self, page_count: usize) -> Result<()> {
-        if self.has_read_limit.load(SeqCst) {
-            let State { read_bucket, max_reads_per_s, .. } = &mut *self.state.lock();
-            check_rate(read_bucket, "max_reads_per_s", *max_reads_per_s)?;
-            read_bucket.charge_cost(page_count as u64);
-        }
-        Ok(())
+    fn refresh_read_limit(&self, state: &State) {
+        let limits = state.limits.with_defaults(**self.default_limits.load());
+        self.view.read_limit.set_limit(limits.max_reads_per_s);
     }
 
     /// Ends all reads, and lets no further file or object operation start.

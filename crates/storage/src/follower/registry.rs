@@ -2,12 +2,9 @@
 //!
 //! Invariant: whoever removes a follower from the registry closes it.
 
-use std::{
-    cmp::Reverse,
-    sync::{Arc, atomic::Ordering::SeqCst},
-    time::Duration,
-};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
+use arc_swap::ArcSwap;
 use futures::future::join_all;
 use pagestore_commit_log::LogPayload;
 use pagestore_layer_store::{FileServices, LayerStore, Priority};
@@ -39,6 +36,7 @@ pub(crate) struct FollowerRegistry {
     pub(super) files: Arc<FileServices>,
     memory: Resource,
     write_pacer: Arc<WritePacer>,
+    pub default_limits: Arc<ArcSwap<DatabaseLimits>>,
     table: RwLock<Table>,
 }
 
@@ -60,7 +58,8 @@ impl FollowerRegistry {
         let capacity = files.config.shared_memory_bytes / MEMORY_DIVISOR;
         // The scheduler does not list it, because its shortage is no reason to move a database.
         let memory = Resource::new("follower_bytes", capacity);
-        Arc::new(Self { files, memory, write_pacer: Arc::default(), table: RwLock::default() })
+        let (write_pacer, default_limits, table) = Default::default();
+        Arc::new(Self { files, memory, write_pacer, default_limits, table })
     }
 
     pub fn get_follower(&self, database_id: DatabaseId) -> Option<Arc<Follower>> {
@@ -101,8 +100,9 @@ impl FollowerRegistry {
                 }
                 let consumer = Consumer::new(WorkClass::Commit, database_id);
                 let memory = (&self.memory, self.memory.force_acquire(consumer, byte_count));
-                let pacer = self.write_pacer.clone();
-                let follower = Follower::new(&self.files, memory, pacer, database_id, &start);
+                let (pacer, limits) = (self.write_pacer.clone(), self.default_limits.clone());
+                let follower =
+                    Follower::new(&self.files, memory, pacer, limits, database_id, &start);
                 table.followers.entry(database_id).or_insert(follower).clone()
             }
         };
@@ -150,14 +150,14 @@ impl FollowerRegistry {
     }
 
     /// Is called at every `interval`. It removes the followers that are useless or exceed the memory.
-    pub async fn check_followers(&self, default_limits: DatabaseLimits, interval: Duration) {
+    pub async fn check_followers(&self, interval: Duration) {
         let FileServices { config, memory: pool, .. } = &*self.files;
         let owner_bytes = pool.get_borrowed_bytes() + pool.attachments.get_usage();
         let free_bytes = config.shared_memory_bytes.saturating_sub(owner_bytes);
         self.memory.set_capacity((free_bytes / 2).min(config.shared_memory_bytes / MEMORY_DIVISOR));
         let mut followers = Vec::from_iter(self.table.read().followers.values().cloned());
         for follower in &followers {
-            if !follower.check_follower(default_limits, interval) {
+            if !follower.check_follower(interval) {
                 self.remove_follower(follower);
             }
             yield_after_time_slice().await;
@@ -205,7 +205,7 @@ impl Follower {
     }
 
     /// Returns whether the follower is still of use.
-    fn check_follower(&self, default_limits: DatabaseLimits, interval: Duration) -> bool {
+    fn check_follower(&self, interval: Duration) -> bool {
         let Ok(map) = self.view.load_map() else { return false };
         // The owner deletes the objects of dropped layers.
         self.store.objects.lock().deletable_keys.clear();
@@ -214,8 +214,7 @@ impl Follower {
         self.raise_read_rate(&state.warming);
         self.count_served_pages(&mut state);
         state.memory.set_cost(BASE_BYTES + map.iter_files().len() as u64 * BYTES_PER_LAYER);
-        state.max_reads_per_s = state.limits.with_defaults(default_limits).max_reads_per_s;
-        self.has_read_limit.store(state.max_reads_per_s.is_some(), SeqCst);
+        self.refresh_read_limit(&state);
         self.view.is_readable()
             && !state.source.as_ref().is_err_and(|end_time| end_time.elapsed() >= UNFED_TIMEOUT)
     }

@@ -14,7 +14,7 @@ use tokio::{
 
 use super::{Follower, Source, lease::Lease, registry::FollowerRegistry};
 use crate::feed::message::{
-    DatabaseEvent, FeedControl, FeedMessage, FollowerReport, FollowerStatus,
+    DatabaseEvent, FeedControl, FeedMessage, FollowerReport, FollowerStatus, LeaseGrant,
 };
 
 /// Each report asks for a new lease.
@@ -70,7 +70,12 @@ impl FollowerSession {
             }
             FeedMessage::Control(control) => match *control {
                 FeedControl::Database(database_id, event) => self.handle_event(database_id, event),
-                FeedControl::LeaseGrant(request) => {
+                FeedControl::LeaseGrant(LeaseGrant { request, read_debts }) => {
+                    for (database_id, debt) in read_debts {
+                        if let Some(fed) = self.followers.get(&database_id) {
+                            fed.follower.view.read_limit.import_debt(debt, Duration::ZERO);
+                        }
+                    }
                     let was_expired = !self.source.lease.is_valid();
                     self.source.lease.renew_lease(request);
                     if was_expired {
@@ -154,7 +159,7 @@ impl FollowerSession {
 
     pub fn create_report(&mut self) -> FollowerReport {
         let mut statuses = Vec::from_iter(self.refused_ids.drain(..).map(|id| (id, None)));
-        let mut served_page_counts = Vec::new();
+        let (mut served_page_counts, mut read_debts) = (Vec::new(), Vec::new());
         self.followers.retain(|&database_id, fed| {
             let follower = &fed.follower;
             let status = follower.lock_for(&self.source).map(|state| follower.get_status(&state));
@@ -166,11 +171,13 @@ impl FollowerSession {
             if total_count > earlier_count {
                 served_page_counts.push((database_id, total_count - earlier_count));
             }
+            let debt = status.and_then(|_| follower.view.read_limit.take_admitted_cost());
+            read_debts.extend(debt.map(|debt| (database_id, debt)));
             status.is_some()
         });
         let (lease_request, barrier_number) =
             (self.source.lease.read_clocks(), self.barrier_number);
-        FollowerReport { lease_request, barrier_number, statuses, served_page_counts }
+        FollowerReport { lease_request, barrier_number, statuses, served_page_counts, read_debts }
     }
 }
 

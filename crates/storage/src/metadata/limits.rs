@@ -1,47 +1,33 @@
 //! Enforces the limits that an operator has set for a database, or else for the cluster.
 //!
 //! The limits in force are a copy, which [`LimitEnforcer::refresh_limits`] replaces after either source
-//! has changed. A read of a database without a read limit costs one load of a flag.
+//! has changed.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::{sync::Arc, time::Duration};
 
 use pagestore_layer_store::LayerStore;
-use pagestore_scheduler::TokenBucket;
-use pagestore_types::{ApiError, DatabaseLimits};
+use pagestore_manifest::StoredRateDebts;
+use pagestore_types::{ApiError, DatabaseLimits, Timestamp};
 use parking_lot::Mutex;
 
 use super::manifest_update::ManifestWriter;
 use crate::{
     Result,
     context::DatabaseContext,
-    rate_limit::{RateExcess, check_rate},
+    rate_limit::{RateExcess, RateLimit},
     services::AttachmentServices,
+    view::DatabaseView,
 };
-
-#[derive(Default)]
-struct EnforcedLimits {
-    limits: DatabaseLimits,
-    reads: TokenBucket,
-    ingest: TokenBucket,
-}
-
-fn change_rate(bucket: &mut TokenBucket, old_limit: Option<u64>, new_limit: Option<u64>) {
-    match old_limit.zip(new_limit) {
-        Some((old_limit, new_limit)) => bucket.change_rate(old_limit as f64, new_limit as f64),
-        None => *bucket = TokenBucket::default(),
-    }
-}
 
 /// The limits in force, and how much of each rate is used.
 pub struct LimitEnforcer {
     store: Arc<LayerStore>,
     services: Arc<AttachmentServices>,
     manifest: Arc<ManifestWriter>,
-    has_read_limit: AtomicBool,
-    enforced: Mutex<EnforcedLimits>,
+    /// It has the read limit.
+    view: Arc<DatabaseView>,
+    ingest_limit: RateLimit,
+    limits: Mutex<DatabaseLimits>,
 }
 
 impl LimitEnforcer {
@@ -50,18 +36,19 @@ impl LimitEnforcer {
             store: context.store.clone(),
             services: context.services.clone(),
             manifest: manifest.clone(),
-            has_read_limit: AtomicBool::new(false),
-            enforced: Mutex::default(),
+            view: context.view.clone(),
+            ingest_limit: RateLimit::new("max_ingest_bytes_per_s"),
+            limits: Mutex::default(),
         })
     }
 
     /// Returns the limits in force.
     pub fn get_limits(&self) -> DatabaseLimits {
-        self.enforced.lock().limits
+        *self.limits.lock()
     }
 
     pub(crate) fn refresh_limits(&self) {
-        let mut enforced = self.enforced.lock();
+        let mut enforced_limits = self.limits.lock();
         let limits = self
             .manifest
             .peek_committed()
@@ -70,31 +57,27 @@ impl LimitEnforcer {
             .settings
             .limits
             .with_defaults(**self.services.default_limits.load());
-        let old_limits = std::mem::replace(&mut enforced.limits, limits);
-        if old_limits != limits {
-            let EnforcedLimits { reads, ingest, .. } = &mut *enforced;
-            change_rate(reads, old_limits.max_reads_per_s, limits.max_reads_per_s);
-            change_rate(ingest, old_limits.max_ingest_bytes_per_s, limits.max_ingest_bytes_per_s);
-            self.has_read_limit.store(limits.max_reads_per_s.is_some(), Relaxed);
+        if std::mem::replace(&mut *enforced_limits, limits) != limits {
+            self.view.read_limit.set_limit(limits.max_reads_per_s);
+            self.ingest_limit.set_limit(limits.max_ingest_bytes_per_s);
         }
     }
 
-    /// Charges a client's request for `page_count` pages against `max_reads_per_s`, or refuses it.
-    #[inline]
-    pub fn charge_reads(&self, page_count: usize) -> Result<()> {
-        if !self.has_read_limit.load(Relaxed) {
-            return Ok(());
-        }
-        let EnforcedLimits { limits, reads, .. } = &mut *self.enforced.lock();
-        check_rate(reads, "max_reads_per_s", limits.max_reads_per_s)?;
-        reads.charge_cost(page_count as u64);
-        Ok(())
+    /// Returns what a release stores, so that the next attachment does not start with unused rates.
+    pub(crate) fn export_debts(&self) -> Option<Box<StoredRateDebts>> {
+        let (reads, ingest) = (self.view.read_limit.export_debt(), self.ingest_limit.export_debt());
+        (reads.or(ingest).is_some() && self.store.get_format_level().is_finalized())
+            .then(|| Box::new(StoredRateDebts { time: self.get_time(), reads, ingest }))
     }
 
-    /// Adds the memory that [`Self::charge_reads`] touches if there is no limit.
-    #[inline]
-    pub(crate) fn list_read_lines(&self, list: &mut pagestore_platform::PrefetchList) {
-        list.add_line(&self.has_read_limit);
+    pub(crate) fn import_debts(&self, debts: &StoredRateDebts) {
+        let age = Duration::from_micros(self.get_time().0.saturating_sub(debts.time.0));
+        debts.reads.inspect(|&debt| self.view.read_limit.import_debt(debt, age));
+        debts.ingest.inspect(|&debt| self.ingest_limit.import_debt(debt, age));
+    }
+
+    fn get_time(&self) -> Timestamp {
+        self.store.process.environment.get_cluster_time().earliest
     }
 
     /// Refuses a commit that grows the database from `last_page_count` to `page_count` pages, if those exceed `max_size_bytes`.
@@ -114,20 +97,16 @@ impl LimitEnforcer {
     }
 
     pub(crate) fn check_ingest_rate(&self) -> Result<(), RateExcess> {
-        let EnforcedLimits { limits, ingest, .. } = &mut *self.enforced.lock();
-        check_rate(ingest, "max_ingest_bytes_per_s", limits.max_ingest_bytes_per_s)
+        self.ingest_limit.try_charge_cost(0)
     }
 
     /// Returns whether a read or a commit would have to wait for a rate limit.
     pub(crate) fn has_exceeded_rate(&self) -> bool {
-        self.charge_reads(0).is_err() || self.check_ingest_rate().is_err()
+        self.view.read_limit.try_charge_cost(0).is_err() || self.check_ingest_rate().is_err()
     }
 
     /// A commit is never split, so a large one is admitted whole and delays those after it.
     pub(crate) fn charge_ingest(&self, byte_count: u64) {
-        let mut enforced = self.enforced.lock();
-        if enforced.limits.max_ingest_bytes_per_s.is_some() {
-            enforced.ingest.charge_cost(byte_count);
-        }
+        self.ingest_limit.charge_cost(byte_count);
     }
 }

@@ -39,7 +39,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::{durable_state::DurableState, lsn_waiters::LsnWaiters, traffic::Traffic};
-use crate::{Result, deadline::Deadline};
+use crate::{Result, deadline::Deadline, rate_limit::RateLimit};
 
 #[repr(u8)]
 enum Phase {
@@ -69,6 +69,8 @@ pub struct DatabaseView {
     /// The pages that are due for a replay. `Some` while a task replays them.
     long_pages: Mutex<Option<BTreeSet<u64>>>,
     traffic: Traffic,
+    /// That of the owner includes the reads of its followers, and passes its debt to theirs.
+    pub(crate) read_limit: RateLimit,
     pub read_latency: latency::LatencyHistogram,
     pub commit_latency: latency::LatencyHistogram,
 }
@@ -92,6 +94,7 @@ impl DatabaseView {
             durable_lsn: AtomicU64::new(durable.commit.lsn.0),
             long_pages: Mutex::default(),
             traffic: Traffic::default(),
+            read_limit: RateLimit::new("max_reads_per_s"),
             read_latency: Default::default(),
             commit_latency: Default::default(),
             durable: watch::Sender::new(durable),
@@ -189,7 +192,7 @@ impl DatabaseView {
     }
 
     #[inline]
-    fn get_oldest_lsn(&self) -> Lsn {
+    pub(crate) fn get_oldest_lsn(&self) -> Lsn {
         Lsn(self.oldest_lsn.load(Ordering::SeqCst))
     }
 

@@ -227,10 +227,10 @@ async fn a_database_stays_attached_until_it_has_met_its_average_read_rate() {
     let (cluster, a, _, mut database) = start_cluster(create_config(1)).await;
     a.engine.set_default_limits(DatabaseLimits { max_reads_per_s: Some(1), ..Default::default() });
     sleep(Duration::from_secs(2)).await;
-    database.attachment.limits.charge_reads(100).unwrap();
+    pagestore_storage::Replica::Owner(database.attachment.clone()).charge_reads(100).unwrap();
     sleep(Duration::from_secs(50)).await;
     database.attach(&a).await;
-    let outcome = database.attachment.limits.charge_reads(1);
+    let outcome = pagestore_storage::Replica::Owner(database.attachment.clone()).charge_reads(1);
     assert_eq!(outcome.map_err(|error| error.code), Err(ErrorCode::Throttled));
     sleep(Duration::from_secs(50)).await;
     wait_for_eviction(&cluster, &a, &database).await;
