@@ -91,7 +91,8 @@ impl VersionQueries {
             page_size: self.store.page_size,
             page_count: durable.commit.page_count,
             durable_lsn: durable.commit.lsn,
-            oldest_lsn: manifest.oldest_lsn.min(durable.commit.lsn),
+            // Reads are refused by the view, which gets a new manifest first.
+            oldest_lsn: self.view.get_oldest_lsn().min(durable.commit.lsn),
             retention_s: manifest.retention_s,
             retention_version: manifest.retention_version,
             limits: self.limits.get_limits(),

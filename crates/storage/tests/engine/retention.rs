@@ -227,3 +227,19 @@ async fn an_attach_that_overlaps_the_finalization_does_not_lower_the_retention_v
     let versions = Vec::from_iter(receiver.try_iter());
     assert!(versions[0] < versions[1], "{versions:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_status_has_the_new_oldest_lsn_once_a_read_is_refused() {
+    let (_cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+    database.create_deltas(3).await;
+    let (pause, attachment) =
+        (a.pause_at("manifest.after_publish", &database), &database.attachment);
+    let check_status = async {
+        pause.wait_until_reached().await;
+        let refusal = attachment.view.read_page(0, Lsn(1)).await.unwrap_err();
+        assert_eq!(refusal.code, ErrorCode::LsnExpired);
+        assert_eq!(attachment.versions.get_status().await.unwrap().oldest_lsn, Lsn(2));
+        pause.release();
+    };
+    tokio::join!(attachment.retention.expire_versions(Lsn(2)), check_status).0.unwrap();
+}

@@ -98,9 +98,9 @@ async fn check_random_read(cluster: &Cluster, database: &Database, random: &mut 
     };
     match outcome.as_ref().map_err(|error| error.code) {
         Err(ErrorCode::Throttled) => {}
-        // The status, which `check_read` uses, gets a new `oldest_lsn` shortly after the view.
         Err(ErrorCode::LsnExpired) => {
-            assert!(lsn.0 + RETAINED_LSN_COUNT < view.get_durable_lsn().0)
+            assert!(lsn.0 + RETAINED_LSN_COUNT < view.get_durable_lsn().0);
+            database.check_read(page, lsn.0, outcome);
         }
         _ => database.check_read(page, lsn.0, outcome),
     }
