@@ -21,7 +21,7 @@
   - Killed as the last process of its mount namespace, the daemon never exited. The last unmount of `fuseblk` waits for a reply, and the exit ran it before it closed `/dev/fuse`. The daemon keeps a descriptor
     of its namespace, which reverses that order. Test: `killed_instance_exits_as_the_last_process_of_its_mount_namespace`.
   - Without `CAP_DAC_OVERRIDE`, one open file with mode 0 failed every sync. The guard sees such a file as readable by its owner, and opens it as that user. Test: `open_file_that_the_guard_has_no_permission_for_fails_no_sync`.
-  - The guard's open breaks a write lease (`F_SETLEASE`) of the command. That is open.
+  - The guard's open breaks a write lease (`F_SETLEASE`) of the command. [That has its own fix](volume-guard-broke-file-leases.md).
 - **Cost:** each open is a request. A sync makes one system call per file that is open for reading and writing. A machine-wide `sync` waits for a `fuseblk` volume that has unsent changes, or whose daemon is stopped.
 - **Left:** without `fuseblk`, as in most containers, `sync` and `syncfs` outside the command or under `--no-trace` still do nothing. A failed `syncfs` returns its error only on x86-64, and elsewhere ends the command.
   Kernels before 6.16 end a writeback before the daemon has it. A `statfs` after the writeback covers that, but no such kernel was available for a test.

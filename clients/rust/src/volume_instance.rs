@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use pagestore_types::{DatabaseStatus, Lsn, WriterEpoch};
+use pagestore_types::{DatabaseId, DatabaseStatus, Lsn, WriterEpoch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Database;
@@ -38,7 +38,11 @@ impl InstanceRecord {
     pub const ENDED: u64 = 0;
 
     pub fn new(database: &Database, epoch: WriterEpoch, instance_id: u64) -> Self {
-        Self { database_hash: hash_database_id(database), writer_epoch: epoch.0, instance_id }
+        Self {
+            database_hash: hash_database_id(database.get_id()),
+            writer_epoch: epoch.0,
+            instance_id,
+        }
     }
 
     pub fn decode_page(page: &[u8]) -> Self {
@@ -80,7 +84,7 @@ pub async fn find_running_instance(
         _ => Vec::new(),
     };
     let record = (records.into_iter())
-        .filter(|record| record.database_hash == hash_database_id(database))
+        .filter(|record| record.database_hash == hash_database_id(database.get_id()))
         .max_by_key(|record| record.writer_epoch)
         .filter(|record| epoch.0.wrapping_sub(record.writer_epoch) <= MAX_EPOCH_GAP);
     let instance_id = record.map(|record| record.instance_id);
@@ -105,6 +109,6 @@ pub(crate) async fn may_have_running_instance(
             .is_some()
 }
 
-fn hash_database_id(database: &Database) -> u64 {
-    xxh3_64(database.get_id().to_string().as_bytes())
+pub fn hash_database_id(id: DatabaseId) -> u64 {
+    xxh3_64(id.to_string().as_bytes())
 }

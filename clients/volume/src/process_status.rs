@@ -22,6 +22,8 @@ pub struct ProcessStatus {
     pub tracer_id: Pid,
     /// Whether a pending signal ends the thread once its system call returns.
     pub has_fatal_signal: bool,
+    /// Bit `n` is the effective capability `n`.
+    pub capabilities: u64,
 }
 
 pub fn read_process_status(thread_id: i32) -> io::Result<ProcessStatus> {
@@ -40,6 +42,7 @@ pub fn read_process_status(thread_id: i32) -> io::Result<ProcessStatus> {
             parent_id: get_id("PPid")?,
             tracer_id: get_id("TracerPid")?,
             has_fatal_signal: pending_mask & !handled_mask & TERMINATION_MASK != 0,
+            capabilities: get_mask("CapEff")?,
         })
     };
     parse_fields().ok_or(io::ErrorKind::InvalidData.into())

@@ -143,6 +143,7 @@ impl Model {
             }
             Request::GetStatus { .. } => Ok(Response::encode_json(&DatabaseStatus {
                 branch_point: None,
+                former_id: None,
                 name_version: 0,
                 id: DATABASE_ID,
                 generation: Generation(1),

@@ -6,6 +6,8 @@
 //! Invariants:
 //! - A commit consists of whole transactions in their order of execution. So every LSN holds the result
 //!   of a prefix of the requests.
+//! - No commit exceeds [`MIN_COMMIT_LIMIT`], so it fits every server to which the volume can move. Larger
+//!   changes form a group of commits, which are in flight together.
 //! - Extents are allocated only below the durable page count, which commits raise in advance. So no
 //!   size limit can refuse the records of a request that has succeeded.
 
@@ -50,11 +52,11 @@ const GROWTH_PAGE_COUNT: u64 = 2 * MAX_ALLOCATION_SIZE / PAGE_SIZE as u64;
 const MAX_TRANSACTION_SIZE: u64 = 512 << 10;
 /// The lowest limit of a server on the size of a commit with which a volume works.
 pub const MIN_COMMIT_LIMIT: u64 = 2 * MAX_TRANSACTION_SIZE;
-/// Changes wait while the open commit has this size, or while this many pages are dirty.
+/// Changes wait while the open group has this size, or while this many pages are dirty.
 const MAX_COMMIT_SIZE: usize = 4 << 20;
 const MAX_DIRTY_PAGE_COUNT: usize = 8192;
-/// Writes to a file wait once it has this share of the open commit. A bulk write therefore neither
-/// blocks a write to the WAL, nor adds much to the commit that its sync waits for.
+/// Writes to a file wait once it has this share of the open group. A bulk write therefore neither
+/// blocks a write to the WAL, nor adds much to the group that its sync waits for.
 const MAX_COMMIT_SIZE_PER_FILE: usize = 1 << 20;
 
 pub struct FileSystem {
@@ -62,7 +64,6 @@ pub struct FileSystem {
     /// The result of the last transaction.
     superblock: Superblock,
     max_page_count: u64,
-    max_commit_size: usize,
     references: FxHashMap<InodeNumber, Reference>,
     last_generation: u32,
     open_commit_sizes: FxHashMap<InodeNumber, usize>,
@@ -72,6 +73,7 @@ struct Reference {
     count: u64,
     /// Distinguishes the file from earlier ones with its inode number.
     generation: u32,
+    has_lost_link: bool,
 }
 
 /// The space of a volume, in extents.
@@ -87,7 +89,6 @@ impl FileSystem {
             cache,
             superblock: Superblock::default(),
             max_page_count: MAX_PAGE_COUNT,
-            max_commit_size: MAX_COMMIT_SIZE,
             references: FxHashMap::default(),
             // A file handle can outlive the mount.
             last_generation: rand::random(),
@@ -113,7 +114,7 @@ impl FileSystem {
         transaction.allocate_inode(root).expect("all pages are new");
         let page_count = get_first_page(transaction.superblock.extent_count);
         transaction.apply_changes().expect("all pages are new");
-        cache.begin_commit(page_count)
+        Commit { page_count, ..cache.begin_commits(0).remove(0) }
     }
 
     /// Executes `request` atomically. After an [`Abort`], no change of it is visible.
@@ -160,6 +161,11 @@ impl FileSystem {
         self.references.get(&number).map_or(0, |reference| reference.generation)
     }
 
+    /// Returns whether the file has lost one of several links since it got its first reference.
+    pub fn has_lost_link(&self, number: InodeNumber) -> bool {
+        self.references.get(&number).is_some_and(|reference| reference.has_lost_link)
+    }
+
     pub fn list_referenced_inodes(&self) -> Vec<InodeNumber> {
         self.references.keys().copied().collect()
     }
@@ -173,12 +179,6 @@ impl FileSystem {
         self.max_page_count = MAX_PAGE_COUNT.min(page_count - page_count % PAGES_PER_EXTENT);
     }
 
-    /// `max_commit_bytes` is at least [`MIN_COMMIT_LIMIT`].
-    pub fn set_commit_limit(&mut self, max_commit_bytes: u64) {
-        self.max_commit_size =
-            (max_commit_bytes - MAX_TRANSACTION_SIZE).min(MAX_COMMIT_SIZE as u64) as usize;
-    }
-
     pub fn get_space_usage(&self) -> SpaceUsage {
         let Superblock { extent_count, free_extent_count, .. } = self.superblock;
         let total_count = (self.max_page_count / PAGES_PER_EXTENT).max(extent_count.into());
@@ -186,13 +186,11 @@ impl FileSystem {
         SpaceUsage { used_extent_count, free_extent_count: total_count - used_extent_count }
     }
 
-    /// Returns the next commit, unless it would change nothing. The caller may lower its page count
-    /// to the durable one, and reports its result to [`PageCache::end_commit`].
-    pub fn begin_commit(&mut self) -> Option<Commit> {
-        let page_count = self.compute_page_count();
+    /// Returns the next group of commits, which is empty if nothing has changed. The caller may lower the
+    /// last page count to the durable one, and reports the result to [`PageCache::end_commits`].
+    pub fn begin_commits(&mut self) -> Vec<Commit> {
         self.open_commit_sizes.clear();
-        (self.cache.get_open_commit_size() > 0 || page_count > self.cache.get_durable_page_count())
-            .then(|| self.cache.begin_commit(page_count))
+        self.cache.begin_commits(self.compute_page_count())
     }
 
     fn compute_page_count(&self) -> u64 {
@@ -209,7 +207,7 @@ impl FileSystem {
     ) -> Outcome<T> {
         let page_count = self.cache.get_durable_page_count();
         let commit_size = self.cache.get_open_commit_size();
-        let is_commit_full = commit_size >= self.max_commit_size
+        let is_commit_full = commit_size >= MAX_COMMIT_SIZE
             || self.cache.get_dirty_page_count() >= MAX_DIRTY_PAGE_COUNT;
         let max_extent_count = (page_count.min(self.max_page_count) / PAGES_PER_EXTENT) as u32;
         let mut transaction = Transaction::new(&mut self.cache, max_extent_count, time_ns);
@@ -222,7 +220,8 @@ impl FileSystem {
         }
 
         let result = request(&mut transaction)?;
-        let Transaction { superblock, referenced_inode, written_inode, .. } = transaction;
+        let Transaction { superblock, referenced_inode, written_inode, unlinked_inode, .. } =
+            transaction;
         let file_share = written_inode.map(|it| self.open_commit_sizes.entry(it).or_default());
         if transaction.has_changes()
             && (is_commit_full || file_share.as_deref() >= Some(&MAX_COMMIT_SIZE_PER_FILE))
@@ -234,10 +233,13 @@ impl FileSystem {
         if let Some(file_share) = file_share {
             *file_share += self.cache.get_open_commit_size() - commit_size;
         }
+        if let Some(reference) = unlinked_inode.and_then(|it| self.references.get_mut(&it)) {
+            reference.has_lost_link = true;
+        }
         if let Some(number) = referenced_inode {
             let reference = self.references.entry(number).or_insert_with(|| {
                 self.last_generation = self.last_generation.wrapping_add(1);
-                Reference { count: 0, generation: self.last_generation }
+                Reference { count: 0, generation: self.last_generation, has_lost_link: false }
             });
             reference.count += 1;
         }

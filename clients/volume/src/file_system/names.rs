@@ -71,6 +71,8 @@ impl Transaction<'_> {
         };
         if inode.link_count == 0 {
             self.schedule_reclaim(number, &mut inode);
+        } else {
+            self.unlinked_inode = Some(number);
         }
         self.write_inode(number, Inode { change_time_ns: self.time_ns, ..inode })
     }

@@ -4,7 +4,7 @@
 //! - A page stays in `dirty_pages` until its last change is durable. Any other page therefore has its
 //!   latest content at `durable_lsn`.
 //! - A change removes its page from `fetches`, so an outdated fetch inserts nothing.
-//! - At most one commit is in flight.
+//! - At most one group of commits is in flight.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -18,7 +18,10 @@ use pagestore_session::{Page, compute_operations};
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use tokio::sync::SetOnce;
 
-use super::format::{InodeNumber, PAGE_SIZE};
+use super::{
+    MAX_TRANSACTION_SIZE, MIN_COMMIT_LIMIT,
+    format::{InodeNumber, PAGE_SIZE},
+};
 
 /// After this many records, a page is sent whole, which bounds the server's replay of it.
 const MAX_DELTA_COUNT: usize = 1024;
@@ -60,6 +63,8 @@ pub struct PageCache {
     pub(super) deferred_pages: BTreeMap<(InodeNumber, u64), Page>,
     /// The oldest is first.
     released_pages: VecDeque<u64>,
+    /// The commits of the open group before `open_lsn`.
+    closed_commits: Vec<Commit>,
     open_records: RecordBatchBuilder,
     open_lsn: Lsn,
     durable_lsn: Lsn,
@@ -77,6 +82,7 @@ impl PageCache {
             fetches: FxHashMap::default(),
             deferred_pages: BTreeMap::new(),
             released_pages: VecDeque::new(),
+            closed_commits: Vec::new(),
             open_records: RecordBatchBuilder::default(),
             open_lsn: durable_lsn.next(),
             durable_lsn,
@@ -94,11 +100,13 @@ impl PageCache {
 
     /// Returns the LSN that includes every change so far.
     pub fn get_latest_lsn(&self) -> Lsn {
-        Lsn(self.open_lsn.0 - u64::from(self.get_open_commit_size() == 0))
+        Lsn(self.open_lsn.0 - u64::from(self.open_records.get_byte_count() == 0))
     }
 
+    /// Returns the size of the records that are not in flight yet.
     pub fn get_open_commit_size(&self) -> usize {
-        self.open_records.get_byte_count()
+        self.closed_commits.iter().map(Commit::get_byte_count).sum::<usize>()
+            + self.open_records.get_byte_count()
     }
 
     pub fn get_dirty_page_count(&self) -> usize {
@@ -186,17 +194,37 @@ impl PageCache {
         _ = fetch.signal.set(());
     }
 
-    pub(super) fn begin_commit(&mut self, page_count: u64) -> Commit {
-        let (previous_lsn, lsn) = (self.durable_lsn, self.open_lsn);
-        assert_eq!(previous_lsn.next(), lsn, "another commit is in flight");
-        self.open_lsn = lsn.next();
-        let batches = std::mem::take(&mut self.open_records).finish();
-        Commit { previous_lsn, lsn, page_count, batches }
+    /// Starts another commit if the next transaction could take the open one above [`MIN_COMMIT_LIMIT`].
+    pub(super) fn end_transaction(&mut self) {
+        if self.open_records.get_byte_count() as u64 + MAX_TRANSACTION_SIZE > MIN_COMMIT_LIMIT {
+            self.close_commit(self.durable_page_count);
+        }
     }
 
-    /// Records that the commit in flight is durable with `page_count`.
-    pub fn end_commit(&mut self, page_count: u64) {
-        let lsn = self.durable_lsn.next();
+    fn close_commit(&mut self, page_count: u64) {
+        let (previous_lsn, lsn) = (Lsn(self.open_lsn.0 - 1), self.open_lsn);
+        self.open_lsn = lsn.next();
+        let batches = std::mem::take(&mut self.open_records).finish();
+        self.closed_commits.push(Commit { previous_lsn, lsn, page_count, batches });
+    }
+
+    /// Returns the open group. A higher `page_count` adds a last commit without records.
+    pub(super) fn begin_commits(&mut self, page_count: u64) -> Vec<Commit> {
+        if self.open_records.get_byte_count() > 0 {
+            self.close_commit(self.durable_page_count);
+        }
+        if page_count > self.durable_page_count {
+            self.close_commit(page_count);
+        }
+        let is_next = |commit: &Commit| commit.previous_lsn == self.durable_lsn;
+        assert!(self.closed_commits.first().is_none_or(is_next), "another group is in flight");
+        std::mem::take(&mut self.closed_commits)
+    }
+
+    /// Records that the group in flight is durable. `lsn` and `page_count` are those of its last commit.
+    pub fn end_commits(&mut self, lsn: Lsn, page_count: u64) {
+        // A commit that was closed meanwhile must not shrink the volume.
+        self.closed_commits.iter_mut().for_each(|commit| commit.page_count = page_count);
         (self.durable_lsn, self.durable_page_count) = (lsn, page_count);
         for (page, (entry, _)) in self.dirty_pages.extract_if(|_, entry| entry.1 <= lsn) {
             self.clean_pages.put(page, entry);

@@ -57,6 +57,8 @@ pub struct Transaction<'a> {
     /// The inode to which the reply gives the kernel a reference.
     pub(super) referenced_inode: Option<InodeNumber>,
     pub(super) written_inode: Option<InodeNumber>,
+    /// The file that has lost one of several links.
+    pub(super) unlinked_inode: Option<InodeNumber>,
     /// The new content of deferred pages. `None` removes one.
     pub(super) deferred_changes: Vec<((InodeNumber, u64), Option<Page>)>,
     original_superblock: Superblock,
@@ -75,6 +77,7 @@ impl<'a> Transaction<'a> {
             released_pages: Vec::new(),
             referenced_inode: None,
             written_inode: None,
+            unlinked_inode: None,
             deferred_changes: Vec::new(),
             original_superblock: Superblock::default(),
             changes: BTreeMap::new(),
@@ -127,6 +130,7 @@ impl<'a> Transaction<'a> {
             };
         }
         self.cache.release_pages(self.released_pages);
+        self.cache.end_transaction();
         Ok(())
     }
 

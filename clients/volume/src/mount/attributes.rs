@@ -60,6 +60,15 @@ pub fn convert_inode(number: InodeNumber, inode: &Inode) -> FileAttr {
     }
 }
 
+/// Returns whether `changes` only sets the mode that `inode` already has.
+pub fn is_repeated_chmod(inode: &Inode, changes: &SetAttr) -> bool {
+    let SetAttr { mode, size: None, uid: None, gid: None, atime: None, mtime: None, .. } = changes
+    else {
+        return false;
+    };
+    mode.is_some_and(|mode| mode.bits() == inode.mode & PERMISSION_MASK)
+}
+
 pub fn change_attributes(
     transaction: &mut Transaction<'_>,
     number: InodeNumber,

@@ -22,7 +22,7 @@ const MAX_ANCESTOR_COUNT: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
-    /// The guard traces the thread, so it intercepts its `sync` and `syncfs`. Each change of any other
+    /// The guard traces the process, so it intercepts its `sync` and `syncfs`. Each change of any other
     /// caller is durable before the reply.
     Traced,
     /// A thread of the command that is not traced.
@@ -64,7 +64,9 @@ impl Callers {
         }
         let Ok(status) = read_process_status(thread_id as i32) else { return Caller::Outside };
         let caller = match self.guard_id.get() {
-            Some(&guard_id) if self.is_command_traced && status.tracer_id == guard_id => {
+            Some(&guard_id)
+                if self.is_command_traced && is_traced_by(&status, thread_id, guard_id) =>
+            {
                 Caller::Traced
             }
             Some(&guard_id) if status.process_id == guard_id => Caller::Guard,
@@ -90,4 +92,12 @@ impl Callers {
         }
         caller
     }
+}
+
+/// The workers of `io_uring` are threads that no tracer gets. They make no `sync` call.
+fn is_traced_by(status: &ProcessStatus, thread_id: u32, tracer_id: Pid) -> bool {
+    let process_id = status.process_id.as_raw();
+    status.tracer_id == tracer_id
+        || process_id != thread_id as i32
+            && read_process_status(process_id).is_ok_and(|it| it.tracer_id == tracer_id)
 }

@@ -11,6 +11,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use nix::{errno::Errno, libc::S_IFDIR};
+use pagestore_client::volume_instance::hash_database_id;
 
 use super::inherited_links::isolate_links;
 use crate::{
@@ -20,7 +21,7 @@ use crate::{
 
 const DATA_DIRECTORY_MARKER: &[u8] = b"PG_VERSION";
 const LOCK_FILE: &[u8] = b"postmaster.pid";
-/// Covers layouts such as `postgresql/15/main`.
+/// Covers layouts such as `postgresql/15/main`. The first start of a copy searches without a limit.
 const MAX_DEPTH: usize = 3;
 const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 64;
 
@@ -31,8 +32,11 @@ pub async fn prepare_directories(
     record: Option<InstanceRecord>,
 ) -> RequestResult<()> {
     let previous_hash = volume.execute(|it| it.read_instance_record()).await?.database_hash;
-    let is_copy = record.is_none_or(|record| record.database_hash != previous_hash);
-    for (directory, path) in find_data_directories(volume).await? {
+    let is_copy = record.is_none_or(|record| record.database_hash != previous_hash)
+        && volume.backend.former_id.map(hash_database_id) != Some(previous_hash);
+    for (directory, path) in
+        find_data_directories(volume, if is_copy { usize::MAX } else { MAX_DEPTH }).await?
+    {
         match volume.execute(|it| it.remove_file(directory, LOCK_FILE, false)).await {
             Err(Errno::ENOENT | Errno::EISDIR) => {}
             result => result?,
@@ -45,15 +49,21 @@ pub async fn prepare_directories(
 }
 
 /// Returns each with its path from the root directory.
-async fn find_data_directories(volume: &Volume) -> RequestResult<Vec<(InodeNumber, PathBuf)>> {
+async fn find_data_directories(
+    volume: &Volume,
+    max_depth: usize,
+) -> RequestResult<Vec<(InodeNumber, PathBuf)>> {
     let (mut level, mut data_directories) = (vec![(ROOT_INODE, PathBuf::new())], Vec::new());
-    for depth in 0..=MAX_DEPTH {
+    for depth in 0.. {
+        if level.is_empty() {
+            break;
+        }
         let inspect_directory = async |(directory, path): (InodeNumber, PathBuf)| {
             let marker =
                 volume.execute(|it| it.find_entry(directory, DATA_DIRECTORY_MARKER)).await?;
             // Each subdirectory adds a link.
             let has_children = volume.execute(|it| it.read_inode(directory)).await?.link_count > 2;
-            let needs_entries = marker.is_none() && has_children && depth < MAX_DEPTH;
+            let needs_entries = marker.is_none() && has_children && depth < max_depth;
             let entries =
                 if needs_entries { volume.list_entries(directory).await? } else { Vec::new() };
             Ok::<_, Errno>((directory, path, marker.is_some(), entries))

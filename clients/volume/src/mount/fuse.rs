@@ -28,11 +28,12 @@ use nix::libc::{
 use super::{
     allocation::allocate_range,
     attributes::{
-        change_attributes, convert_inode, decode_file_type, describe_new_file, limit_cache_timeout,
+        change_attributes, convert_inode, decode_file_type, describe_new_file, is_repeated_chmod,
+        limit_cache_timeout,
     },
     callers::Caller,
     instance::Instance,
-    kernel_cache::HANDLE_DIRECTORY_NAME,
+    kernel_cache::{BARRIER_NAME, HANDLE_DIRECTORY_NAME, INVALIDATION_FLAG},
     open_files::{FileUse, UNLISTED_HANDLE},
 };
 use crate::{
@@ -95,10 +96,13 @@ fn describe_entry(
     (number, mut inode): Entry,
 ) -> (Duration, FileAttr, Generation) {
     let mut timeout = limit_cache_timeout(&inode, instance.get_cache_timeout());
-    // After an `unlink`, the kernel decrements the link count of the last reply, which may already include
-    // it, and then refuses to link a file whose count is 0. The guard's requests overlap any call.
     if caller == Caller::Guard && inode.get_file_type() == S_IFREG {
-        (timeout, inode.link_count) = (Duration::ZERO, inode.link_count.saturating_add(1));
+        timeout = Duration::ZERO;
+        // After an `unlink`, the kernel decrements the link count of the last reply, which may already include
+        // it, and then refuses to link a file whose count is 0. The guard's requests overlap any call.
+        if inode.link_count > 0 && instance.volume.has_lost_link(number) {
+            inode.link_count = inode.link_count.saturating_add(1);
+        }
         // The guard must be able to open it. Its owner could set this bit anyway.
         if u32::from(inode.mode) & (S_IRUSR | S_IWUSR) == 0 {
             inode.mode |= S_IRUSR as u16;
@@ -113,19 +117,23 @@ fn describe_handle_directory() -> FileAttr {
     FileAttr { ino: HANDLE_DIRECTORY, ..convert_inode(0, &inode) }
 }
 
-/// Returns the reply to an open of `number`.
+/// Passes the reply to an open of `number` to `send_reply`.
 fn register_file(
     instance: &Instance,
     (caller, can_map_direct_files): (Caller, bool),
     number: InodeNumber,
     flags: OpenFlags,
-) -> (FileHandle, FopenFlags) {
+    send_reply: impl FnOnce(FileHandle, FopenFlags) + Send + 'static,
+) {
     let access_mode = flags.0 & O_ACCMODE;
-    if caller == Caller::Guard
+    if caller == Caller::Guard && flags.0 & INVALIDATION_FLAG.bits() as i32 != 0 {
+        // Without `FOPEN_KEEP_CACHE`, the kernel drops the file's pages, even mapped ones.
+        return send_reply(FileHandle(UNLISTED_HANDLE), FopenFlags::FOPEN_NOFLUSH);
+    } else if caller == Caller::Guard
         || access_mode == O_WRONLY
         || instance.volume.backend.is_past_version()
     {
-        return (FileHandle(UNLISTED_HANDLE), OPEN_FLAGS);
+        return send_reply(FileHandle(UNLISTED_HANDLE), OPEN_FLAGS);
     }
     // Each read is then a request, which fails after a crash. A direct write could leave a stale page in the
     // cache. `sendfile` uses the cache nevertheless, so the file is listed too.
@@ -136,7 +144,14 @@ fn register_file(
         has_untraced_writer: access_mode == O_RDWR && caller != Caller::Traced,
         has_outside_reader: caller == Caller::Outside,
     };
-    (FileHandle(instance.writeback.add_file(number, file_use)), open_flags)
+    let handle = instance.writeback.add_file(number, file_use);
+    let send_reply = move || send_reply(FileHandle(handle), open_flags);
+    if caller == Caller::Traced || handle == UNLISTED_HANDLE {
+        send_reply();
+    } else {
+        // A later open by the guard would break a file lease of this caller.
+        instance.writeback.wait_for_guard(send_reply);
+    }
 }
 
 impl FuseAdapter {
@@ -276,6 +291,9 @@ impl FuseAdapter {
 
     /// Resolves a name in the guard's directory. The kernel repeats the lookup at each use of that name.
     fn find_open_file(&self, request: &Request, name: &OsStr, reply: ReplyEntry) {
+        if name == BARRIER_NAME {
+            return self.get_instance().writeback.wait_for_guard(|| reply.error(Errno::ENOENT));
+        }
         let handle = name.to_str().and_then(|it| it.parse().ok()).unwrap_or(UNLISTED_HANDLE);
         let instance = self.get_instance().clone();
         self.execute(request, reply, self.create_entry_sender(request), move |transaction| {
@@ -386,13 +404,18 @@ impl Filesystem for FuseAdapter {
         _: bool,
         reply: ReplyAttr,
     ) {
-        let number = get_number(inode);
-        self.execute_change(
-            request,
-            reply,
-            self.create_attribute_sender(request),
-            move |transaction| Ok((number, change_attributes(transaction, number, &changes)?)),
-        );
+        let (number, send_reply) = (get_number(inode), self.create_attribute_sender(request));
+        if self.get_caller(request) == Caller::OtherInstance {
+            // A copy's replay of `CREATE TABLESPACE` repeats the `chmod` of the original's directory.
+            return self.execute(request, reply, send_reply, move |transaction| {
+                let inode = transaction.read_inode(number)?;
+                let is_allowed = is_repeated_chmod(&inode, &changes);
+                Ok(is_allowed.then_some((number, inode)).ok_or(nix::errno::Errno::EACCES)?)
+            });
+        }
+        self.execute_change(request, reply, send_reply, move |transaction| {
+            Ok((number, change_attributes(transaction, number, &changes)?))
+        });
     }
 
     fn readlink(&self, request: &Request, inode: INodeNo, reply: ReplyData) {
@@ -508,8 +531,8 @@ impl Filesystem for FuseAdapter {
         let opener = (caller, self.can_map_direct_files);
         let send_handle = move |reply: ReplyOpen, result| match result {
             Ok(()) => {
-                let (handle, flags) = register_file(&instance, opener, get_number(inode), flags);
-                reply.opened(handle, flags);
+                let send_reply = |handle, flags| reply.opened(handle, flags);
+                register_file(&instance, opener, get_number(inode), flags, send_reply);
             }
             Err(errno) => reply.error(convert_errno(errno)),
         };
@@ -554,9 +577,11 @@ impl Filesystem for FuseAdapter {
         let opener = (self.get_caller(request), self.can_map_direct_files);
         let send_entry = move |reply: ReplyCreate, result: RequestResult<Entry>| match result {
             Ok(entry) => {
-                let (handle, flags) = register_file(&instance, opener, entry.0, flags);
-                let (timeout, attributes, generation) = describe_entry(&instance, opener.0, entry);
-                reply.created(&timeout, &attributes, generation, handle, flags);
+                register_file(&instance.clone(), opener, entry.0, flags, move |handle, flags| {
+                    let (timeout, attributes, generation) =
+                        describe_entry(&instance, opener.0, entry);
+                    reply.created(&timeout, &attributes, generation, handle, flags);
+                });
             }
             Err(errno) => reply.error(convert_errno(errno)),
         };

@@ -27,7 +27,7 @@ use nix::{
         prctl,
         signal::{Signal, kill},
     },
-    unistd::{ForkResult, Pid, User, fork, getpid},
+    unistd::{ForkResult, Pid, User, fork, getpid, getsid, setsid},
 };
 use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::{task::JoinSet, time::sleep};
@@ -38,7 +38,9 @@ use super::{
     seccomp::SyncFilter,
     signals::Signals,
     sync_calls::perform_sync_call,
-    tracer::{Stop, attach_to_process, classify_stop, detach_from_tracee, resume_tracee},
+    tracer::{
+        Resumption, Stop, attach_to_process, classify_stop, detach_from_tracee, resume_tracee,
+    },
     untraced::{SCAN_INTERVAL, UntracedProcesses},
     watchdog::{CHECK_INTERVAL, LeaseDeadline, Watchdog},
 };
@@ -59,13 +61,16 @@ pub const DIRECTORY_VARIABLE: &str = "VOLUME_GUARD_DIRECTORY";
 pub const DEADLINE_VARIABLE: &str = "VOLUME_GUARD_DEADLINE_FD";
 /// The number of an inherited socket. Its first byte shows that the supervisor knows the guard's id.
 pub const SOCKET_VARIABLE: &str = "VOLUME_GUARD_SOCKET_FD";
-const VARIABLES: [&str; 6] = [
+/// The number of the inherited socket for the opens and releases of files.
+pub const FILE_SOCKET_VARIABLE: &str = "VOLUME_GUARD_FILE_SOCKET_FD";
+const VARIABLES: [&str; 7] = [
     MOUNT_POINT_VARIABLE,
     NAME_VARIABLE,
     TRACE_VARIABLE,
     DIRECTORY_VARIABLE,
     DEADLINE_VARIABLE,
     SOCKET_VARIABLE,
+    FILE_SOCKET_VARIABLE,
 ];
 
 /// Runs `command` as `user` until it or the supervisor ends, and returns its exit code. If the command
@@ -79,6 +84,7 @@ pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command
     let deadline = take_descriptor(DEADLINE_VARIABLE).map_err(wrap_error())?;
     let deadline = Arc::new(LeaseDeadline(deadline.into()));
     let mut socket = UnixStream::from(take_descriptor(SOCKET_VARIABLE).map_err(wrap_error())?);
+    let file_socket = take_descriptor(FILE_SOCKET_VARIABLE).map_err(wrap_error())?.into();
     let (root_directory, kernel_cache) = enter_mount(&mut socket).map_err(wrap_error())?;
     let (is_traced, guard_id) = (env::var_os(TRACE_VARIABLE).is_some(), getpid());
     let mut watchdog = Watchdog::new(deadline.clone(), guard_id);
@@ -95,6 +101,10 @@ pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command
             return Err(VolumeError::wrap_io(action)(error));
         }
     };
+    // A stop signal to the job does not reach the command's other sessions, so it must not stop the watchdog.
+    // With only a group of its own, the guard's end could orphan the job's group, which would get `SIGHUP`.
+    let job_session_id = getsid(None).map_err(VolumeError::wrap_io("find the guard's session"))?;
+    setsid().map_err(VolumeError::wrap_io("start a session for the guard"))?;
     if is_traced {
         attach_to_process(command_id).map_err(VolumeError::wrap_io("trace the command"))?;
     }
@@ -102,20 +112,21 @@ pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command
     let runtime = runtime.map_err(wrap_error())?;
     let result = runtime.block_on(async {
         let signals = Signals::install_handlers()?;
-        // The terminal's stop signal does not reach processes in other sessions, so it must not stop the watchdog.
-        let _stop_signals =
-            signal_hook_tokio::Signals::new([Signal::SIGTSTP as i32]).map_err(wrap_error())?;
         // The lease can have expired since the instance stored its record.
         watchdog.enforce_deadline();
         thread::Builder::new().spawn(|| run_watchdog(watchdog)).map_err(wrap_error())?;
-        kernel_cache.clone().start_threads(socket, deadline.clone()).map_err(wrap_error())?;
-        let mut untraced_processes = (!is_traced).then(UntracedProcesses::default);
+        kernel_cache
+            .clone()
+            .start_threads([socket, file_socket], deadline.clone())
+            .map_err(wrap_error())?;
+        let mut untraced_processes = (!is_traced).then(|| UntracedProcesses::new(job_session_id));
         start_writer.write_all(&[0]).map_err(wrap_error())?;
         let result = wait_for_command(
             supervisor_id,
             command_id,
             signals,
             root_directory,
+            &kernel_cache,
             &deadline,
             untraced_processes.as_mut(),
         )
@@ -185,6 +196,7 @@ async fn wait_for_command(
     command_id: Pid,
     mut signals: Signals,
     root_directory: File,
+    kernel_cache: &Arc<KernelCache>,
     deadline: &LeaseDeadline,
     mut untraced_processes: Option<&mut UntracedProcesses>,
 ) -> Result<u8> {
@@ -199,6 +211,13 @@ async fn wait_for_command(
                     let root_directory = root_directory.clone();
                     syncs.spawn_blocking(move || {
                         Ok((thread_id, perform_sync_call(&root_directory, call)?))
+                    });
+                }
+                Stop::FileLeaseCall => {
+                    let kernel_cache = kernel_cache.clone();
+                    syncs.spawn_blocking(move || {
+                        kernel_cache.wait_for_descriptors();
+                        Ok((thread_id, Resumption::Continue(0)))
                     });
                 }
             });

@@ -3,7 +3,8 @@
 //!
 //! The WAL directory and the tablespaces can be absolute symbolic links, which a copy inherits. One that
 //! leads into the original's mount is redirected to the copy's own directory. Any other one that leaves the
-//! mount gets a suffix, so that it leads nowhere.
+//! mount gets a suffix, so that it leads nowhere. The same applies to the paths in `tablespace_map`, from which
+//! PostgreSQL creates such links.
 
 use std::{
     ffi::OsStr,
@@ -13,7 +14,8 @@ use std::{
 };
 
 use nix::{
-    libc::{PATH_MAX, S_IFDIR, S_IFLNK},
+    errno::Errno,
+    libc::{PATH_MAX, S_IFDIR, S_IFLNK, S_IFREG},
     sys::stat::{major, minor},
 };
 use tokio::task::block_in_place;
@@ -28,6 +30,13 @@ use crate::{
 };
 
 const TABLESPACE_DIRECTORY: &str = "pg_tblspc";
+/// Its entries, such as `pgsql_tmp`, can be links too.
+const DATABASE_DIRECTORY: &str = "base";
+/// The limit of Linux on the links in one path.
+const MAX_LINK_COUNT: usize = 40;
+pub const TABLESPACE_MAP: &[u8] = b"tablespace_map";
+/// One transaction rewrites it.
+const MAX_TABLESPACE_MAP_SIZE: u64 = 128 << 10;
 const DISABLED_SUFFIX: &str = ".disabled-in-copy";
 
 /// `path` leads from the root directory to `data_directory`.
@@ -38,11 +47,17 @@ pub async fn isolate_links(
     path: &Path,
 ) -> RequestResult<()> {
     for entry in volume.list_entries(data_directory).await? {
-        if entry.name == TABLESPACE_DIRECTORY.as_bytes() && entry.file_type == S_IFDIR {
-            let path = path.join(TABLESPACE_DIRECTORY);
+        let name = OsStr::from_bytes(&entry.name);
+        if (name == TABLESPACE_DIRECTORY || name == DATABASE_DIRECTORY)
+            && entry.file_type == S_IFDIR
+        {
+            let path = path.join(name);
             for link in volume.list_entries(entry.inode).await? {
                 isolate_link(volume, mount_point, (entry.inode, &path), &link).await?;
             }
+        } else if entry.name == TABLESPACE_MAP && entry.file_type == S_IFREG {
+            let path = path.join(TABLESPACE_DIRECTORY);
+            isolate_tablespace_map(volume, mount_point, &path, entry.inode).await?;
         // Configuration files and certificates, which the server only reads, have an extension.
         } else if !entry.name.contains(&b'.') {
             isolate_link(volume, mount_point, (data_directory, path), &entry).await?;
@@ -62,37 +77,9 @@ async fn isolate_link(
     }
     let content = volume.execute(|it| it.read_file(link.inode, 0..PATH_MAX as u64)).await?;
     let content = content.list_slices().collect::<Vec<_>>().concat();
-    let target =
-        normalize_path(&mount_point.join(directory_path).join(OsStr::from_bytes(&content)));
-    let location = match target.strip_prefix(mount_point) {
-        Ok(path) => Some((mount_point.to_owned(), path.to_owned())),
-        Err(_) => block_in_place(|| split_at_volume(&target)),
-    };
-    let is_own = location.as_ref().is_some_and(|it| it.0 == mount_point);
-    if is_own || content.ends_with(DISABLED_SUFFIX.as_bytes()) {
+    let location = (directory_path, &link.name[..]);
+    let Some(new_target) = select_new_target(volume, mount_point, location, &content).await? else {
         return Ok(());
-    }
-    let new_target = match location {
-        Some((_, path)) if volume.execute(|it| contains_path(it, &path)).await? => {
-            let parents = directory_path.iter().map(|_| Component::ParentDir);
-            [Component::CurDir]
-                .into_iter()
-                .chain(parents)
-                .chain(path.components())
-                .collect::<PathBuf>()
-        }
-        _ => {
-            let mut new_target = target.clone().into_os_string();
-            new_target.push(DISABLED_SUFFIX);
-            let path = mount_point.join(directory_path).join(OsStr::from_bytes(&link.name));
-            tracing::warn!(
-                "the link {} is disabled, because its target {} belongs to the original of this volume; \
-                 replace the link if PostgreSQL needs it",
-                path.display(),
-                target.display()
-            );
-            new_target.into()
-        }
     };
     let replace_link = |transaction: &mut Transaction<'_>| {
         let inode = transaction.read_inode(link.inode)?;
@@ -102,6 +89,80 @@ async fn isolate_link(
         transaction.write_file(number, 0, new_target.as_os_str().as_bytes())
     };
     volume.execute(replace_link).await
+}
+
+/// Each line of the file `number` has the name of a link in `directory_path`, a space and its target.
+async fn isolate_tablespace_map(
+    volume: &Volume,
+    mount_point: &Path,
+    directory_path: &Path,
+    number: InodeNumber,
+) -> RequestResult<()> {
+    let content = volume.execute(|it| it.read_file(number, 0..MAX_TABLESPACE_MAP_SIZE)).await?;
+    let (content, mut lines) = (content.list_slices().collect::<Vec<_>>().concat(), Vec::new());
+    if content.len() as u64 == MAX_TABLESPACE_MAP_SIZE {
+        return Err(Errno::EFBIG);
+    }
+    for line in content.split(|&byte| byte == b'\n') {
+        let mut new_line = line.to_owned();
+        if let Some(index) = line.iter().position(|&byte| byte == b' ')
+            && let location = (directory_path, &line[..index])
+            && let Some(target) =
+                select_new_target(volume, mount_point, location, &line[index + 1..]).await?
+        {
+            new_line = [&line[..=index], target.as_os_str().as_bytes()].concat();
+        }
+        lines.push(new_line);
+    }
+    let new_content = lines.join(&b'\n');
+    let replace_content = |transaction: &mut Transaction<'_>| {
+        transaction.write_file(number, 0, &new_content)?;
+        transaction.resize_file(number, new_content.len() as u64)
+    };
+    if new_content == content { Ok(()) } else { volume.execute(replace_content).await }
+}
+
+/// Returns `None` if the link `name` in `directory_path` may keep its target, `content`.
+async fn select_new_target(
+    volume: &Volume,
+    mount_point: &Path,
+    (directory_path, name): (&Path, &[u8]),
+    content: &[u8],
+) -> RequestResult<Option<PathBuf>> {
+    let mut target = mount_point.join(directory_path).join(OsStr::from_bytes(content));
+    let mut has_left_mount = false;
+    for _ in 0..MAX_LINK_COUNT {
+        target = normalize_path(&target);
+        let path = match target.strip_prefix(mount_point) {
+            Ok(path) => path.to_owned(),
+            Err(_) => {
+                let Some((root, path)) = block_in_place(|| split_at_volume(&target)) else { break };
+                has_left_mount |= root != mount_point;
+                path
+            }
+        };
+        match volume.execute(|it| resolve_path(it, &path)).await? {
+            Resolution::Link(next_target) => target = mount_point.join(next_target),
+            _ if !has_left_mount => return Ok(None),
+            Resolution::Missing => break,
+            Resolution::Found => {
+                let parents = directory_path.iter().map(|_| Component::ParentDir);
+                let components = [Component::CurDir].into_iter().chain(parents);
+                return Ok(Some(components.chain(path.components()).collect()));
+            }
+        }
+    }
+    if content.ends_with(DISABLED_SUFFIX.as_bytes()) {
+        return Ok(None);
+    }
+    tracing::warn!(
+        "the link {} is disabled, because its target {} belongs to the original of this volume; \
+         replace the link if PostgreSQL needs it",
+        mount_point.join(directory_path).join(OsStr::from_bytes(name)).display(),
+        target.display()
+    );
+    target.as_mut_os_string().push(DISABLED_SUFFIX);
+    Ok(Some(target))
 }
 
 /// Follows `path` until it enters the mount of a volume, and returns that mount point and the remainder. It
@@ -147,14 +208,28 @@ fn normalize_path(path: &Path) -> PathBuf {
     })
 }
 
-fn contains_path(transaction: &mut Transaction<'_>, path: &Path) -> Outcome<bool> {
-    let mut number = ROOT_INODE;
-    for name in path {
+enum Resolution {
+    Found,
+    Missing,
+    /// The path with its first link replaced. It is absolute, or starts at the root directory.
+    Link(PathBuf),
+}
+
+/// `path` starts at the root directory.
+fn resolve_path(transaction: &mut Transaction<'_>, path: &Path) -> Outcome<Resolution> {
+    let (mut number, mut prefix, mut names) = (ROOT_INODE, PathBuf::new(), path.iter());
+    while let Some(name) = names.next() {
         let is_directory = transaction.read_inode(number)?.is_directory();
         match is_directory.then(|| transaction.find_entry(number, name.as_bytes())).transpose()? {
             Some(Some(child)) => number = child,
-            _ => return Ok(false),
+            _ => return Ok(Resolution::Missing),
         }
+        if transaction.read_inode(number)?.get_file_type() == S_IFLNK {
+            let content = transaction.read_file(number, 0..PATH_MAX as u64)?;
+            prefix.push(OsStr::from_bytes(&content.list_slices().collect::<Vec<_>>().concat()));
+            return Ok(Resolution::Link(prefix.join(names.as_path())));
+        }
+        prefix.push(name);
     }
-    Ok(true)
+    Ok(Resolution::Found)
 }

@@ -2,18 +2,19 @@
 //!
 //! It opens them in a directory that exists only for the guard, and whose names are file handles. So it
 //! follows no path of the command, and needs no lock that a sync can hold.
+//!
+//! An open breaks a file lease (`F_SETLEASE`), so the guard opens a file before its opener can take one: a
+//! traced process waits for that in `fcntl`, and any other one in its own open.
 
 use std::{
+    collections::BTreeMap,
     fs::File,
     io::{self, BufReader, Read, Write},
     os::{
-        fd::{AsRawFd, OwnedFd},
+        fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd},
         unix::net::UnixStream,
     },
-    sync::{
-        Arc,
-        mpsc::{SyncSender, sync_channel},
-    },
+    sync::Arc,
     thread,
 };
 
@@ -31,6 +32,7 @@ use rustix::{
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::{
+    descriptor_tables::{DescriptorTable, DescriptorTables},
     open_files::FileUse,
     watchdog::{CHECK_INTERVAL, LeaseDeadline},
 };
@@ -38,7 +40,10 @@ use crate::file_system::format::MAX_NAME_LENGTH;
 
 /// The name of the guard's directory in the root directory. It is too long for any file.
 pub const HANDLE_DIRECTORY_NAME: [u8; MAX_NAME_LENGTH + 1] = [b'#'; _];
-const MAX_CLOSING_FILE_COUNT: usize = 32;
+/// In that directory, the lookup of this name fails once the guard has opened all listed files.
+pub const BARRIER_NAME: &str = "barrier";
+/// An open by the guard with this flag drops the file's pages.
+pub const INVALIDATION_FLAG: OFlags = OFlags::NONBLOCK;
 
 /// A message of the supervisor.
 #[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
@@ -54,6 +59,8 @@ impl Message {
     /// The reply to each request is one byte, which is 1 after a success.
     pub const WRITE_BACK: Self = Self { handle: 0, value: 1 };
     pub const DRAIN_REQUESTS: Self = Self { handle: 0, value: 2 };
+    /// Its reply shows that all earlier messages of its socket have been handled.
+    pub const BARRIER: Self = Self { handle: 0, value: 3 };
 
     const MAY_HAVE_DIRTY_PAGES: u64 = 1;
     const HAS_OUTSIDE_READER: u64 = 2;
@@ -67,11 +74,21 @@ impl Message {
     }
 }
 
+struct OpenFile {
+    /// Those of [`Message`].
+    flags: u64,
+    table: Arc<DescriptorTable>,
+    descriptor: RawFd,
+}
+
 pub struct KernelCache {
+    /// It is in every [`DescriptorTable`].
     directory: OwnedFd,
-    /// By handle. `None` if the file cannot be kept open.
-    writable_files: Mutex<FxHashMap<u64, Option<Arc<File>>>>,
-    outside_files: Mutex<FxHashMap<u64, Option<Arc<File>>>>,
+    /// By handle.
+    files: Mutex<FxHashMap<u64, OpenFile>>,
+    /// The flags of the files whose open has failed, by handle.
+    unopened_files: Mutex<FxHashMap<u64, u64>>,
+    tables: Mutex<DescriptorTables>,
 }
 
 impl KernelCache {
@@ -80,99 +97,146 @@ impl KernelCache {
         let flags = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
         let directory = openat(root_directory, &HANDLE_DIRECTORY_NAME[..], flags, Mode::empty())
             .map_err(|_| io::Error::other("the volume is not mounted at its mount point"))?;
-        Ok(Arc::new(Self {
-            directory,
-            writable_files: Mutex::default(),
-            outside_files: Mutex::default(),
-        }))
+        let tables = Mutex::new(DescriptorTables::new(vec![directory.as_raw_fd()]));
+        let (files, unopened_files) = Default::default();
+        Ok(Arc::new(Self { directory, files, unopened_files, tables }))
     }
 
     /// Call it after the command's fork, which must not inherit the higher limit on descriptors.
     pub fn start_threads(
         self: Arc<Self>,
-        socket: UnixStream,
+        sockets: [UnixStream; 2],
         deadline: Arc<LeaseDeadline>,
     ) -> io::Result<()> {
         let maximum = getrlimit(Resource::Nofile).maximum;
         _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-        // Before Linux 5.16, `close` needs the lock of the inode, which a sync can hold.
-        let (closer, closing_files) = sync_channel(MAX_CLOSING_FILE_COUNT);
-        thread::Builder::new().spawn(|| closing_files.into_iter().for_each(drop))?;
-        let cache = self.clone();
-        thread::Builder::new().spawn(move || cache.serve_messages(&socket, &closer))?;
+        for socket in sockets {
+            let cache = self.clone();
+            thread::Builder::new().spawn(move || cache.serve_messages(&socket))?;
+        }
         thread::Builder::new().spawn(move || {
+            let mut was_expired = false;
             loop {
                 thread::sleep(CHECK_INTERVAL);
-                if deadline.has_expired() {
+                let is_expired = deadline.has_expired();
+                if is_expired {
                     self.remove_outside_pages();
+                }
+                if !std::mem::replace(&mut was_expired, is_expired) && is_expired {
+                    self.unmap_outside_pages();
                 }
             }
         })?;
         Ok(())
     }
 
-    /// Makes the next read of each process outside the command a request. This waits for no page.
+    /// Returns once the guard has opened all files that are open at this time.
+    pub fn wait_for_descriptors(&self) {
+        _ = statat(&self.directory, BARRIER_NAME, AtFlags::empty());
+    }
+
+    /// Makes the next read of each process outside the command a request. This waits for no page, and
+    /// spares the mapped ones.
     pub fn remove_outside_pages(&self) {
-        let files = self.outside_files.lock().clone();
-        for (handle, file) in files {
-            if let Ok(file) = file.map_or_else(|| self.open_file(handle), Ok) {
-                _ = fadvise(file, 0, None, Advice::DontNeed);
+        for (table, descriptors) in self.list_descriptors(Message::HAS_OUTSIDE_READER) {
+            _ = table.urgent_worker.run_job(move || {
+                for descriptor in descriptors {
+                    // SAFETY: the table has only files of the volume, so a reused number does no harm.
+                    let file = unsafe { BorrowedFd::borrow_raw(descriptor) };
+                    _ = fadvise(file, 0, None, Advice::DontNeed);
+                }
+                Ok(())
+            });
+        }
+    }
+
+    /// Also drops the mapped pages. That waits for each page with a pending request, so each file gets a thread.
+    fn unmap_outside_pages(self: &Arc<Self>) {
+        for (&handle, file) in self.files.lock().iter() {
+            if file.flags & Message::HAS_OUTSIDE_READER != 0 {
+                let cache = self.clone();
+                let open_file = move || drop(cache.open_file(handle, false, INVALIDATION_FLAG));
+                _ = thread::Builder::new().spawn(open_file);
             }
         }
     }
 
-    fn serve_messages(
-        &self,
-        mut socket: &UnixStream,
-        closer: &SyncSender<Arc<File>>,
-    ) -> io::Result<()> {
+    /// Returns the descriptors of the files that have `flag`, by their table.
+    fn list_descriptors(&self, flag: u64) -> Vec<(Arc<DescriptorTable>, Vec<RawFd>)> {
+        let mut tables = BTreeMap::new();
+        for file in self.files.lock().values().filter(|file| file.flags & flag != 0) {
+            let entry = tables.entry(Arc::as_ptr(&file.table));
+            entry.or_insert_with(|| (file.table.clone(), Vec::new())).1.push(file.descriptor);
+        }
+        tables.into_values().collect()
+    }
+
+    fn serve_messages(self: &Arc<Self>, mut socket: &UnixStream) -> io::Result<()> {
         let (mut reader, mut message) = (BufReader::new(socket), Message::new_zeroed());
         loop {
             reader.read_exact(message.as_mut_bytes())?;
-            match message {
-                Message::WRITE_BACK => {
-                    let result = self.write_back_files(closer).and_then(|()| self.drain_requests());
-                    socket.write_all(&[result.is_ok().into()])?;
+            let result = match message {
+                Message::WRITE_BACK => self.write_back_files().and_then(|()| self.drain_requests()),
+                Message::DRAIN_REQUESTS => self.drain_requests(),
+                Message::BARRIER => Ok(()),
+                Message { handle, value: 0 } => {
+                    self.remove_file(handle);
+                    continue;
                 }
-                Message::DRAIN_REQUESTS => {
-                    socket.write_all(&[self.drain_requests().is_ok().into()])?
+                Message { handle, value } => {
+                    if self.add_file(handle, value).is_err() {
+                        self.unopened_files.lock().insert(handle, value);
+                    }
+                    continue;
                 }
-                Message { handle, value: 0 } => self.remove_file(handle, closer),
-                Message { handle, value } => self.add_file(handle, value),
+            };
+            socket.write_all(&[result.is_ok().into()])?;
+        }
+    }
+
+    fn add_file(self: &Arc<Self>, handle: u64, flags: u64) -> io::Result<()> {
+        let (cache, is_writable) = (self.clone(), flags & Message::MAY_HAVE_DIRTY_PAGES != 0);
+        let open_file =
+            move || Ok(cache.open_file(handle, is_writable, OFlags::empty())?.into_raw_fd());
+        let result = self.tables.lock().open_descriptors(open_file);
+        match result {
+            Ok((table, descriptor)) => {
+                self.files.lock().insert(handle, OpenFile { flags, table, descriptor });
+                Ok(())
             }
+            // The file has been released, after its last writeback.
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::NOENT) => Ok(()),
+            Err(error) => Err(error),
         }
     }
 
-    fn add_file(&self, handle: u64, flags: u64) {
-        // The other descriptors are for files that are opened for each pass.
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let is_below_limit =
-            |it: &Arc<File>| it.as_raw_fd() as u64 + 2 * MAX_CLOSING_FILE_COUNT as u64 <= limit;
-        let file = self.open_file(handle).ok().filter(is_below_limit);
-        if flags & Message::HAS_OUTSIDE_READER != 0 {
-            self.outside_files.lock().insert(handle, file.clone());
+    fn remove_file(&self, handle: u64) {
+        self.unopened_files.lock().remove(&handle);
+        if let Some(OpenFile { table, descriptor, .. }) = self.files.lock().remove(&handle) {
+            // SAFETY: it belongs to this table, and `files` was its only owner.
+            table.close_descriptors(move || unsafe { rustix::io::close(descriptor) });
         }
-        if flags & Message::MAY_HAVE_DIRTY_PAGES != 0 {
-            self.writable_files.lock().insert(handle, file);
-        }
-    }
-
-    fn remove_file(&self, handle: u64, closer: &SyncSender<Arc<File>>) {
-        let files = [&self.outside_files, &self.writable_files].map(|it| it.lock().remove(&handle));
-        files.into_iter().flatten().flatten().for_each(|file| _ = closer.send(file));
         // This fails, so the kernel removes the name, which would keep a deleted file in use.
         _ = statat(&self.directory, handle.to_string(), AtFlags::empty());
     }
 
-    fn open_file(&self, handle: u64) -> Result<Arc<File>, Errno> {
-        let open = |flags| {
-            openat(&self.directory, handle.to_string(), flags | OFlags::CLOEXEC, Mode::empty())
+    /// `is_writable` is whether the file is open for writing, so that it has no read lease.
+    fn open_file(&self, handle: u64, is_writable: bool, flags: OFlags) -> Result<OwnedFd, Errno> {
+        let open = |mode| {
+            openat(
+                &self.directory,
+                handle.to_string(),
+                mode | flags | OFlags::CLOEXEC,
+                Mode::empty(),
+            )
         };
-        let open_in_any_mode = || match open(OFlags::RDONLY) {
-            Err(Errno::ACCESS) => open(OFlags::WRONLY),
-            result => result,
+        // With the access mode 3, a descriptor can neither read nor write, and prevents no later lease.
+        let modes = &[OFlags::RWMODE, OFlags::RDONLY, OFlags::WRONLY][usize::from(!is_writable)..];
+        let open_in_any_mode = || {
+            let mut results = modes.iter().map(|&mode| open(mode));
+            results.find(|it| !matches!(it, Err(Errno::ACCESS))).unwrap_or(Err(Errno::ACCESS))
         };
-        let descriptor = match open_in_any_mode() {
+        match open_in_any_mode() {
             // Without `CAP_DAC_OVERRIDE`, only the file's owner may be able to open it.
             Err(Errno::ACCESS) => {
                 let status = statat(&self.directory, handle.to_string(), AtFlags::empty())?;
@@ -182,26 +246,24 @@ impl KernelCache {
                 result
             }
             result => result,
-        };
-        descriptor.map(|it| Arc::new(it.into()))
+        }
     }
 
-    fn write_back_files(&self, closer: &SyncSender<Arc<File>>) -> io::Result<()> {
-        for (&handle, file) in self.writable_files.lock().iter() {
-            match file {
-                Some(file) => write_back_file(file)?,
-                None => match self.open_file(handle) {
-                    // The file has been released, after its last writeback.
-                    Err(Errno::NOENT) => {}
-                    result => {
-                        let file = result?;
-                        write_back_file(&file)?;
-                        _ = closer.send(file);
-                    }
-                },
+    fn write_back_files(self: &Arc<Self>) -> io::Result<()> {
+        let mut result = Ok(());
+        self.unopened_files.lock().retain(|&handle, &mut flags| {
+            let Err(error) = self.add_file(handle, flags) else { return false };
+            if flags & Message::MAY_HAVE_DIRTY_PAGES != 0 {
+                eprintln!("cannot open a file of the volume for its writeback: {error}");
+                result = Err(error);
             }
+            true
+        });
+        for (table, descriptors) in self.list_descriptors(Message::MAY_HAVE_DIRTY_PAGES) {
+            let write_back = || descriptors.into_iter().try_for_each(write_back_file);
+            table.blocking_worker.run_job(write_back)?;
         }
-        Ok(())
+        result
     }
 
     /// Returns once the supervisor has received all requests that the kernel has sent.
@@ -211,11 +273,15 @@ impl KernelCache {
 }
 
 /// Unlike `fsync`, this neither takes the lock of the inode nor sends a sync.
-fn write_back_file(file: &File) -> io::Result<()> {
+fn write_back_file(descriptor: RawFd) -> io::Result<()> {
     let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
         | libc::SYNC_FILE_RANGE_WRITE
         | libc::SYNC_FILE_RANGE_WAIT_AFTER;
     // SAFETY: the call has no pointer argument.
-    let result = unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, flags) };
-    Ok(nix::errno::Errno::result(result).map(drop)?)
+    let result = unsafe { libc::sync_file_range(descriptor, 0, 0, flags) };
+    match nix::errno::Errno::result(result) {
+        // The file has been released meanwhile. If another one has got the number, that does no harm.
+        Err(nix::errno::Errno::EBADF) => Ok(()),
+        result => Ok(result.map(drop)?),
+    }
 }

@@ -8,6 +8,7 @@ mod attributes;
 mod block_device;
 mod callers;
 mod data_directories;
+mod descriptor_tables;
 mod fuse;
 mod guard;
 mod inherited_links;
@@ -83,6 +84,7 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
     abort_on_panic();
     let user = options.user.as_deref().map(process_tree::find_user).transpose()?;
     // These checks and the mount come first, so that a node which cannot run the command fences nobody.
+    process_tree::check_signal_permission()?;
     if options.is_traced {
         tracer::check_tracing_support()?;
         options.guard.env(guard::TRACE_VARIABLE, "1");
@@ -94,6 +96,7 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
     let instance_slot = Arc::default();
     let adapter = FuseAdapter::new(Arc::clone(&instance_slot));
     let mount = Mount::create(adapter, &mount_point.path, options.volume.version.is_none())?;
+    signals::preserve_ignored_hangup(&mut options.guard);
     let mut signals = Signals::install_handlers()?;
     let open_volume = async {
         let backend = Backend::open(database, options.volume, &temporary_directory).await?;

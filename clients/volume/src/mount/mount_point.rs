@@ -5,7 +5,7 @@ use std::{
     fs::{self, File},
     io,
     mem::ManuallyDrop,
-    os::fd::{AsFd, OwnedFd},
+    os::fd::{AsFd, AsRawFd, OwnedFd},
     path::{self, Path, PathBuf},
     process::Command,
 };
@@ -19,7 +19,7 @@ use nix::{
 };
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
-    fs::{AtFlags, CWD, StatxFlags, makedev, statx},
+    fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, makedev, open, statx},
 };
 
 use super::{block_device::mount_on_loop_device, fuse::FuseAdapter};
@@ -137,7 +137,7 @@ fn prepare_directory(path: &Path) -> io::Result<()> {
     match statfs(path) {
         Err(Errno::ENOENT) => fs::create_dir_all(path)?,
         // A killed instance has left its mount behind.
-        Err(Errno::ENOTCONN | Errno::ECONNABORTED) => detach_mount(path)?,
+        Err(Errno::ENOTCONN | Errno::ECONNABORTED) => detach_mount(&resolve_path(path)?)?,
         Err(errno) => return Err(errno.into()),
         // This mount would hide the other one from its command.
         Ok(status) if status.filesystem_type() == FUSE_SUPER_MAGIC && is_mount_point(path)? => {
@@ -162,13 +162,28 @@ fn is_mount_point(path: &Path) -> io::Result<bool> {
     Ok(identify_file(&path)?.0 != identify_file(path.parent().unwrap_or(&path))?.0)
 }
 
+/// Unlike `canonicalize`, this sends no request to a mount at `path`.
+fn resolve_path(path: &Path) -> io::Result<PathBuf> {
+    let descriptor = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    fs::read_link(format!("/proc/self/fd/{}", descriptor.as_raw_fd()))
+}
+
+/// `path` is canonical.
 fn detach_mount(path: &Path) -> io::Result<()> {
     // `MNT_FORCE` ends the connection first. Otherwise the call would wait for a reply of this process.
     match umount2(path, MntFlags::MNT_DETACH | MntFlags::MNT_FORCE) {
-        // If this fails too, the next access to `path` reports the stale mount.
         Err(Errno::EPERM) if umount2(path, MntFlags::MNT_DETACH).is_ok() => Ok(()),
         Err(Errno::EPERM) => {
-            Command::new("fusermount3").args(["-u", "-z", "--"]).arg(path).status().map(drop)
+            // The usual search would end at the error of a directory on this volume.
+            let run_program = |directory: PathBuf| {
+                let mut command = Command::new(directory.join("fusermount3"));
+                command.args(["-u", "-z", "--"]).arg(path).status().ok()
+            };
+            let directories = env::var_os("PATH").unwrap_or_else(|| "/bin:/usr/bin".into());
+            match env::split_paths(&directories).find_map(run_program) {
+                Some(status) if status.success() => Ok(()),
+                _ => Err(io::Error::other("fusermount3 cannot remove the stale mount")),
+            }
         }
         result => Ok(result?),
     }

@@ -92,6 +92,10 @@ impl OpenFiles {
         })
     }
 
+    pub fn has_changes(&self) -> bool {
+        !self.changes.is_empty()
+    }
+
     pub fn take_changes(&mut self) -> FxHashMap<u64, Option<FileUse>> {
         std::mem::take(&mut self.changes)
     }

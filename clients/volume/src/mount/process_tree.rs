@@ -39,6 +39,22 @@ pub fn find_user(name_or_id: &str) -> Result<User> {
     Err(VolumeError::InvalidArgument(message))
 }
 
+/// Fails if the command could become a user whose processes no watchdog can pause.
+pub fn check_signal_permission() -> Result<()> {
+    const CAP_KILL: u64 = 1 << 5;
+    const CAP_SETUID: u64 = 1 << 7;
+    let status = read_process_status(getpid().as_raw());
+    let status = status.map_err(VolumeError::wrap_io("read the capabilities of this process"))?;
+    if status.capabilities & (CAP_KILL | CAP_SETUID) == CAP_SETUID {
+        return Err(VolumeError::InvalidArgument(
+            "with CAP_SETUID, `volume run` also needs CAP_KILL, to pause the processes of other users \
+             (a container needs `--cap-add KILL`)"
+                .to_owned(),
+        ));
+    }
+    Ok(())
+}
+
 /// The child gets `exit_signal` when the calling thread ends. The caller reaps it.
 pub fn spawn_child(mut command: Command, exit_signal: Signal) -> io::Result<Pid> {
     prctl::set_child_subreaper(true)?;

@@ -1,11 +1,13 @@
 //! Keeps PostgreSQL's crash recovery from undoing a change of a tablespace's link.
 //!
 //! The replay of `CREATE TABLESPACE` removes the link, and creates it again with the path in the WAL. In a
-//! copy of a volume, that path leads to the files of the original.
+//! copy of a volume, that path leads to the files of the original. A restore of a base backup makes the same
+//! calls for the paths in `tablespace_map`, but renames that file before the replay.
 
 use nix::libc::{PATH_MAX, S_IFLNK};
 use parking_lot::Mutex;
 
+use super::inherited_links::TABLESPACE_MAP;
 use crate::{
     file_system::{Outcome, Transaction, format::InodeNumber},
     process_status::read_process_status,
@@ -34,6 +36,8 @@ impl ReplayedLinks {
         if name.iter().all(u8::is_ascii_digit)
             && let Some(number) = transaction.find_entry(directory, name)?
             && transaction.read_inode(number)?.get_file_type() == S_IFLNK
+            && let data_directory = transaction.read_inode(directory)?.parent
+            && transaction.find_entry(data_directory, TABLESPACE_MAP)?.is_none()
         {
             let content = transaction.read_file(number, 0..PATH_MAX as u64)?;
             let target = content.list_slices().collect::<Vec<_>>().concat();

@@ -1,4 +1,4 @@
-//! A seccomp filter that reports `sync` and `syncfs` to the tracer.
+//! A seccomp filter that reports `sync`, `syncfs` and `fcntl(F_SETLEASE)` to the tracer.
 
 use std::{io, mem};
 
@@ -15,6 +15,19 @@ const SYNC_CALLS: [(u32, [u32; 2]); 4] = [
     (0xc000_00b7, [81, 267]),
     (0x4000_0028, [36, 373]),
 ];
+
+/// The same values, each with a number of `fcntl` or `fcntl64`.
+const FCNTL_CALLS: [(u32, u32); 6] = [
+    (0xc000_003e, 72),
+    (0x4000_0003, 55),
+    (0x4000_0003, 221),
+    (0xc000_00b7, 25),
+    (0x4000_0028, 55),
+    (0x4000_0028, 221),
+];
+
+/// The message of the tracer's event for `F_SETLEASE`.
+pub const FILE_LEASE_MESSAGE: u32 = 3;
 
 /// The value is the message of the tracer's event.
 #[derive(Clone, Copy, Debug)]
@@ -41,7 +54,19 @@ fn build_program() -> Vec<sock_filter> {
             encode(BPF_RET, libc::SECCOMP_RET_TRACE | SyncCall::FileSystem as u32, 0, 0),
         ]
     });
-    rules.chain([encode(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0)]).collect()
+    let lease_rules = FCNTL_CALLS.into_iter().flat_map(|(architecture, fcntl)| {
+        [
+            load_field(mem::offset_of!(seccomp_data, arch)),
+            encode(BPF_JMP | BPF_JEQ, architecture, 0, 5),
+            load_field(mem::offset_of!(seccomp_data, nr)),
+            encode(BPF_JMP | BPF_JEQ, fcntl, 0, 3),
+            // The lower half of the second argument
+            load_field(mem::offset_of!(seccomp_data, args) + size_of::<u64>()),
+            encode(BPF_JMP | BPF_JEQ, libc::F_SETLEASE as u32, 0, 1),
+            encode(BPF_RET, libc::SECCOMP_RET_TRACE | FILE_LEASE_MESSAGE, 0, 0),
+        ]
+    });
+    rules.chain(lease_rules).chain([encode(BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0)]).collect()
 }
 
 impl SyncFilter {

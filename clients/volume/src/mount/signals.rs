@@ -1,15 +1,33 @@
 //! Receives the signals that are forwarded to the command, and those that report the end of a process.
 
-use std::io;
+use std::{io, os::unix::process::CommandExt, process::Command, ptr};
 
 use futures::StreamExt;
-use nix::sys::signal::Signal;
+use nix::{
+    libc,
+    sys::signal::{SigHandler, Signal, signal},
+};
 
 use crate::{Result, VolumeError};
 
 pub const TERMINATION_SIGNALS: [Signal; 3] = [Signal::SIGTERM, Signal::SIGINT, Signal::SIGQUIT];
 const OTHER_SIGNALS: [Signal; 5] =
     [Signal::SIGHUP, Signal::SIGUSR1, Signal::SIGUSR2, Signal::SIGCHLD, Signal::SIGCONT];
+
+/// Lets `command` ignore `SIGHUP` if this process does, as under `nohup`. Call it before
+/// [`Signals::install_handlers`], after which a child would start with the default action.
+pub fn preserve_ignored_hangup(command: &mut Command) {
+    // SAFETY: all zeros are a valid `sigaction`, and the call only stores the current one in it.
+    let handler = unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(libc::SIGHUP, ptr::null(), &mut action);
+        action.sa_sigaction
+    };
+    if handler == libc::SIG_IGN {
+        // SAFETY: the closure only makes a system call, and installs no handler.
+        unsafe { command.pre_exec(|| Ok(signal(Signal::SIGHUP, SigHandler::SigIgn).map(drop)?)) };
+    }
+}
 
 pub struct Signals {
     stream: signal_hook_tokio::Signals,

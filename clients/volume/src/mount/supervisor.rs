@@ -26,7 +26,10 @@ use tokio::{
 };
 
 use super::{
-    guard::{DEADLINE_VARIABLE, NAME_VARIABLE, SOCKET_VARIABLE, SUPERVISOR_EXIT_SIGNAL},
+    guard::{
+        DEADLINE_VARIABLE, FILE_SOCKET_VARIABLE, NAME_VARIABLE, SOCKET_VARIABLE,
+        SUPERVISOR_EXIT_SIGNAL,
+    },
     instance::Instance,
     mount_point::Mount,
     process_tree::{has_children, kill_descendants, list_descendants, reap_children, spawn_child},
@@ -125,15 +128,22 @@ fn start_guard(
     mut guard: Command,
     deadline: &LeaseDeadline,
 ) -> io::Result<Pid> {
-    let (mut socket, guard_socket) = UnixStream::pair()?;
-    fcntl_setfd(&guard_socket, FdFlags::empty())?;
-    guard.env(SOCKET_VARIABLE, guard_socket.as_raw_fd().to_string());
+    let mut create_sockets = |variable| {
+        let (socket, guard_socket) = UnixStream::pair()?;
+        fcntl_setfd(&guard_socket, FdFlags::empty())?;
+        guard.env(variable, guard_socket.as_raw_fd().to_string());
+        io::Result::Ok((socket, guard_socket))
+    };
+    let (mut socket, _guard_socket) = create_sockets(SOCKET_VARIABLE)?;
+    let (file_socket, _guard_file_socket) = create_sockets(FILE_SOCKET_VARIABLE)?;
     guard.env(DEADLINE_VARIABLE, deadline.0.as_raw_fd().to_string());
     guard.env(NAME_VARIABLE, &instance.callers.guard_name);
     let guard_id = spawn_child(guard, SUPERVISOR_EXIT_SIGNAL)?;
     _ = instance.callers.guard_id.set(guard_id);
     socket.write_all(&[0])?;
-    let instance = instance.clone();
+    let [instance, file_instance] = [instance; 2].map(Arc::clone);
+    thread::Builder::new()
+        .spawn(move || file_instance.writeback.send_file_changes(&file_socket))?;
     thread::Builder::new().spawn(move || instance.writeback.run_passes(&socket))?;
     Ok(guard_id)
 }

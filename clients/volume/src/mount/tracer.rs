@@ -1,7 +1,7 @@
 //! Traces the command's processes with `ptrace`, so that the kernel kills all of them when the guard ends.
 //!
-//! A tracee stops for each signal, new thread and process, and `sync` or `syncfs`. No signal except
-//! `SIGKILL` interrupts such a stop. The thread that attaches must make all other calls.
+//! A tracee stops for each signal, new thread and process, `sync`, `syncfs` and `F_SETLEASE`. No signal
+//! except `SIGKILL` interrupts such a stop. The thread that attaches must make all other calls.
 
 use std::{io, os::unix::process::CommandExt, process::Command};
 
@@ -13,7 +13,7 @@ use nix::{
 };
 use rustix::process::WaitStatus;
 
-use super::seccomp::{SyncCall, SyncFilter};
+use super::seccomp::{FILE_LEASE_MESSAGE, SyncCall, SyncFilter};
 use crate::{Result, VolumeError};
 
 const TRACE_OPTIONS: c_int = libc::PTRACE_O_EXITKILL
@@ -78,14 +78,18 @@ pub enum Stop {
     /// With this resumption, the tracee continues as if it were not traced.
     Transparent(Resumption),
     SyncCall(SyncCall),
+    FileLeaseCall,
 }
 
 pub fn classify_stop(thread_id: Pid, status: WaitStatus) -> Stop {
     let signal_number = libc::WSTOPSIG(status.as_raw());
     Stop::Transparent(match status.as_raw() >> 16 {
         libc::PTRACE_EVENT_SECCOMP => {
-            let is_syncfs = ptrace::getevent(thread_id) == Ok(SyncCall::FileSystem as _);
-            return Stop::SyncCall(if is_syncfs { SyncCall::FileSystem } else { SyncCall::All });
+            return match ptrace::getevent(thread_id).map(|message| message as u32) {
+                Ok(FILE_LEASE_MESSAGE) => Stop::FileLeaseCall,
+                Ok(it) if it == SyncCall::FileSystem as u32 => Stop::SyncCall(SyncCall::FileSystem),
+                _ => Stop::SyncCall(SyncCall::All),
+            };
         }
         0 => Resumption::Continue(signal_number),
         libc::PTRACE_EVENT_STOP if signal_number != libc::SIGTRAP => Resumption::Listen,

@@ -5,8 +5,9 @@
 
 use std::{
     collections::hash_map::Entry,
-    io::{self, PipeReader, PipeWriter},
-    os::fd::{AsRawFd, RawFd},
+    io,
+    os::fd::{AsRawFd, IntoRawFd, RawFd},
+    sync::Arc,
     time::Duration,
 };
 
@@ -17,41 +18,56 @@ use nix::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{process_tree::list_ids, tracer::stop_thread};
+use super::{
+    descriptor_tables::{DescriptorTable, DescriptorTables},
+    process_tree::list_ids,
+    tracer::stop_thread,
+};
 use crate::process_status::read_process_status;
 
 pub const SCAN_INTERVAL: Duration = Duration::from_millis(25);
 const F_SETSIG: c_int = 10;
 
-#[derive(Default)]
 pub struct UntracedProcesses {
+    /// The groups of this session can include processes outside the command.
+    job_session_id: Pid,
     /// Whether each process of the machine is a descendant. That never changes, as the guard is a subreaper.
     processes: FxHashMap<i32, bool>,
     /// By process id, or by the negated id of a process group.
-    pipes: FxHashMap<i32, (PipeReader, PipeWriter)>,
+    pipes: FxHashMap<i32, (Arc<DescriptorTable>, [RawFd; 2])>,
+    tables: DescriptorTables,
 }
 
 impl UntracedProcesses {
+    pub fn new(job_session_id: Pid) -> Self {
+        let (processes, pipes, tables) = Default::default();
+        Self { job_session_id, processes, pipes, tables }
+    }
+
     /// Makes the end of this process kill all current descendants.
     pub fn scan_processes(&mut self) {
         let process_ids: FxHashSet<i32> = list_ids("/proc").collect();
         self.processes.retain(|id, _| process_ids.contains(id));
-        let (mut owners, own_session) = (FxHashSet::default(), getsid(None));
+        let (mut owners, job_session_id) = (FxHashSet::default(), self.job_session_id);
         for id in process_ids.into_iter().filter(|&id| self.classify_process(id) == Some(true)) {
             let process_id = Some(Pid::from_raw(id));
-            let is_in_other_session = getsid(process_id).is_ok_and(|it| Ok(it) != own_session);
+            let is_in_other_session = getsid(process_id).is_ok_and(|it| it != job_session_id);
             owners.insert(id);
             owners.extend(
                 getpgid(process_id).ok().filter(|_| is_in_other_session).map(|it| -it.as_raw()),
             );
         }
-        for (_, (reader, writer)) in self.pipes.extract_if(|owner, _| !owners.contains(owner)) {
-            // The group can have a member that the scan has missed.
-            _ = set_owner([reader.as_raw_fd(), writer.as_raw_fd()], 0);
+        for (_, (table, descriptors)) in self.pipes.extract_if(|owner, _| !owners.contains(owner)) {
+            table.close_descriptors(move || {
+                // The group can have a member that the scan has missed.
+                _ = set_owner(descriptors, 0);
+                // SAFETY: they belong to this table, and have no other user.
+                descriptors.into_iter().for_each(|it| unsafe { rustix::io::close(it) });
+            });
         }
         for owner in owners {
             if let Entry::Vacant(entry) = self.pipes.entry(owner)
-                && let Ok(pipe) = create_kill_pipe(owner)
+                && let Ok(pipe) = self.tables.open_descriptors(move || create_kill_pipe(owner))
             {
                 entry.insert(pipe);
             }
@@ -79,12 +95,12 @@ impl UntracedProcesses {
 }
 
 /// The kernel closes the ends in any order, and signals the owner of the second one.
-fn create_kill_pipe(owner: i32) -> io::Result<(PipeReader, PipeWriter)> {
+fn create_kill_pipe(owner: i32) -> io::Result<[RawFd; 2]> {
     let (reader, writer) = io::pipe()?;
     let descriptors = [reader.as_raw_fd(), writer.as_raw_fd()];
     call_fcntl(descriptors, F_SETSIG, libc::SIGKILL)?;
     call_fcntl(descriptors, libc::F_SETFL, libc::O_ASYNC)?;
-    set_owner(descriptors, owner).map(|()| (reader, writer))
+    set_owner(descriptors, owner).map(|()| [reader.into_raw_fd(), writer.into_raw_fd()])
 }
 
 fn set_owner(descriptors: [RawFd; 2], owner: i32) -> io::Result<()> {

@@ -1,14 +1,15 @@
 //! Includes the changes of shared mappings, which only the kernel's cache has, in each sync.
 //!
 //! A thread asks the guard to write back the [`OpenFiles`]. One such pass serves all syncs that preceded it,
-//! and runs concurrently with their commit.
+//! and runs concurrently with their commit. A pass can wait for a commit, so another thread tells the guard
+//! which files to open and close.
 
 use std::{
     collections::BTreeSet,
     io::{self, Read, Write},
     os::unix::net::UnixStream,
-    sync::Arc,
-    time::{Duration, Instant},
+    sync::{Arc, mpsc::sync_channel},
+    time::Duration,
 };
 
 use nix::errno::Errno;
@@ -35,6 +36,7 @@ pub struct Writeback {
     /// No other lock is taken while this one is held.
     state: Mutex<State>,
     state_change: Condvar,
+    file_change: Condvar,
 }
 
 #[derive(Default)]
@@ -43,6 +45,9 @@ struct State {
     /// With the LSN of the requests that preceded each.
     syncs: Vec<(Lsn, SyncCallback)>,
     has_released_files: bool,
+    /// The guard has not handled all changes that were taken from `open_files`.
+    is_sending_changes: bool,
+    barriers: Vec<Box<dyn FnOnce() + Send>>,
     write_count: u64,
     /// The indexes of the kernel's writes that the volume has not executed yet.
     pending_writes: BTreeSet<u64>,
@@ -52,7 +57,12 @@ struct State {
 
 impl Writeback {
     pub fn new(volume: Arc<Volume>) -> Self {
-        Self { volume, state: Mutex::default(), state_change: Condvar::new() }
+        Self {
+            volume,
+            state: Mutex::default(),
+            state_change: Condvar::new(),
+            file_change: Condvar::new(),
+        }
     }
 
     /// Returns the file handle.
@@ -65,8 +75,14 @@ impl Writeback {
         // The guard's descriptor would keep the space of a deleted file in use.
         if state.open_files.release_file(handle) {
             state.has_released_files = true;
-            self.state_change.notify_one();
+            self.file_change.notify_one();
         }
+    }
+
+    /// Calls `callback` once the guard has opened all listed files, or has ended.
+    pub fn wait_for_guard(&self, callback: impl FnOnce() + Send + 'static) {
+        self.state.lock().barriers.push(Box::new(callback));
+        self.file_change.notify_one();
     }
 
     pub fn read_open_files<T>(&self, read: impl FnOnce(&OpenFiles) -> T) -> T {
@@ -104,27 +120,41 @@ impl Writeback {
     }
 
     /// Runs until the process ends. `socket` leads to the guard.
-    pub fn run_passes(&self, socket: &UnixStream) -> ! {
-        let mut next_pass_time = Instant::now();
+    pub fn send_file_changes(&self, mut socket: &UnixStream) -> ! {
         loop {
             let mut state = self.state.lock();
-            let is_idle = |it: &mut State| it.syncs.is_empty() && !it.has_released_files;
-            self.state_change.wait_while_until(&mut state, is_idle, next_pass_time);
-            let is_due = !state.syncs.is_empty() || Instant::now() >= next_pass_time;
-            if is_due {
-                next_pass_time = Instant::now() + PASS_INTERVAL;
-            }
-            let needs_pass = is_due && state.open_files.may_have_dirty_pages();
-            let (syncs, changes) =
-                (std::mem::take(&mut state.syncs), state.open_files.take_changes());
-            state.has_released_files = false;
+            state.is_sending_changes = false;
+            let is_idle = |it: &mut State| it.barriers.is_empty() && !it.has_released_files;
+            self.file_change.wait_while(&mut state, is_idle);
+            let (barriers, changes) =
+                (std::mem::take(&mut state.barriers), state.open_files.take_changes());
+            (state.has_released_files, state.is_sending_changes) = (false, true);
             drop(state);
 
             let messages: Vec<Message> = changes.into_iter().map(Message::describe_file).collect();
-            let mut result = (&*socket).write_all(messages.as_bytes());
-            if needs_pass {
-                result = result.and_then(|()| self.run_pass(socket));
+            // After an error, the guard has ended, so all passes fail.
+            _ = (socket.write_all(messages.as_bytes()))
+                .and_then(|()| send_request(socket, Message::BARRIER));
+            barriers.into_iter().for_each(|callback| callback());
+        }
+    }
+
+    /// Runs until the process ends. `socket` is another one to the guard.
+    pub fn run_passes(&self, socket: &UnixStream) -> ! {
+        loop {
+            let mut state = self.state.lock();
+            self.state_change.wait_while_for(&mut state, |it| it.syncs.is_empty(), PASS_INTERVAL);
+            let syncs = std::mem::take(&mut state.syncs);
+            let needs_pass = state.open_files.may_have_dirty_pages();
+            let needs_barrier = state.is_sending_changes || state.open_files.has_changes();
+            drop(state);
+
+            if needs_barrier {
+                let (sender, receiver) = sync_channel(1);
+                self.wait_for_guard(move || _ = sender.send(()));
+                _ = receiver.recv();
             }
+            let result = if needs_pass { self.run_pass(socket) } else { Ok(()) };
             for (lsn, callback) in syncs {
                 match result {
                     Ok(()) => self.volume.finish_sync(lsn, callback),
@@ -136,16 +166,11 @@ impl Writeback {
 
     /// Before Linux 6.16, the kernel ends a writeback once it has queued the writes. The guard's reply
     /// follows a request of its own, and thus all writes that the kernel has not delayed.
-    fn run_pass(&self, mut socket: &UnixStream) -> io::Result<()> {
+    fn run_pass(&self, socket: &UnixStream) -> io::Result<()> {
         let first_count = self.state.lock().write_count;
         let (mut message, mut previous_count) = (Message::WRITE_BACK, first_count);
         loop {
-            let mut has_succeeded = [0];
-            socket.write_all(message.as_bytes())?;
-            socket.read_exact(&mut has_succeeded)?;
-            if has_succeeded == [0] {
-                return Err(Errno::EIO.into());
-            }
+            send_request(socket, message)?;
             let mut state = self.state.lock();
             let write_count = state.write_count;
             let is_pending =
@@ -158,4 +183,12 @@ impl Writeback {
             (message, previous_count) = (Message::DRAIN_REQUESTS, write_count);
         }
     }
+}
+
+/// Returns once the guard has handled `request` and all earlier messages.
+fn send_request(mut socket: &UnixStream, request: Message) -> io::Result<()> {
+    let mut has_succeeded = [0];
+    socket.write_all(request.as_bytes())?;
+    socket.read_exact(&mut has_succeeded)?;
+    if has_succeeded == [0] { Err(Errno::EIO.into()) } else { Ok(()) }
 }

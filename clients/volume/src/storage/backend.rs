@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use pagestore_client::{
-    ApiError, Commit, Database, DatabaseStatus, ErrorCode, Lsn, VersionQuery, WriterCondition,
-    WriterEpoch, volume_instance::LEASE_DURATION,
+    ApiError, Commit, Database, DatabaseId, DatabaseStatus, ErrorCode, Lsn, VersionQuery,
+    WriterCondition, WriterEpoch, volume_instance::LEASE_DURATION,
 };
 use pagestore_session::Page;
 use pagestore_transfer::HeldVersion;
@@ -57,10 +58,11 @@ pub struct Backend {
     /// The start of the last request that has shown the writer epoch to be current, since boot.
     confirmation_time: Mutex<Duration>,
     pub predecessor: Option<Predecessor>,
+    /// That of the database before an undelete.
+    pub former_id: Option<DatabaseId>,
     pub start_lsn: Lsn,
     pub start_page_count: u64,
     pub start_size_limit: Option<u64>,
-    pub max_commit_bytes: u64,
 }
 
 /// Fails unless the latest version of `database` is a volume in a known format. It changes nothing.
@@ -88,7 +90,6 @@ async fn check_version(database: &Database, lsn: Lsn, page_count: u64) -> Result
 struct Fence {
     previous_epoch: WriterEpoch,
     epoch: WriterEpoch,
-    max_commit_bytes: u64,
 }
 
 /// It first waits for a rewind, which would otherwise start again.
@@ -115,11 +116,7 @@ async fn fence_writer(database: &Database, connection: &Database) -> Result<Fenc
         match writer {
             Err(error) if error.code == ErrorCode::WriterFenced => {}
             writer => {
-                return Ok(Fence {
-                    previous_epoch: writer_epoch,
-                    epoch: writer?.get_epoch(),
-                    max_commit_bytes,
-                });
+                return Ok(Fence { previous_epoch: writer_epoch, epoch: writer?.get_epoch() });
             }
         }
     }
@@ -133,7 +130,7 @@ impl Backend {
         temporary_directory: &TemporaryDirectory,
     ) -> Result<Self> {
         let (database, start_time) = (database.with_retry_budget(false), get_boot_time());
-        let (mut predecessor, mut max_commit_bytes) = (None, u64::MAX);
+        let (mut predecessor, mut former_id) = (None, None);
         let (destination, start_lsn, start_page_count, start_size_limit);
         if options.version.is_some() {
             let version = HeldVersion::acquire(&database, options.version).await?;
@@ -148,9 +145,7 @@ impl Backend {
             (start_lsn, start_page_count, start_size_limit) = (commit.lsn, commit.page_count, None);
         } else {
             let connection = database.with_bulk_connection();
-            let fence = fence_writer(&database, &connection).await?;
-            let Fence { previous_epoch, epoch, .. } = fence;
-            max_commit_bytes = fence.max_commit_bytes;
+            let Fence { previous_epoch, epoch } = fence_writer(&database, &connection).await?;
             let status = database.get_status().await?;
             check_epoch(&status, epoch)?;
             // The former writer may have changed the format before it was fenced.
@@ -158,7 +153,7 @@ impl Backend {
             predecessor = Predecessor::find_running(&database, &status, previous_epoch).await;
             destination = Destination::Database { connection, epoch };
             (start_lsn, start_page_count) = (status.durable_lsn, status.page_count);
-            start_size_limit = status.limits.max_size_bytes;
+            (start_size_limit, former_id) = (status.limits.max_size_bytes, status.former_id);
         }
         Ok(Self {
             database,
@@ -166,10 +161,10 @@ impl Backend {
             is_token_renewable: options.is_token_renewable,
             confirmation_time: Mutex::new(start_time),
             predecessor,
+            former_id,
             start_lsn,
             start_page_count,
             start_size_limit,
-            max_commit_bytes,
         })
     }
 
@@ -217,33 +212,51 @@ impl Backend {
         Ok(changed_pages.into_iter().filter_map(|it| it.or_else(|| stored_pages.next())).collect())
     }
 
-    /// Makes `commit` durable, and returns its page count. That is `previous_page_count` if the size
+    /// Makes `commits` durable, and returns the last page count. That is `previous_page_count` if the size
     /// limit refuses a higher one. A past version stores `dirty_pages` instead of the records.
-    pub async fn store_commit(
+    pub async fn store_commits(
         &self,
-        mut commit: Commit,
+        commits: Vec<Commit>,
         previous_page_count: u64,
         dirty_pages: Vec<(u64, Page)>,
     ) -> Result<u64> {
+        let mut page_count = commits.last().map_or(previous_page_count, |it| it.page_count);
         let (connection, epoch) = match &self.destination {
             Destination::Database { connection, epoch } => (connection, *epoch),
             Destination::Overlay { overlay, .. } => {
                 let write_page = |(page, content): &(u64, Page)| overlay.write_page(*page, content);
                 block_in_place(|| dirty_pages.iter().try_for_each(write_page))
                     .map_err(VolumeError::wrap_io("write the temporary file in TMPDIR"))?;
-                return Ok(commit.page_count);
+                return Ok(page_count);
             }
         };
-        let start_time = get_boot_time();
-        while let Err(error) = self.retry_request(|| connection.commit(epoch, commit.clone())).await
-        {
-            if error.code != ErrorCode::TooLarge || commit.page_count == previous_page_count {
-                return Err(error.into());
+        let (start_time, mut stored_count) = (get_boot_time(), 0);
+        if commits.len() > 1 {
+            // A refusal also fails the commits behind it, so they are then sent one at a time.
+            let results = join_all(commits.iter().map(|it| connection.commit(epoch, it.clone())));
+            stored_count = results.await.iter().rposition(Result::is_ok).map_or(0, |it| it + 1);
+        }
+        for mut commit in commits.into_iter().skip(stored_count) {
+            let mut has_warned = false;
+            while let Err(error) =
+                self.retry_request(|| connection.commit(epoch, commit.clone())).await
+            {
+                if error.code != ErrorCode::TooLarge {
+                    return Err(error.into());
+                } else if commit.page_count > previous_page_count {
+                    (commit.page_count, page_count) = (previous_page_count, previous_page_count);
+                    continue;
+                } else if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(
+                        %error,
+                        "the volume waits until max_commit_size of the page server is at least {MIN_COMMIT_LIMIT} bytes"
+                    );
+                }
+                sleep(RETRY_INTERVAL).await;
             }
-            commit.page_count = previous_page_count;
         }
         self.record_confirmation(start_time);
-        Ok(commit.page_count)
+        Ok(page_count)
     }
 
     /// Fails if this is a writer that has been fenced.

@@ -15,7 +15,7 @@ use std::{
 };
 
 use nix::errno::Errno;
-use pagestore_client::Lsn;
+use pagestore_client::{Commit, Lsn};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -54,6 +54,8 @@ struct State {
     syncs: VecDeque<(Lsn, SyncCallback)>,
     /// Includes the last stored change of a mapping.
     writeback_lsn: Lsn,
+    /// The end of the last group of commits that was begun.
+    sent_lsn: Lsn,
 }
 
 pub struct Volume {
@@ -86,7 +88,6 @@ impl Volume {
         let cache = PageCache::new(capacity, backend.start_lsn, backend.start_page_count);
         let mut file_system = FileSystem::new(cache);
         file_system.set_size_limit(backend.start_size_limit);
-        file_system.set_commit_limit(backend.max_commit_bytes);
         let volume = Arc::new(Self {
             backend,
             runtime: Handle::current(),
@@ -94,6 +95,7 @@ impl Volume {
                 file_system,
                 syncs: VecDeque::new(),
                 writeback_lsn: Lsn::ZERO,
+                sent_lsn: Lsn::ZERO,
             }),
             read_ahead: Mutex::new(ReadAhead::new(cache_size_bytes)),
             commit_request: Notify::new(),
@@ -207,7 +209,7 @@ impl Volume {
     pub fn wait_for_lsn(&self, lsn: Lsn, callback: SyncCallback) {
         let mut state = self.state.lock();
         let cache = &state.file_system.cache;
-        let (has_failed, is_open) = (self.has_failed(), lsn == cache.get_latest_lsn());
+        let (has_failed, is_open) = (self.has_failed(), lsn > state.sent_lsn);
         if has_failed || lsn <= cache.get_durable_lsn() {
             drop(state);
             return callback(if has_failed { Err(Errno::EIO) } else { Ok(()) });
@@ -262,6 +264,10 @@ impl Volume {
 
     pub fn get_generation(&self, number: InodeNumber) -> u32 {
         self.state.lock().file_system.get_generation(number)
+    }
+
+    pub fn has_lost_link(&self, number: InodeNumber) -> bool {
+        self.state.lock().file_system.has_lost_link(number)
     }
 
     pub fn list_referenced_inodes(&self) -> Vec<InodeNumber> {
@@ -366,27 +372,34 @@ impl Volume {
         self.state.lock().file_system.cache.end_fetch(fetch, contents);
     }
 
-    /// Sends one commit at a time, so the next one groups all syncs that arrive meanwhile.
+    /// Sends one group of commits at a time, so the next one serves all syncs that arrive meanwhile.
     async fn store_commits(self: Arc<Self>) -> Result<()> {
         loop {
             self.commit_request.notified().await;
             if self.failure.initialized() {
                 return Ok(());
             }
-            let (commit, previous_page_count, dirty_pages) = {
-                let file_system = &mut self.state.lock().file_system;
-                let Some(commit) = file_system.begin_commit() else { continue };
+            let (commits, last_header, previous_page_count, dirty_pages) = {
+                let State { file_system, sent_lsn, .. } = &mut *self.state.lock();
+                let commits = file_system.begin_commits();
+                let Some(last_header) = commits.last().map(Commit::get_header) else { continue };
+                *sent_lsn = last_header.lsn;
                 let cache = &file_system.cache;
                 let dirty_pages = self.backend.is_past_version().then(|| cache.list_dirty_pages());
-                (commit, cache.get_durable_page_count(), dirty_pages.unwrap_or_default())
+                (
+                    commits,
+                    last_header,
+                    cache.get_durable_page_count(),
+                    dirty_pages.unwrap_or_default(),
+                )
             };
             self.commit_progress.notify_waiters();
-            let (lsn, requested_page_count) = (commit.lsn, commit.page_count);
+            let (lsn, requested_page_count) = (last_header.lsn, last_header.page_count);
             let page_count =
-                self.backend.store_commit(commit, previous_page_count, dirty_pages).await?;
+                self.backend.store_commits(commits, previous_page_count, dirty_pages).await?;
             let syncs: Vec<_> = {
                 let State { file_system, syncs, .. } = &mut *self.state.lock();
-                file_system.cache.end_commit(page_count);
+                file_system.cache.end_commits(lsn, page_count);
                 if page_count < requested_page_count {
                     file_system.set_size_limit(Some(page_count * PAGE_SIZE as u64));
                 }

@@ -97,6 +97,8 @@ impl VersionQueries {
             retention_version: manifest.retention_version,
             limits: self.limits.get_limits(),
             branch_point: manifest.branch_point,
+            former_id: (manifest.origin_id)
+                .filter(|&id| manifest.branch_point.is_none_or(|point| point.parent_id != id)),
             name_version: manifest.name_version,
             writer_epoch: durable.get_writer_epoch(),
         }

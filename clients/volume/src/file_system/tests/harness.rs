@@ -6,6 +6,7 @@ use nix::{errno::Errno, libc};
 use pagestore_client::{Commit, Lsn, PageSize, RecordBatch};
 use pagestore_session::Page;
 
+use super::consistency::check_consistency;
 use crate::file_system::{
     Abort, Fetch, FileSystem, NewFile, Outcome, PageCache, Transaction, ZERO_PAGE,
     format::{InodeNumber, PAGE_SIZE, ROOT_INODE},
@@ -27,6 +28,7 @@ pub struct Version {
 impl Version {
     fn apply_commit(&mut self, commit: &Commit) {
         assert_eq!(commit.previous_lsn, self.lsn);
+        assert!(commit.page_count >= self.page_count);
         commit.validate(PageSize::try_from(PAGE_SIZE as u64).unwrap()).unwrap();
         (self.lsn, self.page_count) = (commit.lsn, commit.page_count);
         for record in commit.batches.iter().flat_map(RecordBatch::iter).map(Result::unwrap) {
@@ -43,11 +45,12 @@ pub struct TestVolume {
     pub file_system: FileSystem,
     pub version: Version,
     pub committed_bytes: usize,
+    pub max_commit_bytes: usize,
     pub fetched_page_count: usize,
-    /// If set, it receives each version, with the value that `request_count` had at its commit's start.
+    /// If set, it receives the last version of each group, with the value that `request_count` had at its group's start.
     pub history: Option<Vec<(Version, usize)>>,
     pub request_count: usize,
-    commit_in_flight: Option<(Commit, usize)>,
+    commit_in_flight: Option<(Vec<Commit>, usize)>,
 }
 
 impl TestVolume {
@@ -63,6 +66,7 @@ impl TestVolume {
             file_system: FileSystem::new(PageCache::new(capacity, version.lsn, version.page_count)),
             version,
             committed_bytes: 0,
+            max_commit_bytes: 0,
             fetched_page_count: 0,
             history: None,
             request_count: 0,
@@ -109,15 +113,22 @@ impl TestVolume {
         Some((fetch, contents))
     }
 
-    /// Ends the commit in flight, or else begins one. Returns `false` if neither was possible.
+    /// Ends the group in flight, or else begins one. Returns `false` if neither was possible.
     pub fn advance_commit(&mut self) -> bool {
-        let Some((commit, request_count)) = self.commit_in_flight.take() else {
-            self.commit_in_flight = self.file_system.begin_commit().zip(Some(self.request_count));
+        let Some((commits, request_count)) = self.commit_in_flight.take() else {
+            let commits = self.file_system.begin_commits();
+            self.commit_in_flight = (!commits.is_empty()).then_some((commits, self.request_count));
             return self.commit_in_flight.is_some();
         };
-        self.version.apply_commit(&commit);
-        self.committed_bytes += commit.get_byte_count();
-        self.file_system.cache.end_commit(commit.page_count);
+        for (index, commit) in commits.iter().enumerate() {
+            self.version.apply_commit(commit);
+            self.committed_bytes += commit.get_byte_count();
+            self.max_commit_bytes = self.max_commit_bytes.max(commit.get_byte_count());
+            if self.history.is_some() && index + 1 < commits.len() {
+                check_consistency(&self.version);
+            }
+        }
+        self.file_system.cache.end_commits(self.version.lsn, self.version.page_count);
         if let Some(history) = &mut self.history {
             history.push((self.version.clone(), request_count));
         }

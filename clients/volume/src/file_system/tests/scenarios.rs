@@ -9,7 +9,7 @@ use super::{
     harness::{REGULAR_FILE, TestVolume},
 };
 use crate::file_system::{
-    Abort, MAX_ALLOCATION_SIZE,
+    Abort, MAX_ALLOCATION_SIZE, MIN_COMMIT_LIMIT,
     format::{EXTENT_SIZE, InodeNumber, MAX_FILE_SIZE, PAGE_SIZE, ROOT_INODE, SLOTS_PER_EXTENT},
 };
 
@@ -29,6 +29,26 @@ fn fill_volume(volume: &mut TestVolume, name: &str) -> u64 {
             Err(Errno::ENOSPC) => return size,
             result => size += result.map(|()| PAGE_SIZE as u64).unwrap(),
         }
+    }
+}
+
+#[test]
+fn each_commit_of_a_large_group_fits_the_lowest_limit_and_is_consistent() {
+    let mut volume = TestVolume::create(4096);
+    volume.history = Some(Vec::new());
+    let numbers: Vec<_> = (0..6).map(|index| volume.create_file(&index.to_string())).collect();
+    let data: Vec<u8> = (0..256 << 10).map(|_| rand::random()).collect();
+    let offsets = (0..4 << 20).step_by(data.len());
+    for offset in offsets.clone() {
+        numbers.iter().for_each(|&number| volume.write_file(number, offset, &data));
+    }
+    volume.sync_changes();
+    assert!(volume.max_commit_bytes as u64 <= MIN_COMMIT_LIMIT);
+    let group_count = volume.history.as_ref().unwrap().len() as u64;
+    assert!(volume.version.lsn.0 > 3 * group_count, "{group_count} groups");
+    let mut volume = volume.reopen();
+    for (number, offset) in numbers.iter().flat_map(|&it| offsets.clone().map(move |at| (it, at))) {
+        assert!(volume.read_file(number, offset, data.len() as u64) == data);
     }
 }
 

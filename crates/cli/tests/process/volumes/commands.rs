@@ -3,11 +3,14 @@
 use std::{fs, ops::Range, path::Path};
 
 use pagestore_client::{ChangeQuery, Client, ClientConfig, DatabaseName, Lsn};
-use rustix::process::Signal;
+use rustix::{
+    process::Signal,
+    thread::{CapabilitySet, remove_capability_from_bounding_set},
+};
 use serde_json::json;
 use tokio::process::Command;
 
-use super::support::{ComputeNode, get_durable_lsn, start_cluster};
+use super::support::{ComputeNode, get_durable_lsn, hide_loop_devices, start_cluster};
 use crate::support::{EXECUTABLE, TestCluster, expect_failure, expect_success, wait_until};
 
 /// The size of a volume with little content.
@@ -196,4 +199,63 @@ async fn fence_or_kill_ends_every_process_of_an_idle_instance() {
         let daemon_path = Path::new("/proc").join(daemon_id.trim());
         wait_until("the daemon has ended", async || (!daemon_path.exists()).then_some(())).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn command_ignores_a_hangup_only_if_the_supervisor_was_started_so() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    for (handler, expected_code) in [(libc::SIG_IGN, 0), (libc::SIG_DFL, 128 + libc::SIGHUP)] {
+        let mut command = node.create_command("data", "kill -HUP $$");
+        let set_handler = move || {
+            // SAFETY: this installs no function.
+            unsafe { libc::signal(libc::SIGHUP, handler) };
+            Ok(())
+        };
+        // SAFETY: `set_handler` only makes a system call.
+        unsafe { command.pre_exec(set_handler) };
+        assert_eq!(command.status().await.unwrap().code(), Some(expected_code));
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn start_is_refused_if_the_command_could_become_a_user_that_cannot_be_paused() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let create_command = |capabilities: CapabilitySet| {
+        let mut command = node.create_command("data", "true");
+        let drop_capabilities =
+            move || Ok(capabilities.iter().try_for_each(remove_capability_from_bounding_set)?);
+        // SAFETY: `drop_capabilities` only makes system calls.
+        unsafe { command.pre_exec(drop_capabilities) };
+        command
+    };
+    expect_failure(&mut create_command(CapabilitySet::KILL), "needs CAP_KILL").await;
+    expect_success(&mut create_command(CapabilitySet::KILL | CapabilitySet::SETUID)).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+#[should_panic = "the signal has arrived twice"]
+async fn signal_to_the_process_group_reaches_the_command_once() {
+    // The stop keeps the two signals from coalescing.
+    let program = r#"
+import os, signal
+supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+os.kill(supervisor_id, signal.SIGSTOP)
+while "State:\tT" not in open(f"/proc/{supervisor_id}/status").read():
+    pass
+os.killpg(supervisor_id, signal.SIGUSR1)
+signal.sigwait([signal.SIGUSR1])
+os.kill(supervisor_id, signal.SIGCONT)
+print(signal.sigtimedwait([signal.SIGUSR1], 60) is not None)
+"#;
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let mut command = hide_loop_devices(node.create_command("data", &node.write_program(program)));
+    let output = expect_success(command.process_group(0)).await;
+    assert_eq!(output.stdout, b"False\n", "the signal has arrived twice");
 }

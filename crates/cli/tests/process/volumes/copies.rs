@@ -82,3 +82,59 @@ print(os.path.basename(os.readlink('mount/pg_tblspc/1')))";
         assert_eq!(node.run_script("branch", &script).await, expected_target, "{script}");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn tablespace_map_relocates_a_tablespace_but_not_to_a_directory_of_the_original() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "mkdir -p mount/pg_tblspc mount/space source local; touch mount/PG_VERSION; \
+                  ln -s $PWD/source mount/pg_tblspc/1; ln -s $PWD/source mount/pg_tblspc/2; \
+                  printf '1 %s\\n2 %s\\n' $PWD/mount/space $PWD/local > mount/tablespace_map";
+    node.run_script("data", script).await;
+    cluster.run_command("db branch data branch").await;
+    let program = "import os, pathlib
+pathlib.Path('/proc/self/comm').write_text('postgres')
+for name, target in map(str.split, open('mount/tablespace_map')):
+    os.unlink(f'mount/pg_tblspc/{name}')
+    os.symlink(target, f'mount/pg_tblspc/{name}')
+    print(os.path.basename(os.readlink(f'mount/pg_tblspc/{name}')))";
+    let restore = node.write_program(program);
+    assert_eq!(node.run_script("data", &restore).await, "space\nlocal\n");
+    assert_eq!(node.run_script("branch", &restore).await, "space\nlocal.disabled-in-copy\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn undeleted_volume_is_a_copy_only_if_it_was_one_before() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script =
+        "mkdir mount/pg_tblspc local; touch mount/PG_VERSION; ln -s $PWD/local mount/pg_tblspc/1";
+    node.run_script("data", script).await;
+    cluster.run_command("db branch data branch").await;
+    for (name, expected_target) in [("data", "local\n"), ("branch", "local.disabled-in-copy\n")] {
+        cluster.run_command(&format!("db delete {name} --yes")).await;
+        cluster.run_command(&format!("db undelete {name}")).await;
+        let target = node.run_script(name, "basename $(readlink mount/pg_tblspc/1)").await;
+        assert_eq!(target, expected_target);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn links_of_a_copy_are_isolated_at_any_depth_and_behind_other_links() {
+    let cluster = start_cluster().await;
+    let (mut original, node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let script = "data=mount/var/lib/postgresql/15/data; mkdir -p $data/pg_tblspc $data/base mount/own local/space
+        touch $data/PG_VERSION; ln -s $PWD/local mount/scratch; ln -s $PWD/mount/own mount/alias
+        ln -s $PWD/local $data/base/pgsql_tmp; ln -s ../../../../../scratch $data/pg_wal
+        ln -s $PWD/mount/scratch/space $data/pg_tblspc/1; ln -s ../../../../../../alias $data/pg_tblspc/2";
+    original.run_script("data", script).await;
+    cluster.run_command("db branch data branch").await;
+    original.mount_volume("data").await;
+    let script = "cd mount/var/lib/postgresql/15/data
+        for link in base/pgsql_tmp pg_wal pg_tblspc/1; do test ! -e $link; test -h $link; done
+        touch pg_tblspc/2/file; ls ../../../../../own";
+    assert_eq!(node.run_script("branch", script).await, "file\n");
+}

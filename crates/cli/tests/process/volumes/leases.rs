@@ -1,19 +1,23 @@
 //! No process of a fenced instance runs once its successor has started.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
+    path::PathBuf,
+    process::Stdio,
     thread,
     time::Duration,
 };
 
 use pagestore_client::{Client, ClientConfig, DatabaseName, Lsn};
-use rustix::process::{Pid, Signal, kill_process};
-use tokio::{process::Command, time::sleep};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use tokio::{io::AsyncReadExt, process::Command, time::sleep};
 
 use super::support::{
-    ComputeNode, get_durable_lsn, hide_loop_devices, read_process_state, start_cluster,
+    ComputeNode, get_durable_lsn, hide_loop_devices, limit_descriptors, read_process_state,
+    start_cluster,
 };
 use crate::support::{expect_success, wait_until};
 
@@ -53,6 +57,20 @@ impl InstanceProcesses {
             fs::read_to_string(format!("/proc/{}/status", self.daemon_id)).unwrap_or_default();
         status.contains("State:\tS") || status.contains("State:\tR")
     }
+}
+
+/// Returns the number of pipes whose end kills a process or a group.
+fn count_kill_pipes(guard_id: Pid) -> usize {
+    let list_paths = |path| fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path());
+    let read_inode = |path| {
+        let text = fs::read_to_string(path).ok()?;
+        let read_field = |name| Some(text.split_once(name)?.1.lines().next()?.to_owned());
+        let flags = i32::from_str_radix(&read_field("flags:\t")?, 8).ok()?;
+        read_field("ino:\t").filter(|_| flags & libc::O_ASYNC != 0)
+    };
+    let threads = list_paths(format!("/proc/{guard_id}/task").into());
+    let descriptors = threads.flat_map(|path: PathBuf| list_paths(path.join("fdinfo")));
+    descriptors.filter_map(read_inode).collect::<BTreeSet<_>>().len()
 }
 
 const DAEMON_SCRIPT: &str = "exec python3 daemon.py";
@@ -97,22 +115,132 @@ async fn untraced_daemon_ends_after_a_kill_of_supervisor_and_guard() {
     let command = first.create_command("data --no-trace", DAEMON_SCRIPT);
     let processes = start_daemon_with(&mut first, command).await;
     // The guard needs a scan to see the daemon. It has one pipe for the command, and two for the daemon.
-    let count_pipes = || {
-        let descriptors = fs::read_dir(format!("/proc/{}/fdinfo", processes.guard_id)).unwrap();
-        let read_flags = |path| {
-            let text = fs::read_to_string(path).ok()?;
-            i32::from_str_radix(text.split_once("flags:\t")?.1.lines().next()?, 8).ok()
-        };
-        let flags = descriptors.filter_map(|entry| read_flags(entry.ok()?.path()));
-        flags.filter(|flags| flags & libc::O_ASYNC != 0).count() / 2
-    };
-    let has_seen_daemon = async || (count_pipes() >= 3).then_some(());
+    let has_seen_daemon = async || (count_kill_pipes(processes.guard_id) >= 3).then_some(());
     wait_until("the guard has seen the daemon", has_seen_daemon).await;
     first.send_signal(Signal::STOP);
     kill_process(processes.guard_id, Signal::KILL).unwrap();
     first.stop_process(Signal::KILL).await;
     second.run_script("data", "true").await;
     assert!(!processes.is_daemon_running(), "the fenced daemon is running");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+#[should_panic = "the fenced daemon is running"]
+async fn untraced_daemon_that_the_guard_has_not_seen_ends_after_a_kill_of_both_processes() {
+    // The stop stands for the interval between two scans.
+    let script = "kill -STOP $PPID
+        while grep -L '^State:.T' /proc/$PPID/task/*/status | grep -q .; do sleep 0.01; done
+        exec python3 daemon.py";
+    let cluster = start_cluster().await;
+    let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let command = hide_loop_devices(first.create_command("data --no-trace", script));
+    let processes = start_daemon_with(&mut first, command).await;
+    first.send_signal(Signal::STOP);
+    kill_process(processes.guard_id, Signal::KILL).unwrap();
+    first.stop_process(Signal::KILL).await;
+    second.run_script("data", "true").await;
+    let is_running = processes.is_daemon_running();
+    _ = kill_process(processes.daemon_id, Signal::KILL);
+    assert!(!is_running, "the fenced daemon is running");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn untraced_processes_beyond_the_descriptor_limit_fail_no_sync_and_end_with_the_guard() {
+    let program = r#"
+import os, signal, time
+for _ in range(80):
+    if (process_id := os.fork()) == 0:
+        os.setsid()
+        signal.pause()
+    print(process_id, end=" ")
+print(os.getppid(), "started")
+while not os.path.exists("sync"):
+    time.sleep(0.05)
+os.fsync(os.open("mount/file", os.O_RDWR | os.O_CREAT))
+print("synced")
+signal.pause()
+"#;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let command = node.create_command("data --no-trace", &node.write_program(program));
+    node.spawn_process(limit_descriptors(hide_loop_devices(command), 128));
+    node.wait_for_output("started").await;
+    let log = node.read_log();
+    let words = log.lines().find(|line| line.ends_with("started")).unwrap().split(' ');
+    let mut process_ids = Vec::from_iter(words.filter_map(|it| Pid::from_raw(it.parse().ok()?)));
+    let guard_id = process_ids.pop().unwrap();
+    let has_seen_processes = async || (count_kill_pipes(guard_id) > 2 * 80).then_some(());
+    wait_until("the guard has seen all processes", has_seen_processes).await;
+    fs::write(node.directory.path().join("sync"), "").unwrap();
+    node.wait_for_output("synced").await;
+    node.send_signal(Signal::STOP);
+    kill_process(guard_id, Signal::KILL).unwrap();
+    node.stop_process(Signal::KILL).await;
+    let has_ended = |&id: &Pid| matches!(read_process_state(id), None | Some('Z'));
+    wait_until("all processes have ended", async || {
+        process_ids.iter().all(has_ended).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+#[should_panic = "the paused command has answered"]
+async fn sigcont_does_not_resume_a_paused_command_that_the_guard_cannot_trace() {
+    // A process has only one tracer. This one resumes its tracee at once, as if there were none.
+    let program = r#"
+import ctypes, os, signal, sys
+PTRACE_CONT, PTRACE_SEIZE, PTRACE_LISTEN, PTRACE_EVENT_STOP = 7, 0x4206, 0x4208, 128
+process_id = int(sys.argv[1])
+def send_request(request, data):
+    return ctypes.CDLL(None).ptrace(*map(ctypes.c_long, (request, process_id, 0, data)))
+while send_request(PTRACE_SEIZE, 0) != 0:
+    os.kill(process_id, 0)
+print(flush=True)
+while os.WIFSTOPPED(status := os.waitpid(process_id, 0)[1]):
+    number = os.WSTOPSIG(status)
+    if status >> 16 != PTRACE_EVENT_STOP:
+        send_request(PTRACE_CONT, number)
+    else:
+        send_request(PTRACE_CONT if number == signal.SIGTRAP else PTRACE_LISTEN, 0)
+"#;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let arguments = format!("data --no-trace {}", node.create_token_option("data").await);
+    let script = "mkfifo requests; exec 3<> requests; echo $$ > id; echo started; read line <&3; echo answered";
+    node.spawn_process(hide_loop_devices(node.create_command(&arguments, script)));
+    node.wait_for_output("started").await;
+    let id_text = fs::read_to_string(node.directory.path().join("id")).unwrap();
+    let process_id = Pid::from_raw(id_text.trim().parse().unwrap()).unwrap();
+    let mut command = Command::new("python3");
+    command.args(["-c", program, &id_text]).stdout(Stdio::piped()).kill_on_drop(true);
+    let mut tracer = command.spawn().unwrap();
+    tracer.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    node.cut_off_instance("data").await;
+    node.wait_for_output("the command is paused").await;
+    fs::write(node.directory.path().join("requests"), "\n").unwrap();
+    wait_until("the command has answered", async || {
+        _ = kill_process(process_id, Signal::CONT);
+        assert!(!node.read_log().contains("answered"), "the paused command has answered");
+        None::<()>
+    })
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn guard_pauses_the_other_sessions_of_a_job_that_a_signal_has_stopped() {
+    let cluster = start_cluster().await;
+    let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let mut command = hide_loop_devices(first.create_command("data", DAEMON_SCRIPT));
+    command.process_group(0);
+    let processes = start_daemon_with(&mut first, command).await;
+    kill_process_group(first.get_process_id(), Signal::STOP).unwrap();
+    second.run_script("data", "true").await;
+    wait_until("the daemon is paused", async || (!processes.is_daemon_running()).then_some(()))
+        .await;
 }
 
 #[tokio::test]
@@ -278,6 +406,36 @@ async fn mount_gives_no_answer_to_other_processes_after_a_successor_has_committe
         let answers: Vec<bool> = readers.into_iter().map(|it| it.join().unwrap().is_ok()).collect();
         assert_eq!(answers, [false; 7], "is_cut_off: {is_cut_off}");
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn mappings_of_the_command_give_no_answer_to_other_processes_after_the_lease() {
+    let program = r#"
+import mmap, os, signal, time
+print("started")
+while not os.path.exists("map"):
+    time.sleep(0.05)
+views = [mmap.mmap(os.open(path, os.O_RDWR), 3) for path in ["mount/file", "mount/file.sent"]]
+print("mapped", [view[:] for view in views])
+signal.pause()
+"#;
+    let cluster = start_cluster().await;
+    let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let arguments = format!("data {}", first.create_token_option("data").await);
+    first.spawn_process(first.create_command(&arguments, &first.write_program(program)));
+    first.wait_for_output("started").await;
+    let reads = create_cached_reads(&first);
+    fs::write(first.directory.path().join("map"), "").unwrap();
+    first.wait_for_output("mapped").await;
+    first.cut_off_instance("data").await;
+    second.run_script("data", "echo new > mount/file").await;
+    let readers: Vec<_> = reads.into_iter().map(thread::spawn).collect();
+    sleep(Duration::from_secs(1)).await;
+    first.create_token_option("data").await;
+    assert_eq!(first.wait_for_exit().await, Some(1));
+    let answers: Vec<bool> = readers.into_iter().map(|it| it.join().unwrap().is_ok()).collect();
+    assert_eq!(answers, [false; 7]);
 }
 
 /// Returns whether each of [`create_cached_reads`] succeeds after a kill of both processes and a successor's commit.

@@ -8,10 +8,11 @@ use rustix::{
     process::Signal,
     thread::{CapabilitySet, remove_capability_from_bounding_set},
 };
-use tokio::time::sleep;
+use tokio::{process::Command, time::sleep};
 
 use super::support::{
-    ComputeNode, get_durable_lsn, has_kernel_syncs, hide_loop_devices, start_cluster,
+    ComputeNode, get_durable_lsn, has_kernel_syncs, hide_loop_devices, limit_descriptors,
+    start_cluster,
 };
 use crate::support::expect_success;
 use crate::support::{expect_failure, wait_until};
@@ -78,9 +79,9 @@ async fn each_kind_of_sync_makes_the_changes_of_all_mappings_durable() {
 
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and Python"]
-async fn sync_covers_more_mapped_files_than_the_guard_can_keep_open() {
+async fn sync_covers_more_mapped_files_than_one_process_can_keep_open() {
     let program = r#"
-import mmap, os, signal
+import contextlib, glob, mmap, os, signal
 supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
 for process_index in range(5):
     reader, writer = os.pipe()
@@ -96,17 +97,20 @@ for process_index in range(5):
         signal.pause()
     os.read(reader, 1)
 os.fsync(os.open("mount", 0))
+# A file that the guard had to open for each sync would delay it by several requests.
+paths = set()
+for link in glob.glob(f"/proc/{os.getppid()}/task/*/fd/*"):
+    with contextlib.suppress(FileNotFoundError):
+        paths.add(os.readlink(link))
+assert sum('###/' in path for path in paths) == 200, paths
 os.kill(supervisor_id, signal.SIGKILL)
 "#;
     let cluster = start_cluster().await;
     let mut node = ComputeNode::new(&cluster);
-    let mut command = node.create_command("data", &node.write_program(program));
-    let limit = rustix::process::Rlimit { current: Some(128), maximum: Some(128) };
-    let set_limit =
-        move || Ok(rustix::process::setrlimit(rustix::process::Resource::Nofile, limit)?);
-    // SAFETY: `set_limit` only makes a system call.
-    unsafe { command.pre_exec(set_limit) };
-    node.spawn_process(command);
+    node.spawn_process(limit_descriptors(
+        node.create_command("data", &node.write_program(program)),
+        128,
+    ));
     assert_eq!(node.wait_for_exit().await, None);
     assert_eq!(node.run_script("data", "cat mount/*").await, "1".repeat(200));
 }
@@ -219,4 +223,88 @@ os.fsync(file)";
         unsafe { command.pre_exec(drop_capabilities) };
         expect_success(&mut command).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn guard_breaks_no_file_lease() {
+    // `SIGIO` reports a broken lease, and ends the process.
+    let program = r#"
+import fcntl, os, sys
+root = os.open("mount", os.O_RDONLY)
+def check_lease(path, flags, lease_type):
+    file = os.open(path, flags)
+    fcntl.fcntl(file, fcntl.F_SETLEASE, lease_type)
+    os.fsync(root)
+    assert fcntl.fcntl(file, fcntl.F_GETLEASE) == lease_type
+    os.close(file)
+for index in range(20):
+    path = f"mount/{sys.argv[1]}-{index}"
+    check_lease(path, os.O_RDWR | os.O_CREAT, fcntl.F_WRLCK)
+    check_lease(path, os.O_RDWR, fcntl.F_WRLCK)
+    check_lease(path, os.O_RDONLY, fcntl.F_RDLCK)
+"#;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let script = node.write_program(program);
+    node.run_script("data", &format!("{script} traced")).await;
+    node.run_script("data --no-trace", &format!("{script} untraced")).await;
+    node.mount_volume("data").await;
+    let mut command = Command::new("sh");
+    expect_success(command.args(["-c", &format!("{script} outside")]).current_dir(&node.directory))
+        .await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn open_by_the_guard_changes_no_link_count() {
+    // This shows the last reply that the kernel has received, as a concurrent `fstat` can.
+    let program = r#"
+import os, subprocess
+file = os.open("mount/file", os.O_RDWR | os.O_CREAT)
+os.fsync(file)
+subprocess.run(["stat", "--cached=always", "--format=%h", "-"], stdin=file)
+"#;
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    assert_eq!(node.run_script("data", &node.write_program(program)).await, "1\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn guard_closes_a_deleted_file_while_a_writeback_waits_for_a_commit() {
+    // Under `--no-trace`, the reply to a writeback waits for its commit.
+    let program = r#"
+import contextlib, glob, mmap, os, time
+def count_guard_files():
+    paths = set()
+    for link in glob.glob(f"/proc/{os.getppid()}/task/*/fd/*"):
+        with contextlib.suppress(FileNotFoundError):
+            paths.add(os.readlink(link))
+    return sum('###/' in path for path in paths)
+mapped, deleted = (os.open(f"mount/{name}", os.O_RDWR | os.O_CREAT) for name in "ab")
+os.write(mapped, b"old")
+view = mmap.mmap(mapped, 3)
+os.unlink("mount/b")
+print("started")
+while not os.path.exists("write"):
+    time.sleep(0.05)
+os.pwrite(mapped, os.urandom(8192), 0)
+view[:] = b"new"
+time.sleep(1)
+assert count_guard_files() == 2
+os.close(deleted)
+while count_guard_files() > 1:
+    time.sleep(0.05)
+print("closed")
+"#;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let command = node.create_command("data --no-trace", &node.write_program(program));
+    node.spawn_process(hide_loop_devices(command));
+    node.wait_for_output("started").await;
+    // The volume keeps its lease, but one commit uses up this limit for hours.
+    cluster.run_command("db update data --max-ingest-bytes-per-s 1B").await;
+    std::fs::write(node.directory.path().join("write"), "").unwrap();
+    node.wait_for_output("closed").await;
 }

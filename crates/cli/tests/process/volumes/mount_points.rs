@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     os::unix::fs::symlink,
+    path::Path,
     time::Duration,
 };
 
@@ -13,7 +14,7 @@ use tokio::{
 };
 
 use super::support::{ComputeNode, hide_loop_devices, start_cluster, unshare_mounts};
-use crate::support::{HANG_TIMEOUT, expect_success};
+use crate::support::{EXECUTABLE, HANG_TIMEOUT, expect_success};
 
 async fn run_shell(node: &ComputeNode<'_>, script: &str) {
     expect_success(Command::new("sh").args(["-ec", script]).current_dir(&node.directory)).await;
@@ -129,4 +130,29 @@ async fn killed_instance_exits_as_the_last_process_of_its_mount_namespace() {
     node.spawn_process(unshare_mounts(node.create_command("data", "exec sleep infinity")));
     node.wait_for_output("waiting for the lease").await;
     assert_eq!(node.stop_process(Signal::KILL).await, None);
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn stale_mount_is_removed_without_privileges() {
+    if !Path::new("/usr/bin/fusermount3").exists() {
+        return eprintln!("skipped: fusermount3 is not installed");
+    }
+    // The user `nobody` needs access to the device and to the executable.
+    let script = r#"mkdir devices target; chown 65534 target; ln -s target link; touch pagestore
+        mount -t tmpfs tmpfs devices; mknod -m 666 devices/fuse c 10 229; mount --bind devices/fuse /dev/fuse
+        mount --bind "$0" pagestore
+        run_volume() {
+            setpriv --reuid 65534 --regid 65534 --clear-groups env PATH=$PWD/target/bin:/usr/bin:/bin \
+                ./pagestore volume run data link -- /bin/sh -c "$1"
+        }
+        run_volume 'kill -KILL $(cut -d " " -f 4 /proc/$PPID/stat)' || test $? = 137
+        run_volume true
+        test -z "$(grep -F "$PWD/target" /proc/self/mounts)""#;
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let mut command = unshare_mounts(Command::new("sh"));
+    command.args(["-ec", script, EXECUTABLE]).current_dir(&node.directory);
+    command.env("PAGESTORE_URL", &cluster.url).env("PAGESTORE_TOKEN", cluster.token.as_str());
+    expect_success(command.env("TMPDIR", node.directory.path())).await;
 }

@@ -130,6 +130,36 @@ async fn commits_fit_the_limit_of_the_server_or_the_start_is_refused() {
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
+async fn running_command_survives_a_lower_commit_limit() {
+    let cluster = TestCluster::start_with(3, |config| {
+        for (server, limit) in config.servers[1..].iter_mut().zip(["1MiB", "64KiB"]) {
+            server.extra_arguments.push(format!("--max-commit-size={limit}"));
+        }
+    });
+    let cluster = cluster.await;
+    cluster.run_command("volume create data --server server-0").await;
+    let mut node = ComputeNode::new(&cluster);
+    let script = "head -c 5M /dev/urandom > file; echo started
+        for round in first second; do
+            until test -e $round; do sleep 0.05; done
+            seq 6 | xargs -P 6 -I INDEX cp file mount/$round-INDEX; sync mount; echo $round is stored
+        done";
+    node.spawn_process(node.create_command("data", script));
+    node.wait_for_output("started").await;
+    cluster.run_command("db move data server-1").await;
+    fs::write(node.directory.path().join("first"), "").unwrap();
+    node.wait_for_output("first is stored").await;
+    cluster.run_command("db move data server-2").await;
+    fs::write(node.directory.path().join("second"), "").unwrap();
+    node.wait_for_output("the volume waits until max_commit_size").await;
+    cluster.run_command("db move data server-0").await;
+    assert_eq!(node.wait_for_exit().await, Some(0));
+    let script = "for path in mount/*; do cmp file $path; done; ls mount | wc -l";
+    assert_eq!(node.run_script("data", script).await, "12\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
 async fn start_waits_for_the_reservation_of_a_rewind() {
     let cluster = start_cluster().await;
     let mut node = ComputeNode::new(&cluster);

@@ -174,3 +174,30 @@ async fn moves_failovers_and_outages_only_delay_the_queries_of_postgresql() {
     next_server.check_data(&server.list_acknowledged_markers()).await;
     next_server.stop_and_verify_checksums().await;
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+async fn copy_replays_the_creation_of_a_tablespace_in_the_mount_of_its_original() {
+    let cluster = start_cluster().await;
+    let script = "initdb --data-checksums --wal-segsize 1 --no-locale mount/data; mkdir mount/space; \
+                  echo checkpoint_timeout = 1d >> mount/data/postgresql.conf";
+    ComputeNode::new(&cluster).run_script("data --user postgres", script).await;
+    let original = Server::start(&cluster, "data").await;
+    let location = original.node.mount_point.join("space");
+    original.run_query(&format!("CREATE TABLESPACE space LOCATION '{}'", location.display())).await;
+    original.run_query("CREATE TABLE names TABLESPACE space AS SELECT 'original' AS name").await;
+    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+    cluster.run_command("db branch data branch").await;
+    original.run_query("CHECKPOINT").await;
+    for arguments in ["branch", &past_version] {
+        let copy = Server::start(&cluster, arguments).await;
+        assert_eq!(copy.run_query("TABLE names").await, "original");
+        copy.run_query("UPDATE names SET name = 'copy'; CHECKPOINT").await;
+        copy.run_query("DROP TABLE names").await;
+        copy.stop_and_verify_checksums().await;
+    }
+    let query = "SELECT position('original' IN pg_read_binary_file(pg_relation_filepath('names'))) > 0, \
+                 position('copy' IN pg_read_binary_file(pg_relation_filepath('names')))";
+    assert_eq!(original.run_query(query).await, "t|0");
+    original.stop_and_verify_checksums().await;
+}

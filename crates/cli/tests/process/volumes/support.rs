@@ -11,7 +11,7 @@ use std::{
 };
 
 use pagestore_local_cluster::NodeConfig;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit};
 use tempfile::TempDir;
 use tokio::{
     process::{Child, Command},
@@ -74,6 +74,13 @@ pub fn hide_loop_devices(command: Command) -> Command {
     };
     // SAFETY: `hide_control_device` only makes a system call.
     unsafe { command.pre_exec(hide_control_device) };
+    command
+}
+
+pub fn limit_descriptors(mut command: Command, descriptor_count: u64) -> Command {
+    let limit = Rlimit { current: Some(descriptor_count), maximum: Some(descriptor_count) };
+    // SAFETY: the closure only makes a system call.
+    unsafe { command.pre_exec(move || Ok(setrlimit(Resource::Nofile, limit)?)) };
     command
 }
 

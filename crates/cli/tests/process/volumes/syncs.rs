@@ -174,3 +174,40 @@ async fn inherited_child_of_the_supervisor_is_no_part_of_the_command() {
     let has_survived = async || directory.join("survived").exists().then_some(());
     wait_until("the job has outlived the instance", has_survived).await;
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn write_by_a_worker_of_io_uring_waits_for_no_commit() {
+    // It submits one write with `IOSQE_ASYNC`, and waits for its completion.
+    let program = r#"
+import ctypes, mmap, os, struct, time
+call = lambda *arguments: ctypes.CDLL(None).syscall(*map(ctypes.c_long, arguments))
+parameters, data = (ctypes.c_uint32 * 30)(), ctypes.create_string_buffer(b"content")
+ring, file = call(425, 1, ctypes.addressof(parameters)), os.open("mount/file", os.O_WRONLY)
+if ring < 0:
+    exit(print("started, but io_uring is not available"))
+queue, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
+struct.pack_into("BBHiQQI", entries, 0, 23, 16, 0, file, 0, ctypes.addressof(data), 7)
+struct.pack_into("I", queue, parameters[11], 1)
+print("started")
+while not os.path.exists("write"):
+    time.sleep(0.05)
+os.pwrite(file, os.urandom(8192), 0)
+os.fsync(file)
+while call(426, ring, 1, 1, 1, 0, 0) < 0:
+    pass
+print("written:", struct.unpack_from("i", queue, parameters[25] + 8)[0])
+"#;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let script = format!("echo old > mount/file; sync mount; {}", node.write_program(program));
+    node.spawn_process(hide_loop_devices(node.create_command("data", &script)));
+    node.wait_for_output("started").await;
+    if node.read_log().contains("not available") {
+        return;
+    }
+    // The volume keeps its lease, but one commit uses up this limit for hours.
+    cluster.run_command("db update data --max-ingest-bytes-per-s 1B").await;
+    fs::write(node.directory.path().join("write"), "").unwrap();
+    node.wait_for_output("written: 7").await;
+}
