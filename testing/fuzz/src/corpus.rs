@@ -6,25 +6,51 @@ use bytes::Bytes;
 
 use crate::frames::{encode_requests, encode_responses};
 
-const FIXTURE_DIRECTORY: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates/cli/tests/fixtures/0.1.0/objects");
-const TAGGED_HEAD: &[u8] = include_bytes!("../../../crates/controller/fixtures/head-v4");
+const CRATE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates");
+/// The first and the last release have the oldest and the newest version of each format.
+const RELEASES: [&str; 2] = ["0.1.0", "0.4.0"];
+/// The key and the path of each format that those releases' fixtures lack.
+const OTHER_OBJECTS: [(&str, &str); 3] = [
+    ("catalog/tagged-head", "controller/fixtures/head-v4"),
+    ("catalog/tagged-chunk", "controller/fixtures/chunk-v3"),
+    (
+        "logs/watermark",
+        "cli/tests/fixtures/0.3.0/objects/logs/8c733b9d5096fbbf/000000000009.watermark",
+    ),
+];
 
-/// Content by object key.
+/// Content by object key. The catalog's keys, which repeat, end with their release.
 pub(crate) static CORPUS: LazyLock<BTreeMap<String, Bytes>> = LazyLock::new(|| {
+    let read_file = |path: &Path| Bytes::from(fs::read(path).expect("the fixtures are readable"));
     let mut corpus = BTreeMap::from([
         ("frames/requests".to_owned(), encode_requests()),
         ("frames/responses".to_owned(), encode_responses()),
-        ("catalog/tagged-head".to_owned(), Bytes::from_static(TAGGED_HEAD)),
     ]);
-    let mut paths = vec![Path::new(FIXTURE_DIRECTORY).to_owned()];
-    while let Some(path) = paths.pop() {
-        if let Ok(entries) = fs::read_dir(&path) {
-            paths.extend(entries.flatten().map(|entry| entry.path()));
-        } else {
-            let key = path.strip_prefix(FIXTURE_DIRECTORY).expect("the search starts there");
-            let content = fs::read(&path).expect("the fixtures are readable");
-            corpus.insert(key.display().to_string(), content.into());
+    for (key, path) in OTHER_OBJECTS {
+        corpus.insert(key.to_owned(), read_file(&Path::new(CRATE_DIRECTORY).join(path)));
+    }
+    for release in RELEASES {
+        let directory =
+            Path::new(CRATE_DIRECTORY).join(format!("cli/tests/fixtures/{release}/objects"));
+        let mut paths =
+            Vec::from(["catalog", "databases", "logs"].map(|name| directory.join(name)));
+        while let Some(path) = paths.pop() {
+            let key = path
+                .strip_prefix(&directory)
+                .expect("the search starts there")
+                .display()
+                .to_string();
+            // A copy of a manifest has the format of the original, and a heartbeat is JSON.
+            if key.ends_with(".manifest") || key == "logs/heartbeats" {
+                continue;
+            }
+            match fs::read_dir(&path) {
+                Ok(entries) => paths.extend(entries.flatten().map(|entry| entry.path())),
+                Err(_) if key.starts_with("catalog/") => {
+                    corpus.insert(format!("{key}-{release}"), read_file(&path));
+                }
+                Err(_) => drop(corpus.insert(key, read_file(&path))),
+            }
         }
     }
     corpus

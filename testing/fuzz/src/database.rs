@@ -61,7 +61,10 @@ struct Objects<'a> {
 
 impl Objects<'_> {
     fn get_object(&self, name: &str) -> Option<&Bytes> {
-        let key = format!("{}{name}", self.directory);
+        self.get_by_key(format!("{}{name}", self.directory))
+    }
+
+    fn get_by_key(&self, key: String) -> Option<&Bytes> {
         if key == self.damaged_key { Some(&self.damaged_content) } else { CORPUS.get(&key) }
     }
 
@@ -93,18 +96,20 @@ struct RepairingSource<'a> {
 
 impl RepairingSource<'_> {
     fn decode_block(&self, layer: &LayerDescriptor, mut address: BlockAddress) -> Option<Block> {
-        let file = self.objects.get_object(&format!("layers/{}", layer.get_file_name()))?;
+        let database_id = layer.get_database_id(self.database_id);
+        let file = match layer.origin {
+            Some(_) => self
+                .objects
+                .get_by_key(format!("databases/{database_id}/layers/{}", layer.get_file_name()))?,
+            None => self.objects.get_object(&format!("layers/{}", layer.get_file_name()))?,
+        };
         let range = address.extent.get_range();
         let mut stored = file.slice_ref(file.get(range.start as usize..range.end as usize)?);
         if matches!(address.kind, BlockKind::Summary { .. }) {
             stored = repair_envelope(&stored);
         }
         address.extent.checksum = address.get_checksum_kind().compute_checksum(&stored);
-        let identity = LayerIdentity {
-            database_id: self.database_id,
-            name: layer.name,
-            page_size: self.page_size,
-        };
+        let identity = LayerIdentity { database_id, name: layer.name, page_size: self.page_size };
         Block::decode(address, &stored, &identity).ok()
     }
 }

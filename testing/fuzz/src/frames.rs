@@ -7,11 +7,12 @@ use pagestore_protocol::{
     ReadRequest, Request, RequestId, Response, control::ServerRequest,
 };
 use pagestore_types::{
-    ApiError, Commit, DatabaseId, Lsn, Operation, PageSize, RecordBatch, RecordBatchBuilder,
-    VersionQuery, WriterEpoch, WriterToken,
+    ApiError, Commit, DatabaseId, Lsn, Operation, PageSize, ReadTarget, Receipt, RecordBatch,
+    RecordBatchBuilder, VersionQuery, WriterEpoch, WriterToken,
 };
 
 const PAGE_SIZE: PageSize = PageSize::MIN;
+const RECEIPT: Receipt = Receipt { lsn: Lsn(2), tag: 9 };
 
 /// Returns whether every frame is a valid request or response.
 pub(crate) fn decode_frames(mut stream: &[u8]) -> bool {
@@ -67,7 +68,16 @@ pub(crate) fn encode_requests() -> Bytes {
             timeout_ms: 5,
             deadline_ms: None,
             pages,
-            target: pagestore_types::ReadTarget::Owner,
+            target: ReadTarget::Owner,
+        }),
+        Request::ReadPages(ReadRequest {
+            database_id,
+            lsn,
+            not_modified_since: Some(Lsn(1)),
+            timeout_ms: 5,
+            deadline_ms: Some(7),
+            pages: PageNumbers::from_slice(&[1]),
+            target: ReadTarget::AnyReplica(RECEIPT),
         }),
         Request::GetStatus { database_id },
         Request::Server { database_id, request: Box::new(ServerRequest::FindVersion { query }) },
@@ -82,6 +92,7 @@ pub(crate) fn encode_responses() -> Bytes {
     let mut writer = FrameWriter::new();
     for result in [
         Ok(Response::Committed { durable_lsn: Lsn(2) }),
+        Ok(Response::Receipt(RECEIPT)),
         Err(ApiError::throttled("message").with_retry_after_ms(1)),
         Ok(Response::Pages(Pages { lsn: Lsn(2), page_size: PAGE_SIZE, content })),
     ] {

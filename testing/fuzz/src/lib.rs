@@ -1,4 +1,4 @@
-//! One fuzz target for every stored and transmitted format.
+//! One fuzz target for the clients' frames, and the stored formats of databases, logs and the catalog.
 //!
 //! The first byte of an input selects an entry of the corpus, and the rest replaces that entry's
 //! content. Checksums are repaired, so that damage reaches the code behind them. Any result is
