@@ -19,6 +19,7 @@ Each is a clear refusal that loses nothing, and has a test that is expected to f
 | Refusal | Why it stays |
 |---|---|
 | The same, if the main database is in memory and has changed | SQLite then has no super-journal, so no call follows the first phases that could still fail. The local file shows a change only by a write, after the commit would have been sent. An authorizer is skipped while a schema loads, but `journal_mode` then reaches only the main database. `sqlite3_db_cacheflush` omits a changed first page. |
+| A renamed database with a database token, while the former name is free | Its transaction must fail if the name is taken, so a success would tell the token that it is not. A database token is promised to learn nothing about other names. An exception for its own former names needs a stored list or a signed proof of an earlier lookup, and still reveals that bit. |
 | A renamed database without a controller | The client and the server see the same whether the name is free or another database has taken it, and in the second case a commit would go to the wrong database. Only a creation that waits for the server of the name's former holder could [change that](../sqlite-renamed-databases.md). |
 | A deletion from FTS5, or with a trigger, above the size limit | See below. |
 

@@ -82,11 +82,23 @@ def test_sqlcipher_gives_the_results_of_a_local_file(
     if stored_page_size:
         client.create_database(name, page_size=stored_page_size)
     path, generator = tmp_path / "local.db", random.Random(1)
-    connections = open_sqlcipher(name, settings), open_sqlcipher(path, settings, parameters="")
-    scripts = [generate_script(generator) for _ in range(60)]
-    for script in [f"PRAGMA cache_size = 2; {CREATE_ITEMS}", *scripts]:
-        for connection in connections:
-            connection.executescript(script)
+
+    def open_connection(index):
+        location, parameters = [(name, "vfs=pagestore"), (path, "")][index]
+        return open_sqlcipher(location, f"{settings}; PRAGMA cache_size = 2", parameters=parameters)
+
+    connections, has_reopened = [open_connection(0), open_connection(1)], False
+    for script in [CREATE_ITEMS, *(generate_script(generator) for _ in range(60))]:
+        for index, connection in enumerate(connections):
+            try:
+                connection.executescript(script)
+            except sqlcipher3.DatabaseError as error:
+                # SQLCipher does this in one of some thousand runs, also without the extension.
+                if has_reopened or script != "VACUUM" or "malformed" not in str(error):
+                    raise
+                connection.close()
+                connections[index], has_reopened = open_connection(index), True
+                connections[index].executescript(script)
         with closing(open_sqlcipher(name, settings)) as reader:
             assert fetch_rows(reader) == fetch_rows(connections[1])
             assert fetch_rows(reader, "PRAGMA integrity_check") == [("ok",)]

@@ -387,3 +387,14 @@ async fn a_submission_after_wait_for_capacity_succeeds_although_the_limit_has_fa
     submit().unwrap();
     assert!(submit().unwrap_err().message.contains("max_writer_queue_delay"));
 }
+
+/// A known issue: the start of an excess cannot be told from a burst, which must be accepted.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a commit has waited for seconds")]
+async fn the_first_commits_of_an_excess_do_not_wait_for_seconds() {
+    let cluster = MockCluster::start(1).await;
+    let writer = open_writer_of_slow_server(&cluster).await;
+    let latencies = try_join_all(offer_commits(&writer, 1500, 5).await).await.unwrap();
+    let max_latency = latencies.into_iter().flatten().max().unwrap();
+    assert!(max_latency < Duration::from_secs(2), "a commit has waited for seconds");
+}

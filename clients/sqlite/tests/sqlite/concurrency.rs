@@ -122,14 +122,25 @@ fn a_writer_that_lost_its_reservation_does_not_overwrite_a_commit() {
     assert_eq!((get_counter(&connection), get_lsn(&connection)), (0, 3));
 }
 
+/// Returns `None` if `call` fails after waiting for much of a timeout of 2 s. It must not fail earlier.
+#[track_caller]
+fn ignore_timeout<T>(call: impl FnOnce() -> rusqlite::Result<T>) -> Option<T> {
+    let start_time = std::time::Instant::now();
+    match call() {
+        Err(_) if start_time.elapsed() >= Duration::from_secs(1) => None,
+        result => Some(result.unwrap()),
+    }
+}
+
 #[test]
 fn a_commit_that_timed_out_is_not_confused_with_the_next_one() {
     let cluster = TestCluster::start(1);
     // The short timeout can also end the setup, which then starts again with another database.
     let set_up = |name: String| {
-        let connection = Connection::open(cluster.create_uri(&name, "&timeout_ms=2000")).ok()?;
+        let connection =
+            ignore_timeout(|| Connection::open(cluster.create_uri(&name, "&timeout_ms=2000")))?;
         connection.busy_timeout(Duration::from_secs(120)).unwrap();
-        connection.execute_batch(&format!("{SCHEMA}; BEGIN; {INCREMENT}")).ok()?;
+        ignore_timeout(|| connection.execute_batch(&format!("{SCHEMA}; BEGIN; {INCREMENT}")))?;
         Some((name, connection))
     };
     let (name, connection) =
@@ -146,8 +157,9 @@ fn a_commit_that_timed_out_is_not_confused_with_the_next_one() {
         .expect("no attempt succeeded");
     let value = get_counter(&cluster.open_isolated_connection(&name, ""));
     assert!(value >= 100, "value is {value}");
-    let read_counter =
-        |_| connection.query_row("SELECT value FROM counter", [], |row| row.get(0)).ok();
+    let read_counter = |_| {
+        ignore_timeout(|| connection.query_row("SELECT value FROM counter", [], |row| row.get(0)))
+    };
     assert_eq!((0..60).find_map(read_counter), Some(value));
 }
 
