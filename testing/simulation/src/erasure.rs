@@ -16,8 +16,10 @@ use crate::{
     report::Violation,
 };
 
-/// The longest deadline of the guarantees, which is that for the log of a crashed server.
-const ERASURE_TIMEOUT: Duration = Duration::from_secs(45);
+/// The deadline of the guarantees for the log of a crashed server.
+const LOG_TIMEOUT: Duration = Duration::from_secs(45);
+/// An upload of a former owner stays until the first sweep, or the second pass of a purge.
+const LAYER_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) type Marker = [u8; 8];
@@ -38,11 +40,12 @@ pub(crate) async fn wait_for_erasure(
     let mut builder = AhoCorasick::builder();
     let searcher = builder.kind(Some(AhoCorasickKind::ContiguousNFA));
     let searcher = searcher.build(markers.iter().map(|it| it.0)).map_err(|it| it.to_string())?;
-    let log_deadline = Instant::now() + ERASURE_TIMEOUT;
+    let log_deadline = Instant::now() + LOG_TIMEOUT;
     // Sweeps become rarer with the time since an upload has failed.
     let has_late_uploads = context.scenario.faults.contains(&Fault::LateUploads);
     let sweep_interval_ms = if has_late_uploads { 4 * MAX_UPLOAD_DELAY_MS } else { 0 };
-    let layer_deadline = log_deadline + Duration::from_millis(sweep_interval_ms.into());
+    let layer_deadline =
+        Instant::now() + LAYER_TIMEOUT + Duration::from_millis(sweep_interval_ms.into());
     context.recorder.add_to_count("markers searched", markers.len() as u64);
     loop {
         let mut has_marker = false;
