@@ -16,7 +16,7 @@ use crate::{
     report::Violation,
 };
 
-/// The deadline of the guarantees for the log of a crashed server.
+/// The log of a crashed server takes longest.
 const LOG_TIMEOUT: Duration = Duration::from_secs(45);
 /// An upload of a former owner stays until the first sweep, or the second pass of a purge.
 const LAYER_TIMEOUT: Duration = Duration::from_secs(60);

@@ -92,6 +92,18 @@ async fn a_delayed_attempt_restores_no_ended_hold_of_a_released_database() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hold_that_has_attached_its_database_delays_no_erasure_after_its_end() {
+    let cluster = start_cluster().await;
+    let database = create_released_history(&cluster).await.database;
+    for duration_s in [600, 0] {
+        database.hold_version(1, Lsn(2), Duration::from_secs(duration_s)).await.unwrap();
+    }
+    database.set_retention(Some(1)).await.unwrap();
+    timeout(Duration::from_secs(2), database.compact()).await.unwrap().unwrap();
+    assert_eq!(database.get_status().await.unwrap().oldest_lsn, Lsn(2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_failover_revives_no_reservation_that_has_ended_on_another_server() {
     let mut cluster = start_cluster().await;
     let counter = cluster.create_counter("orders", 0).await;

@@ -46,6 +46,8 @@ struct PendingHold {
     first_request_number: u64,
     last_request_number: u64,
     request_count: u64,
+    /// Set while the hold only awaits the repetition of a request that has arrived before the attach.
+    resend_deadline: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -194,6 +196,7 @@ impl PendingHolds {
             first_request_number: number,
             last_request_number: number,
             request_count: 1,
+            resend_deadline: None,
         };
         if is_release || !self.is_hold_acceptable(manifest, &new_entry, now) {
             return request;
@@ -201,6 +204,7 @@ impl PendingHolds {
         let is_same = |left: &PendingHold, right: &PendingHold| {
             left.hold.id == right.hold.id && left.token == right.token
         };
+        holds.retain(|it| it.resend_deadline.is_none() || !is_same(it, &new_entry));
         // Holds whose end is not stored yet count too, so this one may well be within the limit.
         if holds.len() >= get_max_hold_count(token)
             && !holds.iter().any(|it| is_same(it, &new_entry))
@@ -225,15 +229,27 @@ impl PendingHolds {
         self.state.lock().early_requests.push((request, token));
     }
 
-    /// Withdraws the early hold of a request that has reached this attachment, and may turn out to be a
-    /// delayed duplicate. A suspension covers the time until its client has sent it with a fencing number.
+    /// Shortens the early hold of a request that has reached this attachment, and may be a delayed
+    /// duplicate, to the time in which its client sends it again with a fencing number.
     pub(crate) fn finish_early_request(&self, hold_id: u64, token: Option<TokenValidity>) {
+        let now = self.store.process.environment.get_cluster_time().earliest;
+        let State { holds, early_requests, .. } = &mut *self.state.lock();
         let is_same = |it: &mut (HoldRequest, _)| it.0.hold_id == hold_id && it.1 == token;
-        let early_request = self.state.lock().early_requests.extract_if(.., is_same).next();
-        if let Some((request, _)) = early_request {
-            self.start_hold_resend_period();
-            self.finish_request(request, false);
+        let Some((request, _)) = early_requests.extract_if(.., is_same).next() else { return };
+        match holds.iter_mut().find(|it| request.entry_number == Some(it.first_request_number)) {
+            Some(entry) if entry.request_count > 1 => entry.request_count -= 1,
+            Some(PendingHold { hold, resend_deadline, .. }) => {
+                hold.expiration_time =
+                    hold.expiration_time.min(now.saturating_add(HOLD_RESEND_PERIOD));
+                *resend_deadline = Some(Instant::now() + HOLD_RESEND_PERIOD + MAX_CLOCK_ERROR);
+            }
+            None => {}
         }
+    }
+
+    /// Returns when the last hold ends that only awaits the repetition of its request.
+    pub(crate) fn find_early_hold_end(&self) -> Option<Instant> {
+        self.state.lock().holds.iter().filter_map(|entry| entry.resend_deadline).max()
     }
 
     /// Returns the lowest LSN that a hold which is not stored may need, or `Lsn::MAX`. `now` is the time of

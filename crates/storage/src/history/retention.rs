@@ -343,7 +343,9 @@ impl Retention {
     pub(crate) async fn wait_for_suspension_end(&self) {
         let has_retention = self.manifest.peek_committed().stored.manifest.retention_s.is_some();
         let delay_end = self.expiry_clock.get_delay_end().filter(|_| has_retention);
-        if let Some(deadline) = self.pending_holds.get_suspension_end().max(delay_end) {
+        let hold_end = self.pending_holds.find_early_hold_end();
+        if let Some(deadline) = self.pending_holds.get_suspension_end().max(delay_end).max(hold_end)
+        {
             tokio::time::sleep_until(deadline).await;
         }
     }
