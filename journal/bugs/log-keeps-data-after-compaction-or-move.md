@@ -7,3 +7,5 @@
 - **Rejected:** an immediate rewrite at each release. A drain or frequent evictions would copy the whole log continuously.
 - **Cost:** a compaction with expired versions adds two checkpoints and a merge. While databases are released, packs with covered runs are rewritten every 10 s instead of 90 s.
 - **Tests:** `a_compaction_returns_only_once_the_log_has_no_expired_content`, `purged_content_promptly_leaves_the_log_of_a_former_owner`.
+- **Remains:** a compaction does not wait for the log of a former owner, which only that process may rewrite. That needs a request through the controller, and fails while the former owner is unreachable.
+  The expected failure is `a_compaction_directly_after_a_move_erases_the_log_of_the_former_owner`.

@@ -106,6 +106,19 @@ async fn a_compaction_returns_only_once_the_log_has_no_expired_content() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the log of the former owner has expired content")]
+async fn a_compaction_directly_after_a_move_erases_the_log_of_the_former_owner() {
+    let cluster = Cluster::start(2).await;
+    let mut counter = create_shared_pack(&cluster).await;
+    cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+    counter.increment_and_write(REDACTION).await.unwrap();
+    counter.database.expire_versions(Lsn(3)).await.unwrap();
+    counter.database.compact().await.unwrap();
+    let keys = list_keys_with_secret(&cluster, "logs/");
+    assert_eq!(keys, [""; 0], "the log of the former owner has expired content");
+}
+
+#[tokio::test(start_paused = true)]
 async fn purged_content_promptly_leaves_the_log_of_a_former_owner() {
     for (is_flushed, is_moved) in [(false, false), (false, true), (true, true)] {
         let cluster = Cluster::start(2).await;
