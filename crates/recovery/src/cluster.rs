@@ -182,7 +182,7 @@ impl ClusterRecovery {
             let catalog_findings = describe_catalog_repair(&repair);
             self.store_findings(&catalog_findings).await?;
             counters.record_time(&self.bucket).await?;
-            catalog.store().await?;
+            catalog.store(counters.time).await?;
             findings.extend(catalog_findings);
         }
         let subjects: BTreeSet<_> =

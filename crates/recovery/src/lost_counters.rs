@@ -13,7 +13,7 @@ const FIRST_RESERVED_TOKEN_GENERATION: u64 = 1 << 62;
 /// One run uses the same values for all databases, so that it consumes one block of epochs.
 pub(crate) struct LostCounters {
     /// It is later than that of every earlier run, even if the clock has been set back.
-    time: Timestamp,
+    pub time: Timestamp,
     recorded_epoch: WriterEpoch,
 }
 

@@ -9,7 +9,7 @@ use pagestore_bucket::{Bucket, StoredObject, WriteOutcome};
 use pagestore_manifest::{Manifest, Ownership, RecoverableDeletion, RecoveryBound};
 use pagestore_protocol::control::PrefixTokenInfo;
 use pagestore_types::{
-    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress,
+    ClusterId, DatabaseId, DatabaseName, LogId, PageSize, ServerAddress, Timestamp,
     envelope::{FormatLevel, StoredFormat},
 };
 use tokio::time::sleep;
@@ -468,12 +468,14 @@ impl CatalogRecovery {
     }
 
     /// Stores the rebuilt catalog in new chunks. Fails if the head has changed since it was loaded.
-    pub async fn store(&self) -> Result<(), CatalogError> {
+    ///
+    /// `time` is a floor for the version, since a recovery of an earlier release has recorded no bound.
+    pub async fn store(&self, time: Timestamp) -> Result<(), CatalogError> {
         let (last_term, last_version) = self.find_last_term_and_version().await?;
         let bucket = &self.reader.bucket;
         let last_version =
             last_version.max(RecoveryBound::CatalogVersion.read_value(bucket).await?);
-        let (term, version) = (last_term + 1, last_version + VERSION_INCREMENT);
+        let (term, version) = (last_term + 1, (last_version + VERSION_INCREMENT).max(time.0));
         RecoveryBound::CatalogVersion.record_value(bucket, version).await?;
         let cluster_id = self.reader.cluster_id;
         let required_level = self.state.required_level;

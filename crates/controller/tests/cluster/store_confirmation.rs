@@ -519,6 +519,20 @@ async fn no_node_vetoes_a_catalog_that_is_rebuilt_a_second_time() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_node_vetoes_a_rebuilt_catalog_if_an_earlier_recovery_has_recorded_no_version() {
+    let (mut deployment, mut counter) = Deployment::start(1, 0).await;
+    for prefix in ["catalog/head", "catalog"] {
+        deployment.kill_all_nodes().await;
+        deployment.restore_objects(&MemoryStore::new(), prefix);
+        deployment.restore_objects(&MemoryStore::new(), "recovery-bounds/catalog-version/");
+        deployment.create_recovery().recover_cluster(None).await.unwrap();
+        deployment.start_nodes([0]).await;
+        counter.verify().await;
+        sleep(SETTLING_TIME).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_witness_record_is_stored_again() {
     let (mut deployment, mut counter) = Deployment::start(1, 0).await;
     deployment.cluster.store.set_object(WITNESS_RECORD_KEY, "damaged");
