@@ -14,7 +14,8 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_log_protocol::{
-    MAX_SEGMENT_BYTES, MemberError, MemberRequest, MemberResponse, MemberResult, push_member_result,
+    MAX_SEGMENT_BYTES, MemberError, MemberRequest, MemberResponse, MemberResult, Standing,
+    push_member_result,
 };
 use pagestore_node::{AuthenticatedConnection, close_with_error};
 use pagestore_platform::Stream;
@@ -219,6 +220,10 @@ async fn answer_query(node: &Node, request: MemberRequest) -> MemberResult {
         }
         MemberRequest::Fence { log_id, member } => {
             let standing = node.assess_standing(&member)?;
+            // A restarted member needs the header's `trim_position` to tell whether it has lost data.
+            if standing == Standing::Unchanged {
+                node.replicas.lock().request_fence(log_id);
+            }
             fence_log(node, log_id).await?;
             let summary = node.replicas.lock().summarize_log(log_id, standing)?;
             tracing::info!(%log_id, ?summary, "answered a sealer");
@@ -238,7 +243,6 @@ async fn answer_query(node: &Node, request: MemberRequest) -> MemberResult {
 
 async fn fence_log(node: &Node, log_id: LogId) -> Result<(), MemberError> {
     if !node.replicas.lock().is_fenced(log_id) {
-        node.replicas.lock().pending_fences.insert(log_id);
         refresh_header(node, log_id).await?;
     }
     node.replicas.lock().check_sealing(log_id)

@@ -142,6 +142,13 @@ impl Replicas {
         logs.map(|(&log_id, _)| log_id).collect()
     }
 
+    /// Lets the controller confirm the fence, until this process reads the header itself.
+    pub fn request_fence(&mut self, log_id: LogId) {
+        if !self.is_fenced(log_id) {
+            self.pending_fences.insert(log_id);
+        }
+    }
+
     pub fn is_fenced(&self, log_id: LogId) -> bool {
         (self.logs.get(&log_id))
             .map_or_else(|| self.sealed_logs.contains(&log_id), |replica| replica.is_fenced)

@@ -131,3 +131,30 @@ async fn an_outage_of_the_log_bucket_fails_no_log_server() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn restarted_log_servers_that_cannot_read_the_header_report_no_lost_data() {
+    let mut cluster = Cluster::start(2).await;
+    let mut servers = Vec::new();
+    for host in ["log-0", "log-1", "log-2"] {
+        let disk = Arc::<SimulatedJournalDisk>::default();
+        servers.push((host, cluster.start_log_server(host, disk.clone()).await, disk));
+    }
+    sleep(Duration::from_secs(10)).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    // The first segments are erased after this time.
+    sleep(Duration::from_secs(60)).await;
+    counter.increment().await.unwrap();
+    cluster.kill_server(0).await;
+    let mut faults = Vec::new();
+    for (host, server, disk) in &mut servers[..2] {
+        cluster.network.crash_host(host);
+        let filter = RequestFilter::new(RequestKind::Get, "/header").with_client(*host);
+        faults.push(cluster.store.intercept_requests(filter, Interception::Reject));
+        *server = cluster.start_log_server(host, Arc::new(disk.create_snapshot())).await;
+    }
+    sleep(Duration::from_secs(10)).await;
+    assert_ne!(get_error_code(counter.check_value().await), Some(ErrorCode::DataCorrupt));
+    drop(faults);
+    counter.verify().await;
+}
