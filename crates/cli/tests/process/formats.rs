@@ -141,7 +141,7 @@ async fn write_fixture(directory: &Path) {
         let original = read_object(&bucket, &object.key).await;
         let content = replace_in_envelope(original.clone(), &replacements);
         if object.key.contains("/chunks/") && content != original {
-            replacements.push([&original, &content].map(|chunk| chunk[chunk.len() - 4..].to_vec()));
+            replacements.push([&original, &content].map(|chunk| encode_chunk_checksum(chunk)));
         }
         write_file(&directory.join("objects").join(&object.key), &content);
     }
@@ -180,6 +180,14 @@ fn list_port_replacements(cluster: &TestCluster) -> Vec<[Vec<u8>; 2]> {
     cluster.processes.get_nodes().iter().map(Node::get_address).map(erase_port).collect()
 }
 
+/// Returns the checksum of `chunk` as a catalog head has it: a MessagePack array if all its bytes are
+/// below 128, and otherwise a binary value.
+fn encode_chunk_checksum(chunk: &[u8]) -> Vec<u8> {
+    let checksum = &chunk[chunk.len() - 4..];
+    let marker: &[u8] = if checksum.is_ascii() { &[0x94] } else { &[0xc4, 4] };
+    [marker, checksum].concat()
+}
+
 fn replace_in_envelope(mut content: Vec<u8>, replacements: &[[Vec<u8>; 2]]) -> Vec<u8> {
     if content.starts_with(&ManifestCopy::MAGIC) {
         let manifest = ManifestCopy::decode(&content).unwrap().manifest.encode();
@@ -192,7 +200,7 @@ fn replace_in_envelope(mut content: Vec<u8>, replacements: &[[Vec<u8>; 2]]) -> V
             lz4_flex::block::decompress_size_prepended(&content[range.clone()]).unwrap();
         for [old, new] in replacements {
             while let Some(start) = fields.windows(old.len()).position(|window| window == old) {
-                fields[start..start + old.len()].copy_from_slice(new);
+                fields.splice(start..start + old.len(), new.iter().copied());
             }
         }
         content.splice(range, lz4_flex::block::compress_prepend_size(&fields));
