@@ -10,6 +10,8 @@ Found by the tester of volumes, a model.
 
 Building the libraries in a separate invocation was rejected, since `cargo build --release` would still produce the faulty one. Lending the number to tokio with `dup2` would drop the application's file locks.
 
+The first version gave a volume's guard one stream for all signals, in which `SIGCHLD` delayed `SIGTERM` by seconds. A tester, a model, found that (`a_repeated_sigchld_starves_no_other_signal`).
+
 **Cost.** One more dependency. A test build of the extension still has the feature, so only the Python module is tested by a fork.
 
 **Tests.** In `test_fork.py`: `test_a_child_that_has_closed_its_inherited_descriptors_creates_a_client`, `test_no_release_build_has_the_global_signal_socket_of_tokio`.

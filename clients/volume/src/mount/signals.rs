@@ -1,6 +1,6 @@
 //! Receives the signals that are forwarded to the command, and those that report the end of a process.
 
-use std::{io, os::unix::process::CommandExt, process::Command, ptr};
+use std::{future::poll_fn, io, os::unix::process::CommandExt, process::Command, ptr, task::Poll};
 
 use futures::StreamExt;
 use nix::{
@@ -30,16 +30,17 @@ pub fn preserve_ignored_hangup(command: &mut Command) {
 }
 
 pub struct Signals {
-    stream: signal_hook_tokio::Signals,
+    /// In order of priority. In one stream, a signal that keeps arriving would starve the others.
+    signal_streams: Vec<(Signal, signal_hook_tokio::Signals)>,
 }
 
 impl Signals {
     pub fn install_handlers() -> Result<Self> {
-        let numbers =
-            TERMINATION_SIGNALS.into_iter().chain(OTHER_SIGNALS).map(|signal| signal as i32);
-        let stream = signal_hook_tokio::Signals::new(numbers)
+        let signal_streams = (TERMINATION_SIGNALS.into_iter().chain(OTHER_SIGNALS))
+            .map(|signal| Ok((signal, signal_hook_tokio::Signals::new([signal as i32])?)))
+            .collect::<io::Result<_>>()
             .map_err(VolumeError::wrap_io("install the signal handlers"))?;
-        Ok(Self { stream })
+        Ok(Self { signal_streams })
     }
 
     /// Runs `task`, unless a termination signal arrives first.
@@ -58,7 +59,36 @@ impl Signals {
     }
 
     pub async fn receive_signal(&mut self) -> Signal {
-        let signal = self.stream.next().await.and_then(|number| Signal::try_from(number).ok());
-        signal.expect("the stream is never closed, and has only its registered signals")
+        poll_fn(|context| {
+            (self.signal_streams.iter_mut())
+                .find_map(|(signal, stream)| {
+                    stream.poll_next_unpin(context).is_ready().then_some(*signal)
+                })
+                .map_or(Poll::Pending, Poll::Ready)
+        })
+        .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::signal::raise;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_repeated_sigchld_starves_no_other_signal() {
+        let mut signals = Signals::install_handlers().unwrap();
+        raise(Signal::SIGCHLD).unwrap();
+        signals.receive_signal().await;
+        raise(Signal::SIGUSR1).unwrap();
+        for _ in 0..1000 {
+            raise(Signal::SIGCHLD).unwrap();
+            tokio::task::yield_now().await;
+            if signals.receive_signal().await == Signal::SIGUSR1 {
+                return;
+            }
+        }
+        panic!("SIGUSR1 has not been received");
     }
 }
