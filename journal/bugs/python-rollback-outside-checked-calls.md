@@ -11,7 +11,7 @@ An error in the first statement of an implicit transaction, or in a script that 
 
 Asking the VFS before each statement was rejected: it costs a pragma for each query, and does not stop a plain cursor.
 
-**Cost.** One pragma at the open, and for each `BEGIN`, `rollback` and `with` block (not timed). A program that uses only plain cursors must call `rollback()` after an I/O error.
+**Cost.** One pragma at the open, and for each `BEGIN`, `commit`, `rollback` and `with` block (not timed). A program that uses only plain cursors must call `rollback()` after an I/O error.
 
 **Tests.** In `test_rollbacks.py`: `test_no_cursor_stores_the_rest_of_a_transaction`, and the cases `fail_plain_cursor` and `fail_script` of the others.
 

@@ -16,7 +16,7 @@ A submission after `wait_for_capacity` is accepted even if the limit has fallen 
 | Refuse once the oldest commit is 1 s old. | That refuses during each failover, and alternates between refusing everything and nothing. |
 | Limit the whole backlog to 2 s of the acknowledged rate. | With a latency above 2 s, the limit lowers the rate, and the rate the limit. |
 
-**Cost.** A program that submits faster than the server accepts for over 2 s must handle `throttled` below 256 MiB, or set the option to `None`. Python's `submit` waits instead.
+**Cost.** A program that submits faster than the server accepts for over 2 s must handle `throttled` below 256 MiB, or set the option to `None`. Python's `submit_commit` waits instead, for as long as commits are acknowledged: a tester, a model, found that its timeout had counted the whole wait.
 What is submitted in the first 2 s of an excess is still accepted, up to 256 MiB, and waits for its turn (`the_first_commits_of_an_excess_do_not_wait_for_seconds` is expected to fail). The load generator sets `None`, since it is open loop.
 
 **Tests.** In `overload.rs`: `excess_commits_are_refused_before_they_wait_for_seconds`, `a_writer_that_outruns_its_server_refuses_only_the_excess`, `a_writer_refuses_nothing_after_a_burst_or_a_stall_or_with_a_slow_store`,

@@ -329,7 +329,9 @@ class Connection(sqlite3.Connection):
 
     def _detect_rollback(self) -> None:
         """Learn of a rollback in a call that bypasses this class, such as a plain cursor's."""
-        if self._rollback_cause is None and not self.in_transaction and _get_rollback_state(self):
+        if self._rollback_cause is None and _get_rollback_state(self):
+            # A later statement that needs no lock may have begun another transaction.
+            super().rollback()
             self._rollback_cause = _UNSEEN_ERROR
 
     def _admit_statement(self, keyword: str | None) -> None:

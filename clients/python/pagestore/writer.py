@@ -61,8 +61,8 @@ class Writer:
         """Queue an atomic commit and return its LSN, by default `submitted_lsn + 1`.
 
         `page_count` is the size of the database after the commit; a lower count truncates it. The
-        call blocks only while 256 MiB are unacknowledged. After a `PagestoreError`, nothing has
-        been queued.
+        call blocks only while 256 MiB are unacknowledged, or the writer keeps outrunning its
+        server. After a `PagestoreError`, nothing has been queued.
         """
         lsn = self._writer.submit_commit(records, page_count, lsn)
         self._finalizer.record_submission()

@@ -75,7 +75,16 @@ impl Writer {
             let lsn = lsn.map_or_else(|| self.writer.get_submitted_lsn().next(), Lsn);
             match self.writer.submit(lsn, page_count, vec![batch.clone()]) {
                 Err(error) if error.code == ErrorCode::Throttled => {
-                    self.wait_with_timeout(python, self.writer.wait_for_capacity(), || error)?;
+                    // The backlog can take longer than the timeout, which counts the time without progress.
+                    let next_lsn = self.writer.get_durable_lsn().next();
+                    let progress = async {
+                        tokio::select! {
+                            biased;
+                            result = self.writer.wait_for_capacity() => result,
+                            result = self.writer.wait_until_durable(next_lsn) => result,
+                        }
+                    };
+                    self.wait_with_timeout(python, progress, || error)?;
                 }
                 result => return Ok(result.map(|_| lsn.0)?),
             }

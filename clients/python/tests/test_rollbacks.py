@@ -91,6 +91,14 @@ def test_no_cursor_stores_the_rest_of_a_transaction(connection, fail_statement, 
     assert list_items(connection) == []
 
 
+def test_a_commit_raises_although_a_statement_without_a_lock_has_begun_a_transaction(connection):
+    with pytest.raises(sqlite3.OperationalError):
+        fail_plain_cursor(connection)
+    connection.executemany("INSERT INTO items VALUES (?)", [])
+    with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
+        connection.commit()
+
+
 def test_a_failed_script_or_first_statement_that_is_a_whole_transaction_can_be_repeated(connection):
     connection.rollback()
     insert = "INSERT INTO items SELECT length(hex(column1)) FROM blobs WHERE rowid = 3"

@@ -19,7 +19,7 @@ use pagestore_session::Credentials;
 
 use crate::{
     error::{Error, Result},
-    interface::{Connection, LocalFileObserver, OtherDatabase, ffi},
+    interface::{Connection, LocalFileObserver, OtherDatabase, ScheduledRollback, ffi},
     virtual_file::Operation,
 };
 
@@ -79,11 +79,13 @@ struct Inner {
     /// A failure that has ended a transaction, and that SQLite or the driver may have ignored.
     unreported_failure: Option<Error>,
     rollback_state: RollbackState,
+    scheduled_rollback: Option<Arc<ScheduledRollback>>,
 }
 
 pub struct ConnectionState {
     connection_id: usize,
     credential_version: AtomicU64,
+    scheduled_rollback_count: AtomicU64,
     /// Whether a prepared statement may have the result of a pragma.
     pub has_prepared_pragma: AtomicBool,
     inner: Mutex<Inner>,
@@ -109,9 +111,15 @@ impl ConnectionState {
         let entry = states.entry(connection_id).or_default();
         entry.main_file = main_file.or(entry.main_file.take());
         entry.state.upgrade().unwrap_or_else(|| {
-            let (credential_version, has_prepared_pragma, inner) = Default::default();
-            let state =
-                Arc::new(Self { connection_id, credential_version, has_prepared_pragma, inner });
+            let (credential_version, scheduled_rollback_count) = Default::default();
+            let (has_prepared_pragma, inner) = Default::default();
+            let state = Arc::new(Self {
+                connection_id,
+                credential_version,
+                scheduled_rollback_count,
+                has_prepared_pragma,
+                inner,
+            });
             entry.state = Arc::downgrade(&state);
             state
         })
@@ -152,6 +160,22 @@ impl ConnectionState {
     /// Returns a recorded failure once.
     pub fn take_unreported_failure(&self) -> Result<()> {
         self.inner.lock().unreported_failure.take().map_or(Ok(()), Err)
+    }
+
+    pub fn set_scheduled_rollback(&self, rollback: Arc<ScheduledRollback>) {
+        self.inner.lock().scheduled_rollback = Some(rollback);
+        self.scheduled_rollback_count.fetch_add(1, Relaxed);
+    }
+
+    pub fn count_scheduled_rollbacks(&self) -> u64 {
+        self.scheduled_rollback_count.load(Relaxed)
+    }
+
+    /// Ignores the first `earlier_count` scheduled rollbacks.
+    #[inline]
+    pub fn has_pending_rollback(&self, earlier_count: u64) -> bool {
+        self.count_scheduled_rollbacks() != earlier_count
+            && self.inner.lock().scheduled_rollback.as_ref().is_some_and(|it| it.is_pending())
     }
 
     pub fn is_tracking_rollbacks(&self) -> bool {

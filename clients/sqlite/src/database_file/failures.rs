@@ -70,7 +70,7 @@ impl DatabaseFile {
             self.connection_state.record_unreported_failure(failure);
         }
         if connection.is_checking_integrity() {
-            connection.fail_integrity_check();
+            connection.fail_integrity_check(self.connection_state.has_write_transaction());
         } else if is_transaction_lost
             && nesting == Nesting::Certain
             && connection.is_in_step() != Some(false)

@@ -4,24 +4,34 @@ use super::{DatabaseFile, WriteState};
 use crate::error::{Error, Result};
 
 impl DatabaseFile {
+    /// Returns whether a rollback of any file is scheduled since this one has taken its last lock.
+    #[inline]
+    pub(super) fn may_have_leaked_lock(&self) -> bool {
+        !self.options.has_fixed_version()
+            && self.connection_state.has_pending_rollback(self.scheduled_rollback_count)
+    }
+
     /// Is called before or during the rollback of a write transaction. Returns false if the lock can leak.
     pub(super) fn prevent_leaked_lock(&mut self) -> bool {
         if !matches!(&self.write_state, WriteState::Writing(it) if !it.is_committed_without_changes)
-            || self.scheduled_rollback.as_ref().is_some_and(|it| it.is_pending())
+            || self.may_have_leaked_lock()
             || !self.connection.can_leak_read_transaction()
         {
             return true;
         }
-        self.scheduled_rollback = self.connection.schedule_rollback();
-        self.scheduled_rollback.is_some()
+        let Some(rollback) = self.connection.schedule_rollback() else {
+            return self.connection.count_paused_table_queries() > 0;
+        };
+        self.connection_state.set_scheduled_rollback(rollback);
+        true
     }
 
     /// Is called for each read. A backup and a blob handle start their transactions without a statement.
     pub(super) fn check_leaked_lock(&mut self, is_second_page: bool) -> Result<()> {
-        if !self.scheduled_rollback.as_ref().is_some_and(|it| it.is_pending()) {
+        if !self.may_have_leaked_lock() || self.connection.count_paused_table_queries() > 0 {
             return Ok(());
         }
-        match self.connection.list_running_statements().count() {
+        match self.connection.count_executing_statements() {
             1 if self.connection.is_opening_blob() => Err(Error::BlobOnLeakedLock),
             // A backup starts with the second page, since the transaction keeps the first.
             0 if is_second_page => {

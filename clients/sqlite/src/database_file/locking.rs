@@ -208,7 +208,8 @@ impl DatabaseFile {
             }
             None => Changes::NewFile(Default::default()),
         };
-        (self.snapshot_copy, self.scheduled_rollback) = (None, None);
+        self.snapshot_copy = None;
+        self.scheduled_rollback_count = self.connection_state.count_scheduled_rollbacks();
         let registration = self.connection_state.register_write(self.connection);
         let transaction = WriteTransaction {
             changes,

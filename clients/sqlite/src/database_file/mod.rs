@@ -37,7 +37,7 @@ use crate::{
     error::{Error, Result, SessionError},
     failpoint::check_failpoint,
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
-    interface::{Connection, NewDatabase, ScheduledRollback},
+    interface::{Connection, NewDatabase},
     options::OpenOptions,
     prefetch::SnapshotReader,
     virtual_file::{Operation, PageSizeStep, PragmaResult, VirtualFile},
@@ -126,8 +126,8 @@ pub struct DatabaseFile {
     write_state: WriteState,
     /// The temporary databases that were empty before a failed commit, and have kept its changes.
     databases_to_clear: Vec<NewDatabase>,
-    /// From a rollback that may leak the `SHARED` lock until the next lock or unlock.
-    scheduled_rollback: Option<Arc<ScheduledRollback>>,
+    /// The connection's count of scheduled rollbacks at the last lock.
+    scheduled_rollback_count: u64,
 }
 
 impl DatabaseFile {
@@ -307,6 +307,7 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn begin_read(&mut self) -> Result<()> {
+        self.scheduled_rollback_count = self.connection_state.count_scheduled_rollbacks();
         if self.is_header_read {
             return Ok(());
         }
@@ -406,7 +407,7 @@ impl VirtualFile for DatabaseFile {
             self.expire_prepared_pragmas();
         }
         let may_read = self.prevent_leaked_lock();
-        if self.scheduled_rollback.is_some() {
+        if self.may_have_leaked_lock() {
             self.connection.release_cached_pages();
         }
         // SQLite's cache still has the discarded pages if its rollback has failed.
@@ -417,7 +418,6 @@ impl VirtualFile for DatabaseFile {
     }
 
     fn end_read(&mut self) {
-        self.scheduled_rollback = None;
         for database in std::mem::take(&mut self.databases_to_clear) {
             self.connection.clear_database(&database);
         }

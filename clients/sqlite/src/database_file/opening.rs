@@ -47,6 +47,7 @@ impl DatabaseFile {
             connection,
             credential_version: connection_state.get_credential_version(),
             checked_exclusive_pragma_count: connection_state.get_exclusive_pragma_count(),
+            scheduled_rollback_count: connection_state.count_scheduled_rollbacks(),
             connection_state,
             is_main,
             reader: None,
@@ -69,7 +70,6 @@ impl DatabaseFile {
             replaced_holds: Vec::new(),
             write_state: Default::default(),
             databases_to_clear: Vec::new(),
-            scheduled_rollback: None,
         };
         match file.locator.find_known_handle() {
             Some(database) if file.options.has_fixed_version() => file.set_database(database),

@@ -70,17 +70,52 @@ fn the_transaction_after_a_violated_constraint_of_an_rtree_reads_the_latest_vers
         &|_| read_blob(&connection),
     ];
     let mut value = 0;
-    for script in FAILING_SCRIPTS {
+    for (script, has_paused_query) in FAILING_SCRIPTS.map(|it| [(it, false), (it, true)]).concat() {
         for (index, read_value) in readers.iter().enumerate() {
             // The reader's statements are prepared, and its pages are cached.
             store_value(&writer, value + 1);
             assert_eq!(read_value(value + 1), value + 1);
             value += 2;
+            let mut statement = connection.prepare("VALUES (1), (2)").unwrap();
+            let mut rows = statement.query([]).unwrap();
+            if has_paused_query {
+                rows.next().unwrap();
+            }
             connection.execute_batch(script).unwrap_err();
+            drop(rows);
             store_value(&writer, value);
             assert_eq!(read_value(value), value, "reader {index} after {script}");
         }
     }
+}
+
+#[test]
+fn a_blob_reads_the_latest_version_after_a_violated_constraint_of_an_attached_rtree() {
+    let cluster = TestCluster::start(1);
+    let [connection, writer] = open_connections(&cluster);
+    cluster.open_connection("other", "").execute_batch(SCHEMA).unwrap();
+    connection.execute_batch("ATTACH 'other' AS other").unwrap();
+    assert_eq!(read_blob(&connection), 0);
+    let sql = "INSERT INTO other.areas SELECT 2, 0, 1 FROM main.counter UNION ALL SELECT 1, 0, 1";
+    let error = connection.execute_batch(sql).unwrap_err();
+    assert!(error.to_string().contains("constraint failed"), "{error}");
+    store_value(&writer, 1);
+    assert_eq!(read_blob(&connection), 1);
+}
+
+/// A known issue: its text does not tell it from a query that an expiry would abort.
+#[test]
+#[should_panic(expected = "the query has the old version")]
+fn a_violated_constraint_beside_a_recursive_query_without_a_table_releases_the_snapshot() {
+    let cluster = TestCluster::start(1);
+    let [connection, writer] = open_connections(&cluster);
+    assert_eq!(query_value::<u8>(&connection, SELECT), 0);
+    let sql =
+        "WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id FROM numbers) SELECT * FROM numbers";
+    let fail_insert = |_: &rusqlite::Row<'_>| Ok(connection.execute_batch(DUPLICATE_INSERT));
+    connection.query_row(sql, [], fail_insert).unwrap().unwrap_err();
+    store_value(&writer, 1);
+    assert_eq!(query_value::<u8>(&connection, SELECT), 1, "the query has the old version");
 }
 
 /// A known issue: the VFS gets no call if its database is only read.
@@ -183,11 +218,12 @@ fn list_results_of_failing_checks(cluster: &TestCluster, sql: &str) -> Vec<Strin
         let mut check = connection.prepare("PRAGMA integrity_check").unwrap();
         connection.pragma_update(None, "pagestore_failpoint", count).unwrap();
         let result = check.query_row([], |row| row.get::<_, String>(0));
-        // An interrupt would also fail this statement.
+        drop(rows);
+        // An interrupt that an R-tree's blob handle prolongs would fail this statement.
         if query_value::<String>(&connection, "PRAGMA pagestore_failpoint = 0") != "0" {
             break;
         }
-        results.push(result.unwrap_or_else(|_| "error".to_owned()));
+        results.push(result.unwrap_or_else(|error| format!("error: {error}")));
     }
     results
 }
@@ -201,6 +237,7 @@ fn an_integrity_check_beside_another_statement_reports_no_damage_after_a_failed_
     for sql in ["BEGIN", "BEGIN; INSERT INTO areas VALUES (2, 1, 2)"] {
         let results = list_results_of_failing_checks(&cluster, sql);
         assert!(results.len() > 3, "{results:?}");
-        assert!(results.iter().all(|it| it == "error"), "{results:?} after {sql}");
+        assert!(results.iter().all(|it| it.starts_with("error")), "{results:?} after {sql}");
+        assert_eq!(results.iter().any(|it| it.contains("out of memory")), sql != "BEGIN");
     }
 }

@@ -53,9 +53,11 @@ static MODULE: ffi::Module = ffi::Module {
 impl Connection {
     /// Is called during a rollback. Returns `None` if an interrupt, the authorizer or a schema reset prevents it.
     pub fn schedule_rollback(self) -> Option<Arc<ScheduledRollback>> {
-        // A pragma that sets a flag expires all statements.
-        let value = self.query_text("PRAGMA empty_result_callbacks")?;
-        self.start_statement(&format!("PRAGMA empty_result_callbacks = {value}"));
+        // A pragma that sets a flag expires all statements, and aborts a query that has yet to open a table.
+        if self.count_paused_table_queries() == 0 {
+            let value = self.query_text("PRAGMA empty_result_callbacks")?;
+            self.start_statement(&format!("PRAGMA empty_result_callbacks = {value}"));
+        }
         let rollback = Arc::new(ScheduledRollback {
             connection: self,
             dropped_index: AtomicUsize::new(0),
@@ -92,21 +94,17 @@ impl Connection {
         };
     }
 
-    /// Returns whether SQLite is in a transaction that neither `BEGIN` nor a running statement needs.
-    fn has_leaked_transaction(self) -> bool {
+    /// The end of any statement that accesses a database does that, even if it fails, unless another is reading.
+    fn end_leaked_transaction(self) {
         // SAFETY: null selects the highest state of all databases.
         let state = unsafe { self.host.api.txn_state()(self.pointer, ptr::null()) };
-        state == ffi::SQLITE_TXN_READ
+        if state == ffi::SQLITE_TXN_READ
             && self.is_autocommit()
-            && self.list_running_statements().next().is_none()
-    }
-
-    /// The end of any statement that accesses a database has that effect, even if it fails.
-    pub fn end_leaked_transaction(self) {
-        for sql in ["ROLLBACK", "PRAGMA schema_version"] {
-            if self.has_leaked_transaction() {
-                self.start_statement(sql);
-            }
+            && self.count_executing_statements() == 0
+            && self.start_statement("ROLLBACK").result_code != ffi::SQLITE_ERROR
+        {
+            // The authorizer has denied it.
+            self.start_statement("PRAGMA schema_version");
         }
     }
 }
@@ -130,7 +128,7 @@ impl ScheduledRollback {
         if !self.is_pending() {
             return;
         }
-        let is_early = self.connection.list_running_statements().next().is_some();
+        let is_early = self.connection.count_executing_statements() > 0;
         if is_early && index + 2 < TABLE_COUNT {
             self.dropped_index.store(index + 1, Relaxed);
             self.connection.drop_module(index + 1);

@@ -7,7 +7,7 @@ use std::ffi::CStr;
 
 use crate::{
     interface::{Connection, ffi},
-    sql_text::{contains_text, starts_with_keyword},
+    sql_text::{contains_keyword, contains_text, starts_with_keyword},
 };
 
 /// Whether the statement that has led to the current callback runs on behalf of another.
@@ -67,14 +67,33 @@ impl Connection {
         })
     }
 
-    /// Returns whether a blob handle is open, and no `ROLLBACK` or query will end the transaction after it.
+    /// Returns whether a blob handle is open, and no `ROLLBACK` will end the transaction after it.
     pub fn can_leak_read_transaction(self) -> bool {
-        let is_paused_query = |(sql, is_read_only): (&[u8], bool)| {
-            is_read_only && !sql.is_empty() && !is_module_query(sql)
-        };
-        self.list_running_statements().any(|(sql, _)| sql.is_empty())
+        self.has_blob_handle()
             && !self.list_running_statements().any(|(sql, _)| starts_with_keyword(sql, "rollback"))
-            && !self.list_statements_by_row(true).any(is_paused_query)
+    }
+
+    fn has_blob_handle(self) -> bool {
+        self.list_running_statements().any(|(sql, _)| sql.is_empty())
+    }
+
+    /// Returns the text of each query of the application that waits for its next step.
+    fn list_paused_queries(&self) -> impl Iterator<Item = &[u8]> {
+        self.list_statements_by_row(true).filter_map(|(sql, is_read_only)| {
+            (is_read_only && !sql.is_empty() && !is_module_query(sql)).then_some(sql)
+        })
+    }
+
+    /// Returns the number of such queries that may read a table. Only those end a transaction when they end.
+    pub fn count_paused_table_queries(self) -> usize {
+        let may_read =
+            |sql: &&[u8]| ["from", "in", "pragma"].iter().any(|it| contains_keyword(sql, it));
+        self.list_paused_queries().filter(may_read).count()
+    }
+
+    /// Returns the number of running statements and blob handles besides the paused queries.
+    pub fn count_executing_statements(self) -> usize {
+        self.list_running_statements().count() - self.list_paused_queries().count()
     }
 
     /// Returns the name of the first column of each running query that loads a schema or its statistics.
@@ -116,13 +135,14 @@ impl Connection {
     }
 
     /// Makes the running check fail, which would report an unread page as damaged.
-    pub fn fail_integrity_check(self) {
+    pub fn fail_integrity_check(self, is_writing: bool) {
         // The table-valued function of a check runs the pragma as a second statement.
         let is_alone = self.list_running_statements().all(|(sql, _)| names_check(sql));
-        // An interrupt lasts until the others end, which the blob handle of an R-tree does only in a rollback.
-        // A failed allocation is an interrupt that ends with the outermost step.
+        // An interrupt lasts until the others end, and refuses the `ROLLBACK` that would release the write lock
+        // or close an R-tree's blob handle. A failed allocation is an interrupt that ends with the outermost step.
+        let may_interrupt = is_alone || !(is_writing || self.has_blob_handle());
         let fail_allocation = || self.start_statement("SELECT pagestore_fail_allocation()");
-        if is_alone || fail_allocation().result_code != ffi::SQLITE_NOMEM {
+        if may_interrupt || fail_allocation().result_code != ffi::SQLITE_NOMEM {
             self.interrupt_statements();
         }
     }
