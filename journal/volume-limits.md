@@ -1,0 +1,39 @@
+# Known issues of volumes that no fix can remove
+
+Each was examined again, by a model. The measurements are single runs on Linux 7.3.
+
+## `sync` and `syncfs` of other processes, without `fuseblk`
+
+A daemon can act only on a request, and the kernel sends a plain FUSE mount none for these calls.
+
+| Idea | Result |
+|---|---|
+| Keep a mapped page dirty, and delay the reply to its writeback. | Tried. With such a page and a stopped daemon, `syncfs` returned after 1 ms. |
+| A seccomp filter | It applies only to the descendants of the process that installs it. |
+| Make each change durable before it returns. | That is `--no-trace`, at a commit for each `write`. It still misses a store to a mapping, which makes no system call. |
+
+## A suspended machine
+
+After it resumes, the kernel can schedule the engine before either watchdog. If the clock stood still, nothing on the machine shows that time has passed.
+The engine answers from its own memory, so only a request to the cluster in each of its replies could prevent that, and the engine is unmodified.
+
+## The kernel's cache in other processes
+
+A load from a mapping, and `sendfile` of a cached page, send no request, and no flag of an open changes that. Only a running process can have those pages dropped, and none is left after a kill of both.
+The kernel also drops no page that has a pending request. A third process would be reached by the same kill. Direct I/O for writable descriptors would remove one of three ways, and can leave a stale page in the command's cache.
+
+## Timers under tracing
+
+`ptrace` stops a process at each signal, and has no option that exempts one. A faster guard only lowers the period at which a timer starves its process. [The alternatives to tracing](volume-process-tree.md) keep no process from surviving a kill.
+
+## What stays a known issue
+
+These have a fix in principle, which needs root or changes what the command sees. Each has an expected-failure test.
+
+- After `umount --lazy`, the command can write to the local directory for a moment. A private mount namespace would prevent that, but would keep other volumes' mounts alive. No namespace prevents the rename of a parent directory.
+- Under `--no-trace`, a new process can survive a kill of both `pagestore` processes, and `SIGCONT` resumes a process that the guard cannot trace. A PID namespace and the cgroup freezer would prevent them.
+
+## The exit after `fsx`
+
+It took 5 s because the FUSE library waited for the end of the connection. [A later fix](bugs/volume-unmounted-its-successor.md) stopped that wait. With the mount kept by another namespace and an open descriptor,
+the exit took 20 ms. `fsx` itself was not run again.
