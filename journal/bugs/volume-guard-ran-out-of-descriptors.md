@@ -12,4 +12,4 @@
 - **Failed:** the first version hung in the random test. A signal handler ran on a thread of another table, where the number of its pipe was closed, so the guard missed `SIGCHLD`. Those threads block all signals.
 - **Rejected:** `syncfs` needs no descriptors, but takes a lock for which a remount can wait, and recent kernels do not let it wait for FUSE. Only a process with `CAP_SYS_RESOURCE` can raise its hard limit.
 - **Cost:** four threads per table, and two more thread switches in each writeback, which overlaps its commit.
-- **Left:** an `fstat` that overlaps the guard's open of a file that has lost a link can still report one link too many.
+- **Left:** an `fstat` that overlaps the guard's open of a file that has lost a link can still report one link too many (`open_by_the_guard_changes_no_link_count_after_the_removal_of_a_link`).

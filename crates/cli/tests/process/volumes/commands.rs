@@ -1,14 +1,14 @@
 //! The arguments, errors, signals and exit codes of the commands.
 
-use std::{fs, ops::Range, path::Path};
+use std::{fs, ops::Range, path::Path, time::Duration};
 
 use pagestore_client::{ChangeQuery, Client, ClientConfig, DatabaseName, Lsn};
 use rustix::{
-    process::Signal,
+    process::{Signal, kill_process},
     thread::{CapabilitySet, remove_capability_from_bounding_set},
 };
 use serde_json::json;
-use tokio::process::Command;
+use tokio::{process::Command, time::sleep};
 
 use super::support::{ComputeNode, get_durable_lsn, hide_loop_devices, start_cluster};
 use crate::support::{EXECUTABLE, TestCluster, expect_failure, expect_success, wait_until};
@@ -245,17 +245,32 @@ async fn signal_to_the_process_group_reaches_the_command_once() {
 import os, signal
 supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
-os.kill(supervisor_id, signal.SIGSTOP)
-while "State:\tT" not in open(f"/proc/{supervisor_id}/status").read():
-    pass
-os.killpg(supervisor_id, signal.SIGUSR1)
-signal.sigwait([signal.SIGUSR1])
-os.kill(supervisor_id, signal.SIGCONT)
-print(signal.sigtimedwait([signal.SIGUSR1], 60) is not None)
+for _ in range(5):
+    while "State:\tT" not in open(f"/proc/{supervisor_id}/status").read():
+        os.kill(supervisor_id, signal.SIGSTOP)
+    os.killpg(supervisor_id, signal.SIGUSR1)
+    signal.sigwait([signal.SIGUSR1])
+    os.kill(supervisor_id, signal.SIGCONT)
+    if signal.sigtimedwait([signal.SIGUSR1], 10):
+        print("repeated")
+        break
 "#;
     let cluster = start_cluster().await;
-    let node = ComputeNode::new(&cluster);
+    let mut node = ComputeNode::new(&cluster);
     let mut command = hide_loop_devices(node.create_command("data", &node.write_program(program)));
-    let output = expect_success(command.process_group(0)).await;
-    assert_eq!(output.stdout, b"False\n", "the signal has arrived twice");
+    command.process_group(0);
+    node.spawn_process(command);
+    let supervisor_id = node.get_process_id();
+    // If the lease expires during a stop, the paused command cannot resume the supervisor.
+    let resume_supervisor = async {
+        loop {
+            sleep(Duration::from_secs(5)).await;
+            _ = kill_process(supervisor_id, Signal::CONT);
+        }
+    };
+    tokio::select! {
+        exit_code = node.wait_for_exit() => assert_eq!(exit_code, Some(0)),
+        () = resume_supervisor => {}
+    }
+    assert!(!node.read_log().contains("repeated"), "the signal has arrived twice");
 }

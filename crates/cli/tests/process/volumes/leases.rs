@@ -134,15 +134,18 @@ async fn untraced_daemon_that_the_guard_has_not_seen_ends_after_a_kill_of_both_p
         exec python3 daemon.py";
     let cluster = start_cluster().await;
     let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
-    let command = hide_loop_devices(first.create_command("data --no-trace", script));
-    let processes = start_daemon_with(&mut first, command).await;
-    first.send_signal(Signal::STOP);
-    kill_process(processes.guard_id, Signal::KILL).unwrap();
-    first.stop_process(Signal::KILL).await;
-    second.run_script("data", "true").await;
-    let is_running = processes.is_daemon_running();
-    _ = kill_process(processes.daemon_id, Signal::KILL);
-    assert!(!is_running, "the fenced daemon is running");
+    // On a stalled machine the lease can expire, after which the supervisor resumes the guard.
+    for _ in 0..3 {
+        let command = hide_loop_devices(first.create_command("data --no-trace", script));
+        let processes = start_daemon_with(&mut first, command).await;
+        first.send_signal(Signal::STOP);
+        kill_process(processes.guard_id, Signal::KILL).unwrap();
+        first.stop_process(Signal::KILL).await;
+        second.run_script("data", "true").await;
+        let is_running = processes.is_daemon_running();
+        _ = kill_process(processes.daemon_id, Signal::KILL);
+        assert!(!is_running, "the fenced daemon is running");
+    }
 }
 
 #[tokio::test]

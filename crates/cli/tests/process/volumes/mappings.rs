@@ -308,3 +308,22 @@ print("closed")
     std::fs::write(node.directory.path().join("write"), "").unwrap();
     node.wait_for_output("closed").await;
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+#[should_panic = "the kernel has a wrong link count"]
+async fn open_by_the_guard_changes_no_link_count_after_the_removal_of_a_link() {
+    let program = r#"
+import os, subprocess
+reference = os.open("mount/file", os.O_WRONLY | os.O_CREAT)
+os.link("mount/file", "mount/alias")
+os.unlink("mount/alias")
+file = os.open("mount/file", os.O_RDWR)
+os.fsync(file)
+subprocess.run(["stat", "--cached=always", "--format=%h", "-"], stdin=file)
+"#;
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let link_count = node.run_script("data", &node.write_program(program)).await;
+    assert_eq!(link_count, "1\n", "the kernel has a wrong link count");
+}
