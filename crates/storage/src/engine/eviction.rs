@@ -18,7 +18,6 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use pagestore_layer_store::Priority;
-use pagestore_manifest::get_manifest_key;
 use pagestore_scheduler::{Consumer, Permit, WorkClass};
 use pagestore_types::{DatabaseId, ErrorCode};
 use tokio::{
@@ -53,6 +52,8 @@ const IDLE_SCAN_COUNT: u32 = 16;
 /// Spreads out the releases of databases that became idle together.
 const IDLE_RELEASE_INTERVAL: Duration = Duration::from_millis(2);
 const MAX_STORE_WRITE_AGE: Duration = Duration::from_secs(1);
+/// About the size of a small manifest.
+const PROBE_BYTES: usize = 1024;
 const MAX_CONCURRENT_RESUMPTIONS: usize = 32;
 const RESUMPTION_RETRY_DELAY: Duration = Duration::from_secs(30);
 
@@ -197,8 +198,7 @@ impl StorageEngine {
         }
         let permit =
             self.evictions.acquire(Consumer::new(WorkClass::Commit, attachment.get_id()), 1).await;
-        let is_confirmed =
-            self.confirm_store_is_available(attachment.get_id()).await && is_victim();
+        let is_confirmed = self.confirm_store_is_writable().await && is_victim();
         if is_confirmed {
             self.start_eviction(attachment.clone(), permit);
         }
@@ -206,12 +206,13 @@ impl StorageEngine {
     }
 
     /// Only a pending write of the log reveals an outage by itself. So an eviction, which would make the
-    /// database unavailable in one, needs a recent answer of the store.
-    async fn confirm_store_is_available(&self, database_id: DatabaseId) -> bool {
+    /// database unavailable in one, needs a recent write that the store has accepted.
+    async fn confirm_store_is_writable(&self) -> bool {
         if self.store_write_time.lock().is_none_or(|time| time.elapsed() >= MAX_STORE_WRITE_AGE) {
             let (bucket, start_time) =
                 (self.files.get_bucket(Priority::Foreground), Instant::now());
-            if Box::pin(bucket.get(&get_manifest_key(database_id))).await.is_err() {
+            let probe = bucket.probe_free_space(&self.files.process.environment, PROBE_BYTES);
+            if !Box::pin(probe).await {
                 sleep(EVICTION_INTERVAL).await;
                 return false;
             }

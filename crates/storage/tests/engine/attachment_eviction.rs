@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagestore_bucket::{Interception, RequestKind};
 use pagestore_manifest::Ownership;
 use pagestore_platform::FailpointAction;
 use pagestore_storage::{AttachMode, StorageConfig};
@@ -325,6 +326,24 @@ async fn nothing_is_evicted_in_an_outage_that_no_write_has_revealed() {
         assert!(database.attachment.is_active());
         cluster.store.set_outage(false);
         wait_for_eviction(&cluster, &a, &database).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_evicted_while_the_store_refuses_only_writes() {
+    let idle_config =
+        StorageConfig { database_idle_timeout: Some(Duration::from_secs(5)), ..create_config(16) };
+    for config in [idle_config, create_config(1)] {
+        for interception in [Interception::Fail, Interception::Stall, Interception::Reject] {
+            let (cluster, a, _, database) = start_cluster(config.clone()).await;
+            sleep(Duration::from_secs(2)).await;
+            let outage = cluster.intercept(&a, RequestKind::Put, "databases/", interception);
+            wait_for_background_work().await;
+            assert!(database.attachment.is_active(), "evicted under {interception:?}");
+            drop(outage);
+            wait_for_eviction(&cluster, &a, &database).await;
+            assert_eq!(cluster.store.list_keys("databases/probes/"), [""; 0]);
+        }
     }
 }
 
