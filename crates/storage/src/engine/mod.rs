@@ -420,6 +420,11 @@ impl StorageEngine {
             outcome.inspect(|attachment| {
                 if is_request {
                     attachment.store.activity.record_request();
+                    // It would otherwise be the first victim until its first check.
+                    let mut registry = engine.registry.lock();
+                    registry.update_entry(database_id, |it| {
+                        it.last_request_time = Some(Instant::now())
+                    });
                 }
             })
         })

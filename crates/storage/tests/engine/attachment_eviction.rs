@@ -375,3 +375,24 @@ async fn concurrent_attaches_of_databases_with_many_layers_stay_within_the_memor
     let peak_bytes = expect_timely(attaches.join_all()).await.into_iter().max().unwrap();
     assert!(peak_bytes <= max_attachment_bytes / 4 * 5, "{peak_bytes} of {max_attachment_bytes}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_a_request_has_just_attached_is_not_the_first_victim() {
+    let config =
+        StorageConfig { min_attachment_age: Duration::from_millis(50), ..create_config(16) };
+    let (cluster, a, _, first) = start_cluster(config).await;
+    let mut databases = vec![first];
+    for _ in 1..14 {
+        databases.push(cluster.create_database(&a).await);
+    }
+    // The checks record those requests. The following attaches precede the next check.
+    sleep(Duration::from_millis(1100)).await;
+    for database in &mut databases {
+        database.attach(&a).await;
+    }
+    let new_databases = [cluster.create_database(&a).await, cluster.create_database(&a).await];
+    sleep(Duration::from_millis(200)).await;
+    expect_prompt(cluster.create_database(&a)).await;
+    assert!(databases.iter().any(|database| !database.attachment.is_active()));
+    assert!(new_databases.iter().all(|database| database.attachment.is_active()));
+}
