@@ -16,7 +16,7 @@ use pagestore_bucket::{Bucket, BucketError};
 use pagestore_layers::{Block, BlockAddress, BlockKind};
 use pagestore_manifest::{LayerCatalog, Manifest, Ownership, read_existing_manifest};
 use pagestore_platform::is_disk_unavailable;
-use pagestore_scheduler::Overloaded;
+use pagestore_scheduler::{Overloaded, Permit};
 use pagestore_types::{ApiError, envelope::FormatError};
 
 use super::{Layer, shared_window::WindowRole};
@@ -124,7 +124,7 @@ impl Layer {
         self.read_range(priority, range, decode).await
     }
 
-    /// Waits for a permit of `store_reads`, and runs `read` as a task that holds it.
+    /// Waits for a `permit` of `store_reads` if there is none, and runs `read` as a task that holds it.
     ///
     /// The permit precedes the task, so that a refusal costs no task. The run queue would otherwise fill
     /// with tasks that are about to be refused, and those with a permit would wait behind them.
@@ -134,10 +134,14 @@ impl Layer {
     async fn run_remote_read<T: Send + 'static>(
         &self,
         priority: Priority,
+        permit: Option<Permit>,
         read: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         let store = &self.store;
-        let permit = store.acquire_store_read(priority).await?;
+        let permit = match permit {
+            Some(permit) => permit,
+            None => store.acquire_store_read(priority).await?,
+        };
         let task = async move {
             let _permit = permit;
             read.await
@@ -222,7 +226,9 @@ impl Layer {
                     let _download_guard = download_guard;
                     layer.download_small_object(priority, address).await
                 };
-                if let Some(block) = self.run_remote_read(priority, Box::pin(download)).await? {
+                if let Some(block) =
+                    self.run_remote_read(priority, None, Box::pin(download)).await?
+                {
                     return Ok(block);
                 }
             }
@@ -231,11 +237,18 @@ impl Layer {
         store.counters.remote_block_reads.add(1);
 
         let role = self.shared_windows.enter_window(&range, byte_count);
-        if let WindowRole::Follower(window) = &role {
+        let mut permit = None;
+        if matches!(role, WindowRole::First(_)) {
+            permit = Some(store.acquire_store_read(priority).await?);
+        }
+        // The read of a summary also caches the index before it.
+        let is_own_summary = permit.is_some() && matches!(address.kind, BlockKind::Summary { .. });
+        if let Some(window) = role.get_shared_window().filter(|_| !is_own_summary) {
+            drop(permit.take());
             let read_window = || {
                 let (layer, range) = (self.clone(), window.range.clone());
                 let read = async move { layer.read_range(priority, range, Ok).await };
-                self.run_remote_read(priority, Box::pin(read))
+                self.run_remote_read(priority, None, Box::pin(read))
             };
             let content = window.content.get_or_init(read_window).await.clone()?;
 
@@ -258,7 +271,7 @@ impl Layer {
             layer.cache_block(address, block.clone(), None);
             Ok(block)
         };
-        self.run_remote_read(priority, Box::pin(read)).await
+        self.run_remote_read(priority, permit, Box::pin(read)).await
     }
 
     fn decode_remote_block(

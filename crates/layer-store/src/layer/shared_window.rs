@@ -2,7 +2,8 @@
 //! no local file produces.
 //!
 //! Invariants:
-//! - The first reader in a window reads only its own block, so a point read costs no more.
+//! - The first reader in a window reads only its own block, so a point read costs no more. If others
+//!   arrive while it waits for its permit, it joins them instead.
 //! - Readers that arrive while another is in the window share one read of the whole window.
 //! - A window is freed with its last reader, and a layer has at most `MAX_WINDOW_COUNT`.
 
@@ -27,8 +28,20 @@ pub(super) struct Window {
 
 pub(super) enum WindowRole {
     /// The caller reads its own block, and holds this until it has finished.
-    First(#[allow(dead_code, reason = "it is held for its reference count")] Option<Arc<Window>>),
+    First(Option<Arc<Window>>),
     Follower(Arc<Window>),
+}
+
+impl WindowRole {
+    /// Returns the window if another reader has entered it.
+    pub fn get_shared_window(&self) -> Option<&Window> {
+        match self {
+            Self::First(window) => {
+                window.as_ref().filter(|it| Arc::strong_count(it) > 1).map(Arc::as_ref)
+            }
+            Self::Follower(window) => Some(window),
+        }
+    }
 }
 
 #[derive(Default)]
