@@ -240,6 +240,8 @@ async fn task_is_not_charged_for_the_time_in_which_its_thread_did_not_run() {
             // This is the charge of 20,000 new tasks.
             std::thread::sleep(Duration::from_millis(100));
             let initial_count = commit_count.load(SeqCst);
+            // The first yield enters the queue before the end of its poll, and so with the previous charge.
+            tokio::task::yield_now().await;
             tokio::task::yield_now().await;
             min_count = min_count.min(commit_count.load(SeqCst) - initial_count);
             if min_count < 10_000 {

@@ -327,31 +327,16 @@ async fn queued_changes_of_limits_do_not_delay_a_revocation() {
 #[tokio::test(start_paused = true)]
 async fn the_memory_of_a_read_does_not_depend_on_the_records_of_its_page() {
     for is_compression_enabled in [false, true] {
-        // These are 60 MB without an image.
-        let (_cluster, _server, database) =
-            create_page_without_image(is_compression_enabled, 120_000).await;
-        let mut outcomes = Vec::new();
-        let peak_bytes = measure_peak_bytes(async {
-            outcomes.push(database.attachment.view.read_page(0, Lsn(2)).await);
-            outcomes.push(database.attachment.view.inspect_page(0, Lsn(2)).await);
-        });
-        let peak_bytes = peak_bytes.await;
-        assert!(peak_bytes < 16 << 20, "the reads took {peak_bytes} bytes");
-        outcomes.into_iter().for_each(|outcome| database.check_read(0, 2, outcome));
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_replay_of_deferred_chunks_applies_each_record_once_and_in_order() {
-    for is_compression_enabled in [false, true] {
         let config = StorageConfig {
             max_concurrent_compactions: 0,
             is_compression_enabled,
+            shared_memory_bytes: 0,
             ..StorageConfig::new(1 << 30, 0)
         };
         let (_cluster, a, b, mut database) = start_cluster(config).await;
         database.create_deltas(1).await;
-        for lsn in 2..=5 {
+        // These are 40 MB without an image.
+        for lsn in 2..=9 {
             // The copies shift the writes, so the page depends on the order of the chunks.
             let create_operations = |index: u64| {
                 let data = vec![(index / 7 + lsn) as u8; 400];
@@ -374,9 +359,19 @@ async fn a_replay_of_deferred_chunks_applies_each_record_once_and_in_order() {
             database.commit(reference::Commit { lsn, page_count: 4, records }).await;
             database.move_between(source, destination).await;
         }
-        for lsn in [5, 3, 4, 2] {
+        for (lsn, is_scan) in [(9, false), (9, true), (5, false), (2, false)] {
             database.attachment.maintenance.evict().await.unwrap();
-            database.check_read(0, lsn, database.attachment.view.read_page(0, Lsn(lsn)).await);
+            let (view, mut outcome) = (&database.attachment.view, None);
+            let peak_bytes = measure_peak_bytes(async {
+                outcome = Some(match is_scan {
+                    true => view.inspect_page(0, Lsn(lsn)).await,
+                    false => view.read_page(0, Lsn(lsn)).await,
+                });
+            });
+            let peak_bytes = peak_bytes.await;
+            // With an image, the read would need far less.
+            assert!((2 << 20..16 << 20).contains(&peak_bytes), "{peak_bytes} bytes at lsn {lsn}");
+            database.check_read(0, lsn, outcome.unwrap());
         }
     }
 }
