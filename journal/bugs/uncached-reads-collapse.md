@@ -1,23 +1,13 @@
-# Uncached reads of many pages were refused again and again
+# Uncached reads barely progressed under CPU contention
 
-Found by the stress tester, a model: of 1,000 databases that each read 40 evicted pages, none completed for 14 to 22 s.
-
-**Cause.** The first refused block failed its read. The tasks of the other blocks still read them from the store, but only their callers cached the result, so the retry repeated that work.
-
-**Fix.** The task caches its block, and one whose caller has gone before it starts does nothing.
-
-**Measured.** On a busy machine, the 1,000 reads took 25 s, and 41 completed in the worst 8 s. A read is still admitted block by block, so the goodput still falls in such a burst.
-
-**Test.** `request_memory::a_cancelled_read_caches_the_blocks_that_it_has_requested`.
-
-## A read that overloads an idle server
-
-Found by the engine tester, a model: at `--memory-limit 64MiB`, `db verify` of 1 MB in 22 deltas was refused until its timeout.
-
-**Cause.** A read of 128 pages started 2,816 block reads at once, which exceeded the disk's queue timeout. One refusal discarded all pages, and the cache was empty, so each retry began anew.
-
-**Fix.** After a refusal, a read keeps its pages and continues with a quarter as many at a time, down to one. The cache also keeps 2 MiB, for index blocks.
-
-**Cost.** A read of several pages that is refused in the end learns that after up to five attempts, 25 ms apart. It has one attempt while its connection sheds its database's reads.
-
-**Tests.** `overload::a_read_whose_blocks_overload_an_idle_server_without_a_cache_is_served` and `the_cache_of_the_smallest_server_is_never_empty`.
+- **Found by** the tester of overload, a model.
+- **Symptom:** 1,000 evicted databases each read 40 pages beside 12 busy loops on 3 CPUs. 20 to 80 reads finished in 60 s.
+- **Cause,** from the server's metrics. The low weight of downloads was not it.
+  1. Each missing block had a task, which then asked for a permit of `store_reads`. About 3,000 tasks were queued, nine in ten were refused, and those with a permit waited behind them. The server made 50 requests per second.
+  2. A read needs about 14 requests, and the overload refused each alike. Nearly every read used some and then failed.
+  3. A refusal shrank a read to one page at a time for good. Its pages then shared no request, which made it eight times as costly.
+- **Fix:** the permit precedes the task. A read is refused at its first permit, which it seeks for one page. Once admitted, it waits up to 3 s for each further one, and its window grows again.
+- **What failed:** a higher priority for downloads gave 205 reads. The first change alone gave 187, with five times the requests. Admission with waits of 1 s, and a window that stayed small, gave 196 on a debug build.
+  Release 0.3.0 has the same faults: on the same busy host it finished 302.
+- **Cost:** a reactor decodes the blocks of a shared window. An admitted read can be refused after 3 s instead of 50 ms.
+- **Tests:** `uncached_reads_start_no_more_tasks_than_they_have_permits` (800 tasks for 32 permits without the fix), `an_overload_of_the_store_refuses_reads_before_they_have_used_it` (a tenth of the capacity without it).
