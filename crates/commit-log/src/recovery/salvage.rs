@@ -365,7 +365,16 @@ impl LogRecovery {
                 index_replicas(log_id, replicas, header.trim_position, &mut objects.runs).await?;
         }
         let candidates = objects.add_unreferenced_packs(self, header, &mut damage).await?;
-        let leading_runs = read_leading_runs(&self.bucket, header).await?;
+        let mut leading_runs = read_leading_runs(&self.bucket, header).await?;
+        // Packs replace a checkpoint and copies replace segments, so a lost header alone removes no
+        // entry before a stored one. A run with content is from a log server, which a lost bucket leaves too.
+        if header.checkpoint == Some(LOST_CHECKPOINT)
+            && damage.0.keys().all(|key| ObjectName::parse(key) == Some(ObjectName::Header))
+            && self.bucket.get_format_level().is_finalized()
+        {
+            let first_runs = candidates.iter_streams().map(|(_, runs)| runs[0].run.clone());
+            leading_runs.append_runs(first_runs.filter(|run| run.content.is_none()).collect());
+        }
         let (recovery, damage) = (self.clone(), damage.0);
         Ok(DamagedLog {
             recovery,

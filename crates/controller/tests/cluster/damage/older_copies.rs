@@ -201,3 +201,36 @@ async fn a_salvage_on_a_copy_that_nobody_has_accepted_does_not_cost_the_current_
         assert!(result.unwrap_err().to_string().contains("--accept-store"));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_log_header_does_not_explain_the_gap_of_an_older_manifest() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let older_objects = copy_objects(&cluster.store);
+    counter.database.flush().await.unwrap();
+    sleep(Duration::from_secs(6)).await;
+    counter.increment().await.unwrap();
+    let mut snapshot = restore_main_bucket(&cluster, older_objects);
+    snapshot.objects.retain(|key, _| !key.ends_with("/header"));
+    let error = snapshot.run_recovery(false).await.expect_err("LSN 2 is discarded");
+    assert!(error.to_string().contains("--accept-store"));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "LSN 3 is discarded")]
+async fn a_lost_segment_of_another_database_does_not_explain_the_gap_of_an_older_manifest() {
+    let cluster = Cluster::start(1).await;
+    let mut other = cluster.create_counter("other", 0).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let older_objects = copy_objects(&cluster.store);
+    counter.increment().await.unwrap();
+    counter.database.flush().await.unwrap();
+    sleep(Duration::from_secs(6)).await;
+    other.increment().await.unwrap();
+    let mut lost_keys = cluster.store.list_keys("logs/");
+    lost_keys.retain(|key| key.ends_with(".segment") || key.ends_with(".copy"));
+    counter.increment().await.unwrap();
+    let mut snapshot = restore_main_bucket(&cluster, older_objects);
+    snapshot.objects.retain(|key, _| !lost_keys.contains(key));
+    snapshot.run_recovery(false).await.expect_err("LSN 3 is discarded");
+}
