@@ -4,9 +4,14 @@
 //! Invariant: a file that a state file lists as writable is never created or removed. Its absence is
 //! thus evidence of damage, until a new state has recorded that.
 
-use std::{io::ErrorKind, sync::Arc, time::Duration};
+use std::{
+    io::ErrorKind,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::Bytes;
+use rustix::io::Errno;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -168,20 +173,38 @@ async fn overwrite_file(node: &Node, number: FileNumber, content: Bytes) -> Opti
 
 /// A removal leaves the content on the device, so it comes after the erasure.
 async fn remove_excess_file(node: &Node) {
-    let unusable_number = node.replicas.lock().files.take_unusable_file();
-    if let Some(number) = unusable_number
-        && let Err(error) = node.disk.write_file(&number.get_name(), BLANK_FILE.clone()).await
-        // Only the extension of a truncated file needs space.
-        && error.kind() != ErrorKind::StorageFull
-    {
-        tracing::warn!(name = number.get_name(), %error, "cannot erase a journal file before its removal");
-        return node.replicas.lock().files.add_unusable_file(number);
-    }
-    let number = unusable_number
+    let number = erase_unusable_file(node)
+        .await
         .or_else(|| node.replicas.lock().files.take_removable_file(MAX_SPARE_IDLE_TIME));
     if let Some(name) = number.map(|number| number.get_name())
         && let Err(error) = node.disk.remove_file(&name).await
     {
         tracing::warn!(name, %error, "cannot remove a journal file");
     }
+}
+
+/// Returns a file that cannot be reused, once it is overwritten. A drain reports a lasting failure
+/// instead of waiting for it.
+async fn erase_unusable_file(node: &Node) -> Option<FileNumber> {
+    let number = node.replicas.lock().files.take_unusable_file()?;
+    let name = number.get_name();
+    let result = node.disk.write_file(&name, BLANK_FILE.clone()).await;
+    let mut replicas = node.replicas.lock();
+    // Only the extension of a truncated file needs space.
+    let Some(error) = result.err().filter(|error| error.kind() != ErrorKind::StorageFull) else {
+        replicas.clear_failure(FailureKind::Erasure);
+        return Some(number);
+    };
+    tracing::warn!(name, %error, "cannot erase a journal file before its removal");
+    replicas.files.add_unusable_file(number);
+    let is_shortage = matches!(
+        Errno::from_io_error(&error),
+        Some(Errno::MFILE | Errno::NFILE | Errno::AGAIN | Errno::NOMEM)
+    );
+    if node.is_draining.load(Relaxed) && !is_shortage {
+        replicas.set_failure(FailureKind::Erasure, format!("cannot erase {name}: {error}"));
+    } else {
+        replicas.clear_failure(FailureKind::Erasure);
+    }
+    None
 }

@@ -37,6 +37,8 @@ pub(crate) enum FailureKind {
     JournalWrite,
     StateWrite,
     DiskFull,
+    /// Only during a drain.
+    Erasure,
 }
 
 #[derive(Default)]

@@ -262,11 +262,11 @@ async fn run_cleanup(shared: &SharedState, mut trims: watch::Receiver<Option<Tri
             shared.environment.failpoints.reach("log.checkpoint.before_delete", None).await?;
             let delete =
                 |bucket| delete_trimmed_objects(bucket, header.clone(), retained_packs.clone());
-            shared.run_job(delete).await??;
-            shared.cleaned_snapshot.send_replace(snapshot_number);
-            Ok::<_, LogError>(())
+            shared.run_job(delete).await?
         };
-        if let Err(error) = cleanup.await {
+        let result = cleanup.await;
+        _ = shared.last_cleanup.send_replace((snapshot_number, result.clone()));
+        if let Err(error) = result {
             tracing::warn!(log_id = %shared.log_id, %error, "cannot delete trimmed log objects");
             shared.ledger.lock().request_checkpoint(CheckpointDemand::AfterInterval);
         }

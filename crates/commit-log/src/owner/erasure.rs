@@ -8,7 +8,7 @@ use pagestore_types::DatabaseId;
 use tokio::sync::oneshot;
 
 use super::{ledger::CheckpointDemand, shared::SharedState};
-use crate::LogClosed;
+use crate::{LogClosed, LogError};
 
 /// A caller that waits for step 2.
 pub(super) struct ErasureWaiter {
@@ -17,27 +17,27 @@ pub(super) struct ErasureWaiter {
 }
 
 impl SharedState {
-    pub async fn erase_covered_entries(&self, database_id: DatabaseId) -> Result<(), LogClosed> {
+    pub async fn erase_covered_entries(&self, database_id: DatabaseId) -> Result<(), LogError> {
         let erasure = async {
-            self.trim_immediately().await;
+            self.trim_immediately().await?;
             let (merged, merge) = oneshot::channel();
             self.ledger.lock().erasure_waiters.push(ErasureWaiter { database_id, merged });
             self.merger_wakeup.notify_one();
             merge.await.map_err(|_| LogClosed)?;
-            self.trim_immediately().await;
-            Ok(())
+            self.trim_immediately().await
         };
         self.stopped.run_until_cancelled(erasure).await.ok_or(LogClosed)?
     }
 
     /// Waits for the cleanup of a checkpoint that begins after this call.
-    async fn trim_immediately(&self) {
+    async fn trim_immediately(&self) -> Result<(), LogError> {
         let earlier_number = {
             let mut ledger = self.ledger.lock();
             ledger.request_checkpoint(CheckpointDemand::Immediate);
             ledger.snapshot_count
         };
-        // `self` owns the sender, so the wait cannot fail.
-        _ = self.cleaned_snapshot.subscribe().wait_for(|&number| number > earlier_number).await;
+        let mut cleanups = self.last_cleanup.subscribe();
+        let cleanup = cleanups.wait_for(|&(number, _)| number > earlier_number).await;
+        cleanup.expect("`self` owns the sender").1.clone()
     }
 }

@@ -206,8 +206,8 @@ impl CommitLog {
     }
 
     /// Returns once no object has a covered run of a database, except in a corrupt pack. It costs two
-    /// checkpoints and the rewrite of those packs, and waits through an outage.
-    pub async fn erase_covered_entries(&self, database_id: DatabaseId) -> Result<(), LogClosed> {
+    /// checkpoints and the rewrite of those packs. It waits through an outage of writes, and fails if a deletion does.
+    pub async fn erase_covered_entries(&self, database_id: DatabaseId) -> Result<(), LogError> {
         self.0.shared.erase_covered_entries(database_id).await
     }
 

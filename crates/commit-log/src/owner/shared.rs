@@ -28,7 +28,7 @@ use super::{
     store_check::StoreCheck,
     ticket::TicketCompleter,
 };
-use crate::{LogClosed, LogConfig, LogPayload, format::StreamId, run_table::RunTable};
+use crate::{LogClosed, LogConfig, LogError, LogPayload, format::StreamId, run_table::RunTable};
 
 /// A job that takes longer is repeated in the foreground. Tasks of a stuck database can occupy
 /// every background thread, and must not stop the trim.
@@ -81,8 +81,8 @@ pub(super) struct SharedState {
     pub indexer_wakeup: Notify,
     /// Every position below this is durable.
     pub durable_position: watch::Sender<u64>,
-    /// The number of the last checkpoint snapshot whose garbage has been deleted.
-    pub cleaned_snapshot: watch::Sender<u64>,
+    /// The number of the last checkpoint snapshot whose cleanup has ended, and its result.
+    pub last_cleanup: watch::Sender<(u64, Result<(), LogError>)>,
     pub writer_wakeup: Notify,
     pub merger_wakeup: Notify,
     /// Cancelled when the log is fenced or closed.
@@ -118,7 +118,7 @@ impl SharedState {
             indexed_runs: Mutex::default(),
             indexer_wakeup: Notify::new(),
             durable_position: watch::Sender::new(0),
-            cleaned_snapshot: watch::Sender::new(0),
+            last_cleanup: watch::Sender::new((0, Ok(()))),
             writer_wakeup: Notify::new(),
             merger_wakeup: Notify::new(),
             stopped: CancellationToken::new(),

@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_log_server::{JournalDisk, LogServer, SimulatedJournalDisk};
+use pagestore_protocol::control::ServerRequest;
 use pagestore_types::Lsn;
 use tokio::time::{sleep, timeout};
 
@@ -116,6 +118,29 @@ async fn a_compaction_directly_after_a_move_erases_the_log_of_the_former_owner()
     counter.database.compact().await.unwrap();
     let keys = list_keys_with_secret(&cluster, "logs/");
     assert_eq!(keys, [""; 0], "the log of the former owner has expired content");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_reports_a_failure_to_delete_log_objects() {
+    let cluster = Cluster::start(1).await;
+    let counter = create_shared_pack(&cluster).await;
+    counter.database.expire_versions(Lsn(2)).await.unwrap();
+    let filter = RequestFilter::new(RequestKind::List, "logs/");
+    let _failure = cluster.store.intercept_requests(filter, Interception::Reject);
+    let compaction = cluster.call_server(0, counter.id, ServerRequest::Compact);
+    let error = timeout(Duration::from_secs(5), compaction).await.unwrap().unwrap_err();
+    assert!(error.message.contains("the commit log keeps expired data"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_journal_file_that_cannot_be_erased_does_not_block_a_drain() {
+    let cluster = Cluster::start(1).await;
+    let (_servers, disk) = replicate_secret(&cluster).await;
+    sleep(Duration::from_secs(5)).await;
+    disk.protect_written_files();
+    let drain = cluster.client.drain_log_server("log-0".parse().unwrap());
+    let info = timeout(Duration::from_secs(20), drain).await.unwrap().unwrap();
+    assert!(info.failure.unwrap().contains("cannot erase journal-"));
 }
 
 #[tokio::test(start_paused = true)]

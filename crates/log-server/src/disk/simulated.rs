@@ -42,6 +42,7 @@ struct State {
     sync_latency: Duration,
     fails_syncs: bool,
     lacks_descriptors: bool,
+    protected_names: Vec<String>,
     capacity_bytes: Option<usize>,
     unerased_removal_count: usize,
 }
@@ -68,6 +69,14 @@ impl SimulatedJournalDisk {
     /// Fails the writes to journal files, except first batches, as if they could not be opened.
     pub fn set_descriptor_shortage(&self, lacks_descriptors: bool) {
         self.state.lock().lacks_descriptors = lacks_descriptors;
+    }
+
+    /// Makes the overwrite of each journal file that has content fail permanently.
+    pub fn protect_written_files(&self) {
+        let state = &mut *self.state.lock();
+        let files = state.files.iter().filter(|(_, file)| !file.blocks.is_empty());
+        let names = files.map(|(name, _)| name.clone());
+        state.protected_names = names.filter(|name| name.starts_with("journal")).collect();
     }
 
     pub fn set_sync_failure(&self, fails_syncs: bool) {
@@ -138,6 +147,9 @@ impl JournalDisk for SimulatedJournalDisk {
             let mut state = self.state.lock();
             if state.lacks_descriptors && name.starts_with("journal") {
                 return Err(rustix::io::Errno::MFILE.into());
+            }
+            if state.protected_names.iter().any(|protected| protected == name) {
+                return Err(io::ErrorKind::PermissionDenied.into());
             }
             let is_full = state.capacity_bytes.is_some_and(|capacity| required_bytes > capacity);
             if is_full && !state.files.contains_key(name) {

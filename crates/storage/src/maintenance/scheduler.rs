@@ -19,7 +19,7 @@ use pagestore_layer_store::{COMPACTION_TASK, FileMap, Layer, LayerStore, Priorit
 use pagestore_layers::{CompactionPolicy, LayerHandle};
 use pagestore_manifest::{BranchReferences, list_purged_origins, purge_objects};
 use pagestore_platform::Backoff;
-use pagestore_types::{ErrorCode, Lsn};
+use pagestore_types::{ApiError, ErrorCode, Lsn};
 
 use super::{
     compaction::Compactor,
@@ -193,7 +193,9 @@ impl Maintenance {
         // A checkpoint during the first flush can have joined its commits and later ones in one run.
         self.flusher.flush().await?;
         let erasure = self.services.log.erase_covered_entries(self.store.database_id);
-        erasure.await.map_err(|_| self.store.create_refusal())
+        erasure.await.map_err(|error| {
+            ApiError::unavailable(format!("the commit log keeps expired data: {error}"))
+        })
     }
 
     /// Removes the layers of purged ancestors, such as the id before an undelete, that no database lists.
