@@ -11,3 +11,5 @@
 
 - **Cost:** the first start of a copy, and each start of a past version, reads every directory outside the data directories.
 - **Left:** the replay needs the logged directory, as on any standby; a path that does not exist reaches no file system. After two undeletes without a start between them, a volume counts as a copy.
+- **Open, found by the tester of this fix:** the search enters no target of a link, and no data directory inside another. A link to local storage below a linked `pg_tblspc` or `base`, or inside a tablespace, therefore stays
+  (`testing/known-issues/volumes/test_links_below_linked_directories.py`). No fix was tried; the search could continue in each resolved directory.
