@@ -8,6 +8,7 @@
 - **Rejected:** a time limit for the whole start, since nodes must outwait a store that boots after them. A hidden retry in the HTTP transport, since a failed connection is the sign of a restarted store.
 - **Later steps:** a rejected write of the commit log or the process marker ends a first start too. A server that restarts itself repeats it, since its configuration has worked.
 - **Transient errors in a later step** still counted as an outage. One watchdog covers all steps of all three roles: after any operation has used up its retries, it sends the same plain requests, and the third
-  failure beside a working store ends the start with that error. A check in each retry loop was rejected, since there are six. It costs six requests per failed operation, at most every 5 s.
-  The tests are in `failing_starts.rs`.
+  failure beside a working store ends the start with that error. A check in each retry loop was rejected, since there are six. After a failed operation, it costs seven requests per second for up to 30 s.
+  Its first version checked only once after each failure, so three short outages ended a node that waited for its confirmation, as a tester of the fix, a model, found. The checks are continuous, and any failed one
+  restarts the count. The tests are in `failing_starts.rs` and `persistent_failures.rs`.
 - **Tests:** `failed_read_after_a_conflict_is_repeated_without_the_write`, `bulk_delete_repeats_only_the_keys_that_failed`, `probe_tells_a_failing_kind_of_request_from_an_outage`.

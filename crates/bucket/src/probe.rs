@@ -23,6 +23,7 @@ const KEY_SUFFIX: &str = "/pagestore-probe";
 const CONTENDER_COUNT: usize = 8;
 /// A step that waits for the store fails more often than this.
 const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(30);
+const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A larger probe repeats its content. No store compresses across this distance.
 const MAX_RANDOM_BYTES: usize = 4 << 20;
 const MAX_DELETION_COUNT: usize = 3;
@@ -120,22 +121,29 @@ impl Bucket {
     /// Returns once operations keep failing although every store serves other writes and reads. A node runs
     /// this beside its first start, whose steps wait for the end of an outage.
     pub async fn wait_for_persistent_failure(&self, environment: &Environment) -> BucketError {
-        let (mut failures, mut failure_count) = (self.last_failure.subscribe(), 0);
+        let mut failures = self.last_failure.subscribe();
+        let stores = Vec::from_iter(self.split_into_stores().map(|(_, store)| store));
         loop {
-            let start_time = Instant::now();
             failures.changed().await.expect("self holds the sender");
-            let error = failures.borrow().clone().expect("only errors are sent");
-            if start_time.elapsed() > MAX_FAILURE_INTERVAL {
-                failure_count = 0;
+            let (mut failure_count, mut failure_time) = (1, Instant::now());
+            // The checks are continuous, because an operation can fail just after the end of a short outage.
+            while failure_time.elapsed() < MAX_FAILURE_INTERVAL {
+                let checks = join_all(stores.iter().map(|store| is_available(store, environment)));
+                if checks.await.contains(&false) {
+                    break;
+                }
+                // Operations that have failed together count once.
+                let is_new = failure_time.elapsed() >= self.retry_policy.retry_period;
+                if is_new && failures.has_changed().is_ok_and(|has_changed| has_changed) {
+                    (failure_count, failure_time) = (failure_count + 1, Instant::now());
+                }
+                let error = failures.borrow_and_update().clone().expect("only errors are sent");
+                if failure_count == MAX_FAILED_PROBE_COUNT {
+                    return error;
+                }
+                sleep(AVAILABILITY_CHECK_INTERVAL).await;
             }
-            let stores = Vec::from_iter(self.split_into_stores().map(|(_, store)| store));
-            let checks = join_all(stores.iter().map(|store| is_available(store, environment)));
-            failure_count = if checks.await.contains(&false) { 0 } else { failure_count + 1 };
-            if failure_count == MAX_FAILED_PROBE_COUNT {
-                return error;
-            }
-            // An operation that has begun in an outage is no evidence.
-            sleep(self.retry_policy.retry_period).await;
+            sleep(AVAILABILITY_CHECK_INTERVAL).await;
             failures.mark_unchanged();
         }
     }

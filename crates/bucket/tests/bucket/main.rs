@@ -3,4 +3,5 @@
 mod config;
 mod faults;
 mod foreign_keys;
+mod persistent_failures;
 mod proxy_errors;
