@@ -16,6 +16,8 @@
 - **Symptom:** with one connection for each of many databases, no tenant had a larger share to give up. And once the admin token had filled the reserve, the node refused a new connection before it read its token.
 - **Fix:** the acceptor asks the node whether a tenant is active, inactive or revoked, and a better state replaces a worse one. Among equals, a tenant without a connection replaces the oldest after 5 s, so they
   take turns. A connection beyond the limit completes its handshake if it replaces another one.
+- **Overlooked at first,** and found by a tester of that fix, a model: a large tenant that kept reconnecting replaced an inactive one before its first request had attached its database. Unless it is revoked,
+  an inactive tenant keeps its connection for 5 s.
 - **Rejected:** turns without a least duration, with which more tenants than slots would reconnect continuously.
 - **Cost:** on a full node, a new connection looks up the state of up to all tenants.
 - **Tests:** `crates/server/tests/server/connection_shares.rs`.

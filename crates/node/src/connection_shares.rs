@@ -3,7 +3,7 @@
 //! Any tenant may use them all. Once none is free, a new connection replaces the first of these:
 //! 1. One whose token has expired.
 //! 2. One of the tenant that has the most. If only that is active, a first connection spares it if it can.
-//! 3. The oldest of a tenant in a lower [`TenantState`].
+//! 3. The oldest of a tenant in a lower [`TenantState`], if that is revoked or has had [`MIN_LIFETIME`].
 //! 4. If its own tenant has none, the oldest, once that has lasted for [`MIN_LIFETIME`].
 //!
 //! A tenant that is known to be revoked gets only a free connection. So no set of tokens, revoked or not, locks another tenant out.
@@ -98,7 +98,13 @@ impl State {
             .iter()
             .filter_map(|(&number, it)| Some((number, it.token?.0, it.start_time)));
         let find_oldest = |is_selected: &dyn Fn(Tenant) -> bool| {
-            candidates.clone().find(|it| is_selected(it.1)).map(|(number, ..)| number)
+            // An inactive tenant needs time for the request that attaches its database.
+            let is_replaceable = |other, start_time: Instant| {
+                start_time.elapsed() >= MIN_LIFETIME || get_state(other) == TenantState::Revoked
+            };
+            let victim =
+                candidates.clone().find(|it| is_selected(it.1) && is_replaceable(it.1, it.2));
+            victim.map(|(number, ..)| number)
         };
         let (&largest, numbers) = self.tenant_numbers.iter().max_by_key(|(_, it)| it.len())?;
         // With a difference of one, two tenants would keep replacing each other.

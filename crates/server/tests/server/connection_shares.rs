@@ -90,3 +90,19 @@ async fn a_tenant_gets_its_share_although_the_admin_token_has_filled_the_reserve
     }
     assert!(node.connect_with_token(ADMIN_TOKEN).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_to_an_unattached_database_outlasts_the_attempts_of_other_tenants() {
+    let node = start_server().await;
+    let (large_id, other_id) = (node.create_database(1).await, node.create_manifest().await);
+    let mut clients = Vec::new();
+    for _ in 0..UNRESERVED_COUNT {
+        clients.push(connect_tenant(&node, large_id).await.unwrap());
+    }
+    let mut client = connect_tenant(&node, other_id).await.expect("the tenant is refused");
+    // The second tenant has no attached database either.
+    for id in [large_id, DatabaseId(1), large_id] {
+        clients.extend(connect_tenant(&node, id).await);
+    }
+    assert_eq!(client.get_durable_lsn(other_id).await, 0);
+}
