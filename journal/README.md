@@ -103,6 +103,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [A file system for unmodified PostgreSQL](volumes.md)
 - [`sync` on a volume, and the lease of an instance](volume-syncs-and-leases.md)
 - [Ending all processes of a volume's command](volume-process-tree.md)
+- [What no volume can avoid](volume-limits.md)
 - [Bulk loads, scans and cold reads on a volume](volume-speed.md)
 - [Cost of a request in the client](client-connection.md)
 - [Retries and resends in the client](client-retries.md)
