@@ -45,6 +45,20 @@ async fn a_hold_that_has_timed_out_before_the_attach_protects_its_version_after_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_hold_before_the_attach_protects_its_version_behind_any_others() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let (id, mut client) = (create_released_database(&node).await, node.connect().await);
+    let engine = node.server.get_engine();
+    client.call(create_control(id, ServerRequest::ExpireVersions { lsn: Lsn(1) })).await.unwrap();
+    engine.release(id, Some(node.server.get_address().clone())).await.unwrap();
+    for (hold_id, lsn) in (0..).zip([3; 200].into_iter().chain([0, 2])) {
+        engine.announce_hold(id, hold_id, Lsn(lsn), 5 * RETENTION, None).unwrap();
+    }
+    sleep(3 * RETENTION).await;
+    assert_pages(client.call(create_read(id, 2, [0])).await, 2, [0]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_hold_that_was_refused_for_another_owner_retains_nothing() {
     let node = TestServer::start_simulated(|_| {}).await;
     let (id, mut client) = (create_released_database(&node).await, node.connect().await);

@@ -223,7 +223,15 @@ impl PendingHolds {
         request
     }
 
-    pub(crate) fn register_early_request(&self, hold: VersionHold, token: Option<TokenValidity>) {
+    pub(crate) fn register_early_request(
+        &self,
+        mut hold: VersionHold,
+        token: Option<TokenValidity>,
+    ) {
+        // An expired version among the merged ones must not void the others.
+        if hold.id == EXCESS_HOLD_ID {
+            hold.lsn = hold.lsn.max(self.manifest.peek_committed().stored.manifest.oldest_lsn);
+        }
         let now = self.store.process.environment.get_cluster_time().earliest;
         let request = self.register_hold_request(hold, token, false, now);
         self.state.lock().early_requests.push((request, token));
