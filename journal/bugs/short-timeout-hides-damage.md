@@ -6,4 +6,5 @@
   next attempt comes within it.
 - **Fix:** the controller looks every 250 ms, and answers as soon as an attempt has failed since the request arrived.
 - **Cost:** four times the polls of a waiting request. A timeout below 250 ms still gets no such answer; `cluster status` shows the error.
+- **Later:** that test failed in 3 of 8 runs, with the old error after the repair. The wait of 1 s was no longer than the delay between attempts, and also ended during one. It is 2 s, and lasts while an attempt runs.
 - **Test:** `a_caller_with_a_short_timeout_learns_of_the_damage_but_not_after_its_repair`.

@@ -63,8 +63,9 @@ const IDLE_PASS_INTERVAL: Duration = Duration::from_millis(100);
 /// Lookups can arrive by the thousand, and each would otherwise cause a pass.
 const MIN_URGENT_PASS_INTERVAL: Duration = Duration::from_millis(2);
 const DAMAGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// How long a request waits for a new attempt, which would notice that damage has been repaired.
-const MAX_ATTEMPT_WAIT: Duration = Duration::from_secs(1);
+/// How long a request waits for the start of a new attempt, which would notice that damage has been
+/// repaired. It exceeds the longest delay between attempts.
+const MAX_ATTEMPT_WAIT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Reconciler {
     term: Arc<Term>,
@@ -128,10 +129,10 @@ impl Reconciler {
             if let Ok(value) = timeout(DAMAGE_POLL_INTERVAL, &mut outcome).await {
                 return Ok(value);
             }
-            if let Some((failure_count, ApiError { message, .. })) =
-                self.table.lock().find_damage(id)
+            let table = self.table.lock();
+            if let Some((failure_count, ApiError { message, .. })) = table.find_damage(id)
                 && (Some(failure_count) != earlier_count
-                    || start_time.elapsed() >= MAX_ATTEMPT_WAIT)
+                    || start_time.elapsed() >= MAX_ATTEMPT_WAIT && !table.is_running(id))
             {
                 return Err(ApiError::data_corrupt(format!(
                     "the operation on database {id} stays pending until the damage is repaired: {message}"

@@ -260,6 +260,10 @@ impl OperationTable {
         self.entries.get(&id)?.last_error.clone()
     }
 
+    pub fn is_running(&self, id: DatabaseId) -> bool {
+        self.entries.get(&id).is_some_and(|entry| matches!(entry.status, Status::Running(_)))
+    }
+
     /// Returns the failure count and the error of an operation that keeps failing because of a damaged object.
     pub fn find_damage(&self, id: DatabaseId) -> Option<(u32, ApiError)> {
         let entry = (self.entries.get(&id))
