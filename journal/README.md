@@ -14,6 +14,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Batched reads, hot connections and the backlog](batched-reads.md)
 - [Thread placement and the read tail](thread-placement.md)
 - [An executor for the tasks of databases](executor.md)
+- [What bounds each task of a page server](task-limits.md)
 - [Flushes and compactions on idle reactors](idle-reactors.md)
 - [Where slow reads wait: preempted lock holders and BBR](read-tail.md)
 - [The cost of ingest](ingest-path.md)
