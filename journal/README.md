@@ -150,6 +150,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Fleet measurements of release 0.1.0](fleet-measurements-0.1.0.md)
 - [What the fixes of 0.3.0 cost in latency](cost-of-the-0.3.0-fixes.md)
 - [The cost of the first fixes after 0.4.0](cost-of-the-fixes-after-0.4.0.md)
+- [Where the time of the reference workload goes](where-the-time-goes.md)
 - [Reference workloads of releases 0.1.0 and 0.2.0](measurements-0.2.0.md)
 - [What the restructuring and format level 4 cost](cost-of-the-restructuring.md)
 
