@@ -33,3 +33,9 @@ The rule: a task that a request or a timer can start repeatedly owns a permit, o
 | Seal and search of a log | `recovery/request_cache.rs` | One per log |
 
 The tests are in `task_limits.rs` and `request_memory.rs` of the storage engine. `extreme-inputs --many-databases` checks the sum on a real process.
+
+## The first runs with many databases
+
+Seeds 0 to 11 ran once in a cgroup of 256 MiB and once in one of 2 GiB, against a release build, on a host with a load of about 300. No server was killed, and the peaks were 228 and 1,944 MiB.
+Seed 8 failed at both sizes, with 332 and 572 refusals after its flood of new writers. The cause is unknown; the counter also has the requests that the flood has left queued.
+The driver was a debug build, and in most seeds it sent fewer than ten probes, so its floods were probably weak too. The runs need repeating with a release build on a quiet host.

@@ -320,8 +320,9 @@ impl Takeover {
             for layer in layers.iter().filter(|layer| !layer.is_local() && layer.fits_block_cache())
             {
                 // While attaches wait for memory, an eviction would soon remove the local file.
+                // Behind the other handovers, the loads would also hold the permits that reads need.
                 match store.memory.attachments.has_waiters() {
-                    true => layer.start_memory_load(priority),
+                    true => layer.start_memory_load(Priority::Foreground),
                     false => layer.start_load(priority),
                 };
             }
