@@ -32,6 +32,8 @@ use crate::{
 const TABLESPACE_DIRECTORY: &str = "pg_tblspc";
 /// Its entries, such as `pgsql_tmp`, can be links too.
 const DATABASE_DIRECTORY: &str = "base";
+/// The depth of `pg_tblspc/OID/PG_15_CATALOG/pgsql_tmp`.
+const TABLESPACE_DEPTH: usize = 3;
 /// The limit of Linux on the links in one path.
 const MAX_LINK_COUNT: usize = 40;
 pub const TABLESPACE_MAP: &[u8] = b"tablespace_map";
@@ -48,13 +50,10 @@ pub async fn isolate_links(
 ) -> RequestResult<()> {
     for entry in volume.list_entries(data_directory).await? {
         let name = OsStr::from_bytes(&entry.name);
-        if (name == TABLESPACE_DIRECTORY || name == DATABASE_DIRECTORY)
-            && entry.file_type == S_IFDIR
-        {
-            let path = path.join(name);
-            for link in volume.list_entries(entry.inode).await? {
-                isolate_link(volume, mount_point, (entry.inode, &path), &link).await?;
-            }
+        if name == TABLESPACE_DIRECTORY || name == DATABASE_DIRECTORY {
+            isolate_link(volume, mount_point, (data_directory, path), &entry).await?;
+            let depth = if name == TABLESPACE_DIRECTORY { TABLESPACE_DEPTH } else { 1 };
+            isolate_links_below(volume, mount_point, path.join(name), depth).await?;
         } else if entry.name == TABLESPACE_MAP && entry.file_type == S_IFREG {
             let path = path.join(TABLESPACE_DIRECTORY);
             isolate_tablespace_map(volume, mount_point, &path, entry.inode).await?;
@@ -64,6 +63,56 @@ pub async fn isolate_links(
         }
     }
     Ok(())
+}
+
+/// Isolates the links of `depth` levels below `path`, which can itself lead through links.
+async fn isolate_links_below(
+    volume: &Volume,
+    mount_point: &Path,
+    path: PathBuf,
+    depth: usize,
+) -> RequestResult<()> {
+    let mut pending_paths = vec![(path, depth)];
+    while let Some((path, depth)) = pending_paths.pop() {
+        let Some((directory, path)) = find_directory(volume, mount_point, &path).await? else {
+            continue;
+        };
+        for entry in volume.list_entries(directory).await? {
+            // The location of a tablespace can have other programs' files too.
+            if depth == TABLESPACE_DEPTH - 1 && !entry.name.starts_with(b"PG_") {
+                continue;
+            }
+            isolate_link(volume, mount_point, (directory, &path), &entry).await?;
+            let is_child = !matches!(&entry.name[..], b"." | b"..");
+            if depth > 1 && is_child && [S_IFDIR, S_IFLNK].contains(&entry.file_type) {
+                pending_paths.push((path.join(OsStr::from_bytes(&entry.name)), depth - 1));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns the directory of this volume that `path` leads to, and its path without links.
+async fn find_directory(
+    volume: &Volume,
+    mount_point: &Path,
+    path: &Path,
+) -> RequestResult<Option<(InodeNumber, PathBuf)>> {
+    let mut target = mount_point.join(path);
+    for _ in 0..MAX_LINK_COUNT {
+        let Ok(path) = normalize_path(&target).strip_prefix(mount_point).map(Path::to_owned) else {
+            break;
+        };
+        match volume.execute(|it| resolve_path(it, &path)).await? {
+            Resolution::Link(next_target) => target = mount_point.join(next_target),
+            Resolution::Missing => break,
+            Resolution::Found(number) => {
+                let inode = volume.execute(|it| it.read_inode(number)).await?;
+                return Ok(inode.is_directory().then_some((number, path)));
+            }
+        }
+    }
+    Ok(None)
 }
 
 async fn isolate_link(
@@ -145,7 +194,7 @@ async fn select_new_target(
             Resolution::Link(next_target) => target = mount_point.join(next_target),
             _ if !has_left_mount => return Ok(None),
             Resolution::Missing => break,
-            Resolution::Found => {
+            Resolution::Found(_) => {
                 let parents = directory_path.iter().map(|_| Component::ParentDir);
                 let components = [Component::CurDir].into_iter().chain(parents);
                 return Ok(Some(components.chain(path.components()).collect()));
@@ -209,7 +258,7 @@ fn normalize_path(path: &Path) -> PathBuf {
 }
 
 enum Resolution {
-    Found,
+    Found(InodeNumber),
     Missing,
     /// The path with its first link replaced. It is absolute, or starts at the root directory.
     Link(PathBuf),
@@ -231,5 +280,5 @@ fn resolve_path(transaction: &mut Transaction<'_>, path: &Path) -> Outcome<Resol
         }
         prefix.push(name);
     }
-    Ok(Resolution::Found)
+    Ok(Resolution::Found(number))
 }

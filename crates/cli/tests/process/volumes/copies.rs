@@ -138,3 +138,20 @@ async fn links_of_a_copy_are_isolated_at_any_depth_and_behind_other_links() {
         touch pg_tblspc/2/file; ls ../../../../../own";
     assert_eq!(node.run_script("branch", script).await, "file\n");
 }
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn links_of_a_copy_are_isolated_below_linked_directories_and_in_tablespaces() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "mkdir -p local mount/data mount/links mount/relations mount/space/PG_15_1
+        local_directory=$PWD/local; cd mount; touch data/PG_VERSION
+        ln -s ../links data/pg_tblspc; ln -s ../relations data/base; ln -s ../space links/2
+        for link in links/1 relations/pgsql_tmp space/PG_15_1/pgsql_tmp space/other; do ln -s $local_directory $link; done";
+    node.run_script("data", script).await;
+    cluster.run_command("db branch data branch").await;
+    let script = "cd mount/data
+        for link in pg_tblspc/1 base/pgsql_tmp pg_tblspc/2/PG_15_1/pgsql_tmp ../space/other; do basename $(readlink $link); done";
+    let expected_targets = "local.disabled-in-copy\n".repeat(3) + "local\n";
+    assert_eq!(node.run_script("branch", script).await, expected_targets);
+}
