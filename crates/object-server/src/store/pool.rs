@@ -28,8 +28,8 @@ use super::{
     directory::{Directory, FileId},
 };
 
-/// The reserve of new files, which absorbs a stall of the maintenance thread.
-const MIN_EMPTY_FILE_COUNT: usize = 256;
+/// The largest reserve of new files, which absorbs a stall of the maintenance thread.
+const MAX_RESERVE_FILE_COUNT: usize = 256;
 /// This many creations or removals share one sync of the directory. Their files are open at once.
 pub(crate) const FILE_BATCH_SIZE: usize = 64;
 const TRUNCATED_FILE_SIZE: u64 = BLOCK_SIZE as u64;
@@ -43,6 +43,9 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 #[derive(Default)]
 struct PoolState {
     empty_files: Vec<FileId>,
+    /// The target length of `empty_files`. It grows with their use, so that no request waits behind the
+    /// creation of a whole reserve.
+    reserve_file_count: usize,
     /// Maps the capacity and id of each released file to the time of its release or truncation.
     released_files: BTreeMap<(u64, FileId), Instant>,
     spare_bytes: u64,
@@ -60,8 +63,17 @@ impl PoolState {
             .or_else(|| get_range(0, TRUNCATED_FILE_SIZE).next());
         match best_fit {
             Some((&file, _)) => self.take_released_file(file).then_some(file),
-            None => self.empty_files.pop().map(|id| (0, id)),
+            None => {
+                self.reserve_file_count = MAX_RESERVE_FILE_COUNT.min(self.reserve_file_count + 1);
+                self.empty_files.pop().map(|id| (0, id))
+            }
         }
+    }
+
+    /// Returns the size of the next batch of new files, if the reserve needs one.
+    fn compute_batch_size(&self) -> Option<usize> {
+        (self.empty_files.len() < self.reserve_file_count && !self.is_closed)
+            .then(|| self.reserve_file_count.min(FILE_BATCH_SIZE))
     }
 
     fn take_released_file(&mut self, file: (u64, FileId)) -> bool {
@@ -106,11 +118,11 @@ impl SharedPool {
     }
 
     fn replenish_empty_files(&self) -> io::Result<()> {
-        while self.state.lock().empty_files.len() < MIN_EMPTY_FILE_COUNT {
-            let ids = self.create_files(FILE_BATCH_SIZE)?;
+        loop {
+            let Some(file_count) = self.state.lock().compute_batch_size() else { return Ok(()) };
+            let ids = self.create_files(file_count)?;
             self.state.lock().empty_files.extend(ids);
         }
-        Ok(())
     }
 
     fn shrink_file(&self, (capacity, id): (u64, FileId)) -> io::Result<()> {
@@ -201,7 +213,7 @@ impl FilePool {
     pub fn lease_spare_file(&self, size: u64) -> io::Result<FileLease> {
         let mut state = self.shared.state.lock();
         let spare_file = state.take_file(size);
-        if state.empty_files.len() < MIN_EMPTY_FILE_COUNT {
+        if state.compute_batch_size().is_some() {
             self.shared.maintenance_signal.notify_one();
         }
         drop(state);
@@ -297,6 +309,18 @@ mod tests {
             expected.map(|(block_count, id)| (block_count * TRUNCATED_FILE_SIZE, FileId(id)))
         );
         assert_eq!(state.spare_bytes, (49 + 126) * TRUNCATED_FILE_SIZE);
+    }
+
+    #[test]
+    fn the_reserve_grows_with_its_use() {
+        let mut state = PoolState::default();
+        assert_eq!(state.compute_batch_size(), None);
+        for use_count in 1..1000 {
+            state.take_file(1);
+            assert_eq!(state.compute_batch_size(), Some(use_count.min(FILE_BATCH_SIZE)));
+        }
+        state.empty_files = vec![FileId(0); MAX_RESERVE_FILE_COUNT];
+        assert_eq!(state.compute_batch_size(), None);
     }
 
     #[test]
