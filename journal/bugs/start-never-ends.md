@@ -12,3 +12,4 @@
   Its first version checked only once after each failure, so three short outages ended a node that waited for its confirmation, as a tester of the fix, a model, found. The checks are continuous, and any failed one
   restarts the count. The tests are in `failing_starts.rs` and `persistent_failures.rs`.
 - **Tests:** `failed_read_after_a_conflict_is_repeated_without_the_write`, `bulk_delete_repeats_only_the_keys_that_failed`, `probe_tells_a_failing_kind_of_request_from_an_outage`.
+- **Also too eager:** three failures could take under 20 s, which `servers_that_restart_during_a_fault_of_the_log_storage_outlast_it` showed. They must span a minute.

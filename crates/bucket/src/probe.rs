@@ -23,6 +23,8 @@ const KEY_SUFFIX: &str = "/pagestore-probe";
 const CONTENDER_COUNT: usize = 8;
 /// A step that waits for the store fails more often than this.
 const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(30);
+/// A start outlasts a shorter fault of some requests, as the running nodes do.
+const MIN_FAILURE_DURATION: Duration = Duration::from_secs(60);
 const AVAILABILITY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A larger probe repeats its content. No store compresses across this distance.
 const MAX_RANDOM_BYTES: usize = 4 << 20;
@@ -126,6 +128,7 @@ impl Bucket {
         loop {
             failures.changed().await.expect("self holds the sender");
             let (mut failure_count, mut failure_time) = (1, Instant::now());
+            let earliest_end_time = failure_time + MIN_FAILURE_DURATION;
             // The checks are continuous, because an operation can fail just after the end of a short outage.
             while failure_time.elapsed() < MAX_FAILURE_INTERVAL {
                 let checks = join_all(stores.iter().map(|store| is_available(store, environment)));
@@ -138,7 +141,7 @@ impl Bucket {
                     (failure_count, failure_time) = (failure_count + 1, Instant::now());
                 }
                 let error = failures.borrow_and_update().clone().expect("only errors are sent");
-                if failure_count == MAX_FAILED_PROBE_COUNT {
+                if failure_count >= MAX_FAILED_PROBE_COUNT && failure_time >= earliest_end_time {
                     return error;
                 }
                 sleep(AVAILABILITY_CHECK_INTERVAL).await;
