@@ -101,3 +101,14 @@ explanation, including after lost and misdirected writes to the cache disk.
 
 No partition outlasted the lease of 30 s, so the profile `partition` adds one. Its first version checked too little: with overlapping partitions, and operators that also moved and flushed,
 none of 8 seeds noticed a lease of 60 s. With one partition, only deletions and a request timeout of 3 s, 20 of 40 seeds notice it. With the real lease, 300 seeds pass.
+
+## Erased markers and prefix tokens
+
+The check for leaks compared object names, so it could not see purged content in a shared log. The random data of each record is unique already, so its first 8 bytes serve as a marker, and no commit had to change.
+
+- The first version also searched the cache disks, and failed for a former owner's spare directory. No promise covers the expired data there, so it searches objects and journals.
+- After a clock jump, commits can be dated in the future, and a retention of 1 s expires nothing. Those runs use `expire_versions`.
+- Layers get 60 s instead of 45, which is the documented start of the sweeps.
+- It found [a suspension that became a long hold](bugs/suspension-becomes-an-undelete-hold.md), and [a late second pass of a purge](bugs/late-upload-outlived-the-erasure-deadline.md).
+
+The profile `tokens` found no fault in the handling of tokens in its first runs. Its two kinds of failure were the checker's: a revocation of a prefix token also ends database tokens, and its repetition is refused once the token is removed.

@@ -57,8 +57,25 @@ def test_a_plain_connection_reports_a_failed_commit_at_once_and_with_its_next_st
         assert connection.execute("SELECT value FROM items").fetchall() == [(b"old",)]
 
 
-def test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored(client, name, connection):
+def deny_pragmas_and_functions(action, *_):
+    is_denied = action in (sqlite3.SQLITE_PRAGMA, sqlite3.SQLITE_FUNCTION)
+    return sqlite3.SQLITE_DENY if is_denied else sqlite3.SQLITE_OK
+
+
+@pytest.mark.parametrize(
+    "authorizer",
+    [
+        None,
+        pytest.param(
+            deny_pragmas_and_functions, marks=pytest.mark.xfail(raises=AssertionError, strict=True)
+        ),
+    ],
+)
+def test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored(
+    client, name, connection, authorizer
+):
     writer = sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True)
+    writer.set_authorizer(authorizer)
     blob = writer.blobopen("items", "value", 1)
     blob.write(b"new")
     client.open_database(name).open_writer()
