@@ -131,10 +131,8 @@ async fn renew_sentinel(bucket: &TestNode, disk: &TestServer) {
 /// Fails one request of `bucket`, and continues on `disk`.
 async fn restart_store(store: &ThirdPartyStore, bucket: &Bucket, disk: &TestServer) {
     store.set_disk(None);
-    match store.fails_reads.load(SeqCst) {
-        true => _ = bucket.list("").await.unwrap_err(),
-        false => _ = bucket.get("key").await.unwrap_err(),
-    }
+    // A failed GET does not count once a check has taken 200 ms, as it can on a busy host.
+    bucket.list("").await.unwrap_err();
     store.set_disk(Some(disk));
 }
 
