@@ -140,7 +140,12 @@ pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Viol
     if database.context.scenario.faults.contains(&Fault::ClockJump) {
         let lsn = Lsn(database.get_knowledge().durable_lsn);
         while let Err(error) = handle.expire_versions(lsn).await {
-            database.check_error("expire_versions", &error)?;
+            // A rewind or backup that was interrupted keeps its version for two minutes.
+            if database.context.scenario.has_branches && error.message.contains("the held LSN") {
+                sleep(Duration::from_secs(1)).await;
+            } else {
+                database.check_error("expire_versions", &error)?;
+            }
         }
     }
     while let Err(error) = handle.compact().await {
