@@ -57,8 +57,8 @@ mod tokens;
 mod usage;
 
 pub use catalog::{
-    CatalogError, CatalogRecovery, CatalogRepair, CounterFloors, ManifestSummary,
-    describe_catalog_object,
+    CallRecordShare, CatalogError, CatalogRecovery, CatalogRepair, CounterFloors, ManifestSummary,
+    describe_catalog_object, measure_call_records,
 };
 pub use config::{ControllerConfig, ControllerOptions};
 pub use node::{

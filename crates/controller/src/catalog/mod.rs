@@ -10,6 +10,7 @@
 
 mod audit;
 mod backup;
+mod call_records;
 mod completed_removals;
 mod deleted;
 mod election;
@@ -34,6 +35,7 @@ use std::{
     time::Duration,
 };
 
+pub use call_records::{CallRecordShare, measure_call_records};
 pub(crate) use election::{Candidate, qualify_listen_address, read_host_id};
 pub use error::CatalogError;
 pub use format::describe_catalog_object;

@@ -29,7 +29,7 @@ const MAX_TAIL_LENGTH: usize = 512;
 /// A new snapshot is started once the chunks beyond the last one hold a change per database. Their
 /// count is kept within this range.
 const EXTRA_CHUNK_COUNTS: RangeInclusive<usize> = 8..=256;
-const SNAPSHOT_CHUNK_LENGTH: usize = 8192;
+pub(super) const SNAPSHOT_CHUNK_LENGTH: usize = 8192;
 /// A write of the head that takes this long is sent a second time, so that one slow request does
 /// not end the lease.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);

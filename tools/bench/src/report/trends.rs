@@ -84,6 +84,8 @@ pub fn list_trends(
             let (name, count) = (format_variant(kind), totals.count as f64);
             if kind.is_permanent() {
                 add_point("permanent objects", &name, false, (*time_s, count));
+            } else if kind.is_bounded() {
+                add_point("bounded MiB", &name, false, (*time_s, totals.size_mib));
             } else {
                 add_point(OBJECT_COUNT_QUANTITY, &name, true, (*time_s, count));
                 add_point("stored MiB", &name, true, (*time_s, totals.size_mib));

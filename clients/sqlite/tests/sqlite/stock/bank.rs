@@ -314,6 +314,6 @@ fn transfers_survive_on_an_existing_cluster() {
     run_bank(&cluster, scale, |bank, _| bank.wait_for_transfers());
     for database_index in 0..database_count {
         let id = cluster.open_database(&format_name(database_index)).get_id();
-        cluster.runtime.block_on(cluster.client.delete_database(id)).unwrap();
+        cluster.runtime.block_on(cluster.client.purge_database(id)).unwrap();
     }
 }
