@@ -13,4 +13,4 @@
 - **Left:** the replay needs the logged directory, as on any standby; a path that does not exist reaches no file system. After two undeletes without a start between them, a volume counts as a copy.
 - **What that missed,** found by the tester of this fix, a model: the search entered no target of a link, so a link below a linked `pg_tblspc` or `base`, or inside a tablespace, stayed. It follows those within the volume
   (`links_of_a_copy_are_isolated_below_linked_directories_and_in_tablespaces`).
-- **Open:** it enters no data directory inside another (`testing/known-issues/volumes/test_nested_data_directory.py`). No fix was tried. Each database's directory has a `PG_VERSION` too, so a plain search would list all its files.
+- **Later:** it entered no data directory inside another. [That has its own fix](volume-copy-missed-nested-links.md).

@@ -23,6 +23,10 @@ impl FileContent {
     pub fn list_slices(&self) -> impl Iterator<Item = &[u8]> {
         self.0.iter().map(|(content, range)| &content[range.clone()])
     }
+
+    pub fn to_vec(&self) -> Vec<u8> {
+        self.list_slices().collect::<Vec<_>>().concat()
+    }
 }
 
 /// Returns the index of each page that `range` overlaps, and the overlap within that page.

@@ -1,4 +1,4 @@
-//! Adapts the data directories of PostgreSQL to the instance that starts.
+//! Adapts the data directories of PostgreSQL and MariaDB to the instance that starts.
 //!
 //! PostgreSQL refuses to start if the process id in its lock file exists, but that id belongs to
 //! another machine or container. The writer epoch provides the mutual exclusion instead.
@@ -13,17 +13,27 @@ use futures::{StreamExt, TryStreamExt, stream};
 use nix::{errno::Errno, libc::S_IFDIR};
 use pagestore_client::volume_instance::hash_database_id;
 
-use super::inherited_links::isolate_links;
+use super::{
+    inherited_links::{DirectoryKind, MAX_CONCURRENT_DIRECTORY_COUNT, isolate_links},
+    inherited_settings::override_settings,
+};
 use crate::{
-    file_system::format::{InodeNumber, InstanceRecord, ROOT_INODE},
+    file_system::{
+        Outcome, Transaction,
+        format::{InodeNumber, InstanceRecord, ROOT_INODE},
+    },
     storage::{RequestResult, Volume},
 };
 
-const DATA_DIRECTORY_MARKER: &[u8] = b"PG_VERSION";
+/// The files by which a data directory is recognized. That of each database of PostgreSQL counts as one too.
+const MARKERS: [(&[u8], DirectoryKind); 3] = [
+    (b"PG_VERSION", DirectoryKind::PostgresqlData),
+    (b"aria_log_control", DirectoryKind::MariadbData),
+    (b"ibdata1", DirectoryKind::MariadbData),
+];
 const LOCK_FILE: &[u8] = b"postmaster.pid";
 /// Covers layouts such as `postgresql/15/main`. The first start of a copy searches without a limit.
 const MAX_DEPTH: usize = 3;
-const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 64;
 
 /// `record` is that of the starting instance, or `None` for a past version.
 pub async fn prepare_directories(
@@ -34,49 +44,60 @@ pub async fn prepare_directories(
     let previous_hash = volume.execute(|it| it.read_instance_record()).await?.database_hash;
     let is_copy = record.is_none_or(|record| record.database_hash != previous_hash)
         && volume.backend.former_id.map(hash_database_id) != Some(previous_hash);
-    for (directory, path) in
-        find_data_directories(volume, if is_copy { usize::MAX } else { MAX_DEPTH }).await?
+    let data_directories =
+        find_data_directories(volume, if is_copy { usize::MAX } else { MAX_DEPTH }).await?;
+    for (directory, path, _) in
+        data_directories.iter().filter(|it| it.2 == DirectoryKind::PostgresqlData)
     {
-        match volume.execute(|it| it.remove_file(directory, LOCK_FILE, false)).await {
+        match volume.execute(|it| it.remove_file(*directory, LOCK_FILE, false)).await {
             Err(Errno::ENOENT | Errno::EISDIR) => {}
             result => result?,
         }
         if is_copy {
-            isolate_links(volume, mount_point, directory, &path).await?;
+            override_settings(volume, *directory, &mount_point.join(path)).await?;
         }
     }
-    Ok(())
+    if is_copy { isolate_links(volume, mount_point, data_directories).await } else { Ok(()) }
 }
 
-/// Returns each with its path from the root directory.
+fn classify_directory(
+    transaction: &mut Transaction<'_>,
+    directory: InodeNumber,
+) -> Outcome<Option<DirectoryKind>> {
+    for (name, kind) in MARKERS {
+        if transaction.find_entry(directory, name)?.is_some() {
+            return Ok(Some(kind));
+        }
+    }
+    Ok(None)
+}
+
+/// Returns each with its path from the root directory. One can lie within another.
 async fn find_data_directories(
     volume: &Volume,
     max_depth: usize,
-) -> RequestResult<Vec<(InodeNumber, PathBuf)>> {
+) -> RequestResult<Vec<(InodeNumber, PathBuf, DirectoryKind)>> {
     let (mut level, mut data_directories) = (vec![(ROOT_INODE, PathBuf::new())], Vec::new());
     for depth in 0.. {
         if level.is_empty() {
             break;
         }
         let inspect_directory = async |(directory, path): (InodeNumber, PathBuf)| {
-            let marker =
-                volume.execute(|it| it.find_entry(directory, DATA_DIRECTORY_MARKER)).await?;
+            let kind = volume.execute(|it| classify_directory(it, directory)).await?;
             // Each subdirectory adds a link.
             let has_children = volume.execute(|it| it.read_inode(directory)).await?.link_count > 2;
-            let needs_entries = marker.is_none() && has_children && depth < max_depth;
+            let needs_entries = has_children && depth < max_depth;
             let entries =
                 if needs_entries { volume.list_entries(directory).await? } else { Vec::new() };
-            Ok::<_, Errno>((directory, path, marker.is_some(), entries))
+            Ok::<_, Errno>((directory, path, kind, entries))
         };
         let mut results = stream::iter(std::mem::take(&mut level))
             .map(inspect_directory)
             .buffer_unordered(MAX_CONCURRENT_DIRECTORY_COUNT);
-        while let Some((directory, path, is_data_directory, entries)) = results.try_next().await? {
+        while let Some((directory, path, kind, entries)) = results.try_next().await? {
             let children = entries.iter().filter(|entry| entry.file_type == S_IFDIR);
             level.extend(children.map(|it| (it.inode, path.join(OsStr::from_bytes(&it.name)))));
-            if is_data_directory {
-                data_directories.push((directory, path));
-            }
+            data_directories.extend(kind.map(|kind| (directory, path, kind)));
         }
     }
     Ok(data_directories)

@@ -96,16 +96,23 @@ fn describe_entry(
     (number, mut inode): Entry,
 ) -> (Duration, FileAttr, Generation) {
     let mut timeout = limit_cache_timeout(&inode, instance.get_cache_timeout());
-    if caller == Caller::Guard && inode.get_file_type() == S_IFREG {
+    let is_guard = caller == Caller::Guard && inode.get_file_type() == S_IFREG;
+    let is_inaccessible = is_guard && u32::from(inode.mode) & (S_IRUSR | S_IWUSR) == 0;
+    if is_guard {
         timeout = Duration::ZERO;
-        // After an `unlink`, the kernel decrements the link count of the last reply, which may already include
-        // it, and then refuses to link a file whose count is 0. The guard's requests overlap any call.
-        if inode.link_count > 0 && instance.volume.has_lost_link(number) {
-            inode.link_count = inode.link_count.saturating_add(1);
-        }
+    }
+    if is_inaccessible {
         // The guard must be able to open it. Its owner could set this bit anyway.
-        if u32::from(inode.mode) & (S_IRUSR | S_IWUSR) == 0 {
-            inode.mode |= S_IRUSR as u16;
+        inode.mode |= S_IRUSR as u16;
+    }
+    // After an `unlink`, the kernel decrements the link count of the last reply, which may already include
+    // it, and then refuses to link a file whose count is 0.
+    if inode.link_count > 0 && instance.volume.has_lost_link(number) {
+        if is_inaccessible {
+            // The kernel must store this reply.
+            inode.link_count = inode.link_count.saturating_add(1);
+        } else {
+            instance.invalidate_attributes(number);
         }
     }
     let generation = Generation(instance.volume.get_generation(number).into());

@@ -1,7 +1,7 @@
-//! Keeps a copy of a PostgreSQL data directory, as in a branch or a past version, from using the files of its
+//! Keeps a copy of an engine's data directory, as in a branch or a past version, from using the files of its
 //! original.
 //!
-//! The WAL directory and the tablespaces can be absolute symbolic links, which a copy inherits. One that
+//! Any file or directory that the engine writes can be a symbolic link, which a copy inherits. One that
 //! leads into the original's mount is redirected to the copy's own directory. Any other one that leaves the
 //! mount gets a suffix, so that it leads nowhere. The same applies to the paths in `tablespace_map`, from which
 //! PostgreSQL creates such links.
@@ -13,27 +13,28 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
+use futures::{StreamExt, TryStreamExt, stream};
 use nix::{
     errno::Errno,
     libc::{PATH_MAX, S_IFDIR, S_IFLNK, S_IFREG},
     sys::stat::{major, minor},
 };
+use rustc_hash::FxHashSet;
 use tokio::task::block_in_place;
 
 use super::mount_point::identify_file;
 use crate::{
     file_system::{
-        DirectoryEntry, NewFile, Outcome, Transaction,
+        NewFile, Outcome, Transaction,
         format::{InodeNumber, ROOT_INODE},
     },
     storage::{RequestResult, Volume},
 };
 
 const TABLESPACE_DIRECTORY: &str = "pg_tblspc";
-/// Its entries, such as `pgsql_tmp`, can be links too.
-const DATABASE_DIRECTORY: &str = "base";
-/// The depth of `pg_tblspc/OID/PG_15_CATALOG/pgsql_tmp`.
-const TABLESPACE_DEPTH: usize = 3;
+/// Those of the files of MyISAM, Aria and InnoDB.
+const TABLE_EXTENSIONS: [&str; 5] = [".MYD", ".MYI", ".MAD", ".MAI", ".ibd"];
+pub const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 64;
 /// The limit of Linux on the links in one path.
 const MAX_LINK_COUNT: usize = 40;
 pub const TABLESPACE_MAP: &[u8] = b"tablespace_map";
@@ -41,51 +42,86 @@ pub const TABLESPACE_MAP: &[u8] = b"tablespace_map";
 const MAX_TABLESPACE_MAP_SIZE: u64 = 128 << 10;
 const DISABLED_SUFFIX: &str = ".disabled-in-copy";
 
-/// `path` leads from the root directory to `data_directory`.
+/// Selects the entries of a directory that an engine writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum DirectoryKind {
+    PostgresqlData,
+    MariadbData,
+    MariadbDatabase,
+    /// `pg_tblspc`
+    TablespaceLinks,
+    /// The location of a tablespace, which can have other programs' files too.
+    Tablespace,
+    /// It has only the engine's files.
+    Internal,
+}
+
+impl DirectoryKind {
+    /// Returns whether the engine writes the entry `name`, and the kind of a directory with that name
+    /// unless the engine has no files in it.
+    fn classify_entry(self, name: &[u8]) -> (bool, Option<Self>) {
+        match self {
+            Self::MariadbData | Self::MariadbDatabase
+                if TABLE_EXTENSIONS.iter().any(|it| name.ends_with(it.as_bytes())) =>
+            {
+                (true, None)
+            }
+            Self::MariadbDatabase => (false, None),
+            // Configuration files and certificates, which the server only reads, have an extension.
+            Self::PostgresqlData | Self::MariadbData if name.contains(&b'.') => (false, None),
+            Self::MariadbData => (true, Some(Self::MariadbDatabase)),
+            Self::PostgresqlData => match name {
+                _ if name == TABLESPACE_DIRECTORY.as_bytes() => (true, Some(Self::TablespaceLinks)),
+                b"base" | b"global" | [b'p', b'g', b'_', ..] => (true, Some(Self::Internal)),
+                _ => (true, None),
+            },
+            Self::TablespaceLinks => (true, Some(Self::Tablespace)),
+            Self::Tablespace if !name.starts_with(b"PG_") => (false, None),
+            Self::Tablespace | Self::Internal => (true, Some(Self::Internal)),
+        }
+    }
+}
+
+/// Isolates each link that an engine can write through, at any depth and behind other links. Each of
+/// `data_directories` has a path from the root directory.
 pub async fn isolate_links(
     volume: &Volume,
     mount_point: &Path,
-    data_directory: InodeNumber,
-    path: &Path,
+    data_directories: Vec<(InodeNumber, PathBuf, DirectoryKind)>,
 ) -> RequestResult<()> {
-    for entry in volume.list_entries(data_directory).await? {
-        let name = OsStr::from_bytes(&entry.name);
-        if name == TABLESPACE_DIRECTORY || name == DATABASE_DIRECTORY {
-            isolate_link(volume, mount_point, (data_directory, path), &entry).await?;
-            let depth = if name == TABLESPACE_DIRECTORY { TABLESPACE_DEPTH } else { 1 };
-            isolate_links_below(volume, mount_point, path.join(name), depth).await?;
-        } else if entry.name == TABLESPACE_MAP && entry.file_type == S_IFREG {
-            let path = path.join(TABLESPACE_DIRECTORY);
-            isolate_tablespace_map(volume, mount_point, &path, entry.inode).await?;
-        // Configuration files and certificates, which the server only reads, have an extension.
-        } else if !entry.name.contains(&b'.') {
-            isolate_link(volume, mount_point, (data_directory, path), &entry).await?;
-        }
-    }
-    Ok(())
-}
-
-/// Isolates the links of `depth` levels below `path`, which can itself lead through links.
-async fn isolate_links_below(
-    volume: &Volume,
-    mount_point: &Path,
-    path: PathBuf,
-    depth: usize,
-) -> RequestResult<()> {
-    let mut pending_paths = vec![(path, depth)];
-    while let Some((path, depth)) = pending_paths.pop() {
-        let Some((directory, path)) = find_directory(volume, mount_point, &path).await? else {
-            continue;
-        };
-        for entry in volume.list_entries(directory).await? {
-            // The location of a tablespace can have other programs' files too.
-            if depth == TABLESPACE_DEPTH - 1 && !entry.name.starts_with(b"PG_") {
-                continue;
-            }
-            isolate_link(volume, mount_point, (directory, &path), &entry).await?;
-            let is_child = !matches!(&entry.name[..], b"." | b"..");
-            if depth > 1 && is_child && [S_IFDIR, S_IFLNK].contains(&entry.file_type) {
-                pending_paths.push((path.join(OsStr::from_bytes(&entry.name)), depth - 1));
+    let (mut level, mut visited_directories) = (data_directories, FxHashSet::default());
+    while !level.is_empty() {
+        level.retain(|&(directory, _, kind)| visited_directories.insert((directory, kind)));
+        let list_directory =
+            async |(directory, path, kind): (InodeNumber, PathBuf, DirectoryKind)| {
+                Ok::<_, Errno>((directory, path, kind, volume.list_entries(directory).await?))
+            };
+        let listings: Vec<_> = stream::iter(std::mem::take(&mut level))
+            .map(list_directory)
+            .buffer_unordered(MAX_CONCURRENT_DIRECTORY_COUNT)
+            .map_ok(|(directory, path, kind, mut entries)| {
+                entries.retain(|it| it.file_type != S_IFREG || it.name == TABLESPACE_MAP);
+                (directory, path, kind, entries)
+            })
+            .try_collect()
+            .await?;
+        for (directory, path, kind, entries) in listings {
+            for entry in entries {
+                let (is_written, child_kind) = kind.classify_entry(&entry.name);
+                let child_path = path.join(OsStr::from_bytes(&entry.name));
+                match entry.file_type {
+                    S_IFDIR => level.extend(child_kind.map(|it| (entry.inode, child_path, it))),
+                    S_IFLNK if is_written => {
+                        isolate_link(volume, mount_point, (directory, &path), &entry.name).await?;
+                        let child = find_directory(volume, mount_point, &child_path).await?;
+                        level.extend(child.zip(child_kind).map(|(it, kind)| (it.0, it.1, kind)));
+                    }
+                    S_IFREG if kind == DirectoryKind::PostgresqlData => {
+                        let path = path.join(TABLESPACE_DIRECTORY);
+                        isolate_tablespace_map(volume, mount_point, &path, entry.inode).await?;
+                    }
+                    _ => {}
+                }
             }
         }
     }
@@ -100,13 +136,11 @@ async fn find_directory(
 ) -> RequestResult<Option<(InodeNumber, PathBuf)>> {
     let mut target = mount_point.join(path);
     for _ in 0..MAX_LINK_COUNT {
-        let Ok(path) = normalize_path(&target).strip_prefix(mount_point).map(Path::to_owned) else {
-            break;
-        };
-        match volume.execute(|it| resolve_path(it, &path)).await? {
-            Resolution::Link(next_target) => target = mount_point.join(next_target),
+        let Ok(path) = target.strip_prefix(mount_point) else { break };
+        match volume.execute(|it| resolve_path(it, mount_point, path)).await? {
+            Resolution::Link(next_target) => target = next_target,
             Resolution::Missing => break,
-            Resolution::Found(number) => {
+            Resolution::Found(number, path) => {
                 let inode = volume.execute(|it| it.read_inode(number)).await?;
                 return Ok(inode.is_directory().then_some((number, path)));
             }
@@ -119,22 +153,23 @@ async fn isolate_link(
     volume: &Volume,
     mount_point: &Path,
     (directory, directory_path): (InodeNumber, &Path),
-    link: &DirectoryEntry,
+    name: &[u8],
 ) -> RequestResult<()> {
-    if link.file_type != S_IFLNK {
-        return Ok(());
-    }
-    let content = volume.execute(|it| it.read_file(link.inode, 0..PATH_MAX as u64)).await?;
-    let content = content.list_slices().collect::<Vec<_>>().concat();
-    let location = (directory_path, &link.name[..]);
+    // A directory with two kinds is listed twice, so the link may have been replaced since its listing.
+    let read_link = |transaction: &mut Transaction<'_>| {
+        let number = transaction.find_entry(directory, name)?.ok_or(Errno::ENOENT)?;
+        let content = transaction.read_file(number, 0..PATH_MAX as u64)?.to_vec();
+        Ok((transaction.read_inode(number)?, content))
+    };
+    let (inode, content) = volume.execute(read_link).await?;
+    let location = (directory_path, name);
     let Some(new_target) = select_new_target(volume, mount_point, location, &content).await? else {
         return Ok(());
     };
     let replace_link = |transaction: &mut Transaction<'_>| {
-        let inode = transaction.read_inode(link.inode)?;
         let file = NewFile { mode: inode.mode, user_id: inode.user_id, group_id: inode.group_id };
-        transaction.remove_file(directory, &link.name, false)?;
-        let number = transaction.create_file(directory, &link.name, file)?;
+        transaction.remove_file(directory, name, false)?;
+        let number = transaction.create_file(directory, name, file)?;
         transaction.write_file(number, 0, new_target.as_os_str().as_bytes())
     };
     volume.execute(replace_link).await
@@ -148,7 +183,7 @@ async fn isolate_tablespace_map(
     number: InodeNumber,
 ) -> RequestResult<()> {
     let content = volume.execute(|it| it.read_file(number, 0..MAX_TABLESPACE_MAP_SIZE)).await?;
-    let (content, mut lines) = (content.list_slices().collect::<Vec<_>>().concat(), Vec::new());
+    let (content, mut lines) = (content.to_vec(), Vec::new());
     if content.len() as u64 == MAX_TABLESPACE_MAP_SIZE {
         return Err(Errno::EFBIG);
     }
@@ -181,20 +216,19 @@ async fn select_new_target(
     let mut target = mount_point.join(directory_path).join(OsStr::from_bytes(content));
     let mut has_left_mount = false;
     for _ in 0..MAX_LINK_COUNT {
-        target = normalize_path(&target);
-        let path = match target.strip_prefix(mount_point) {
-            Ok(path) => path.to_owned(),
+        let (root, path) = match target.strip_prefix(mount_point) {
+            Ok(path) => (mount_point.to_owned(), path.to_owned()),
             Err(_) => {
-                let Some((root, path)) = block_in_place(|| split_at_volume(&target)) else { break };
-                has_left_mount |= root != mount_point;
-                path
+                let Some(parts) = block_in_place(|| split_at_volume(&target)) else { break };
+                parts
             }
         };
-        match volume.execute(|it| resolve_path(it, &path)).await? {
-            Resolution::Link(next_target) => target = mount_point.join(next_target),
+        has_left_mount |= root != mount_point;
+        match volume.execute(|it| resolve_path(it, &root, &path)).await? {
+            Resolution::Link(next_target) => target = next_target,
             _ if !has_left_mount => return Ok(None),
             Resolution::Missing => break,
-            Resolution::Found(_) => {
+            Resolution::Found(_, path) => {
                 let parents = directory_path.iter().map(|_| Component::ParentDir);
                 let components = [Component::CurDir].into_iter().chain(parents);
                 return Ok(Some(components.chain(path.components()).collect()));
@@ -206,10 +240,12 @@ async fn select_new_target(
     }
     tracing::warn!(
         "the link {} is disabled, because its target {} belongs to the original of this volume; \
-         replace the link if PostgreSQL needs it",
+         replace the link if the engine needs it",
         mount_point.join(directory_path).join(OsStr::from_bytes(name)).display(),
         target.display()
     );
+    // This removes a final slash.
+    let mut target: PathBuf = target.components().collect();
     target.as_mut_os_string().push(DISABLED_SUFFIX);
     Ok(Some(target))
 }
@@ -246,39 +282,44 @@ fn split_at_volume(path: &Path) -> Option<(PathBuf, PathBuf)> {
     None
 }
 
-/// Removes each `..` and the name before it.
-fn normalize_path(path: &Path) -> PathBuf {
-    path.components().fold(PathBuf::new(), |mut result, component| {
-        match component {
-            Component::ParentDir => _ = result.pop(),
-            component => result.push(component),
-        }
-        result
-    })
-}
-
 enum Resolution {
-    Found(InodeNumber),
+    /// With the path from the root directory that has no link and no `..`.
+    Found(InodeNumber, PathBuf),
     Missing,
-    /// The path with its first link replaced. It is absolute, or starts at the root directory.
+    /// The absolute path with its first link replaced, or up to the `..` with which it leaves the mount.
     Link(PathBuf),
 }
 
-/// `path` starts at the root directory.
-fn resolve_path(transaction: &mut Transaction<'_>, path: &Path) -> Outcome<Resolution> {
+/// `path` starts at the root directory, as if that were mounted at `root`.
+fn resolve_path(
+    transaction: &mut Transaction<'_>,
+    root: &Path,
+    path: &Path,
+) -> Outcome<Resolution> {
     let (mut number, mut prefix, mut names) = (ROOT_INODE, PathBuf::new(), path.iter());
     while let Some(name) = names.next() {
-        let is_directory = transaction.read_inode(number)?.is_directory();
-        match is_directory.then(|| transaction.find_entry(number, name.as_bytes())).transpose()? {
-            Some(Some(child)) => number = child,
-            _ => return Ok(Resolution::Missing),
+        let directory = transaction.read_inode(number)?;
+        if !directory.is_directory() {
+            return Ok(Resolution::Missing);
+        } else if name == "." {
+            continue;
+        } else if name == ".." {
+            if !prefix.pop() {
+                return Ok(Resolution::Link(root.parent().unwrap_or(root).join(names.as_path())));
+            }
+            number = directory.parent;
+            continue;
+        }
+        match transaction.find_entry(number, name.as_bytes())? {
+            Some(child) => number = child,
+            None => return Ok(Resolution::Missing),
         }
         if transaction.read_inode(number)?.get_file_type() == S_IFLNK {
-            let content = transaction.read_file(number, 0..PATH_MAX as u64)?;
-            prefix.push(OsStr::from_bytes(&content.list_slices().collect::<Vec<_>>().concat()));
-            return Ok(Resolution::Link(prefix.join(names.as_path())));
+            let content = transaction.read_file(number, 0..PATH_MAX as u64)?.to_vec();
+            let target = root.join(prefix).join(OsStr::from_bytes(&content));
+            return Ok(Resolution::Link(target.join(names.as_path())));
         }
         prefix.push(name);
     }
-    Ok(Resolution::Found(number))
+    Ok(Resolution::Found(number, prefix))
 }

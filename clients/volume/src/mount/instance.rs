@@ -21,7 +21,7 @@ use super::{
     writeback::Writeback,
 };
 use crate::{
-    file_system::format::ROOT_INODE,
+    file_system::format::{InodeNumber, ROOT_INODE},
     storage::{CACHE_TIMEOUT, RequestResult, Volume},
 };
 
@@ -33,19 +33,21 @@ pub struct Instance {
     pub callers: Callers,
     pub writeback: Writeback,
     pub replayed_links: ReplayedLinks,
+    notifier: Notifier,
     is_closed: AtomicBool,
     /// Each request in [`Self::run_request`] has a read lock.
     requests: RwLock<()>,
 }
 
 impl Instance {
-    pub fn new(volume: Arc<Volume>, callers: Callers) -> Self {
+    pub fn new(volume: Arc<Volume>, callers: Callers, notifier: Notifier) -> Self {
         let writeback = Writeback::new(volume.clone());
         Self {
             volume,
             callers,
             writeback,
             replayed_links: ReplayedLinks::default(),
+            notifier,
             is_closed: false.into(),
             requests: RwLock::default(),
         }
@@ -91,12 +93,19 @@ impl Instance {
         drop(self.requests.write().await);
     }
 
+    /// Keeps the kernel from storing the attributes in the replies to its pending lookups and `stat` calls.
+    /// Their callers still get them. This waits for no page and no request.
+    pub fn invalidate_attributes(&self, number: InodeNumber) {
+        // It fails if the kernel does not have the inode.
+        _ = self.notifier.inval_inode(INodeNo(number.into()), -1, 0);
+    }
+
     /// Removes all attributes and pages from the kernel's cache. The kernel waits for the pages of requests,
     /// so call it only once all of them are answered without I/O.
-    pub fn invalidate_kernel_cache(&self, notifier: &Notifier) {
+    pub fn invalidate_kernel_cache(&self) {
         for number in self.volume.list_referenced_inodes().into_iter().chain([ROOT_INODE]) {
             // It fails if the kernel has just released the inode.
-            _ = notifier.inval_inode(INodeNo(number.into()), 0, 0);
+            _ = self.notifier.inval_inode(INodeNo(number.into()), 0, 0);
         }
     }
 }

@@ -12,6 +12,7 @@ mod descriptor_tables;
 mod fuse;
 mod guard;
 mod inherited_links;
+mod inherited_settings;
 mod instance;
 mod kernel_cache;
 mod mount_point;
@@ -116,7 +117,11 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
         }
         store_record(&volume, record).await?;
         Ok((
-            Arc::new(Instance::new(volume, Callers::new(family_id, options.is_traced))),
+            Arc::new(Instance::new(
+                volume,
+                Callers::new(family_id, options.is_traced),
+                mount.get_notifier(),
+            )),
             record,
             instance_lock,
         ))
@@ -163,7 +168,7 @@ async fn close_mount(instance: &Instance, mount: Mount, signals: &mut Signals) -
     let result = signals.run_until_terminated("sync the last changes", finish_requests).await;
     let result = result.inspect_err(|error| volume.record_failure(error.clone()));
     block_in_place(|| {
-        instance.invalidate_kernel_cache(&mount.get_notifier());
+        instance.invalidate_kernel_cache();
         drop(mount);
     });
     volume.describe_result("store the changes of a mapped file", result?)

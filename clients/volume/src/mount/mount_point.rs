@@ -2,10 +2,13 @@
 
 use std::{
     env,
-    fs::{self, File},
+    fs::{self, File, Permissions},
     io,
     mem::ManuallyDrop,
-    os::fd::{AsFd, AsRawFd, OwnedFd},
+    os::{
+        fd::{AsFd, AsRawFd, OwnedFd},
+        unix::fs::PermissionsExt,
+    },
     path::{self, Path, PathBuf},
     process::Command,
 };
@@ -26,6 +29,8 @@ use super::{block_device::mount_on_loop_device, fuse::FuseAdapter};
 use crate::{Result, VolumeError};
 
 const DEVICE_PATH: &str = "/dev/fuse";
+const WRITE_PERMISSIONS: u32 = 0o222;
+const OWNER_WRITE_PERMISSION: u32 = 0o200;
 
 /// An empty directory.
 pub struct MountPoint {
@@ -53,11 +58,35 @@ impl MountPoint {
     }
 }
 
+/// The directory below a mount, to which the command's paths lead after a lazy unmount. It has no write
+/// permission until this is dropped.
+struct CoveredDirectory {
+    directory: File,
+    original_permissions: Permissions,
+}
+
+impl CoveredDirectory {
+    /// It fails for another user's directory, and on a read-only file system.
+    fn deny_writes(directory: File) -> io::Result<Self> {
+        let original_permissions = directory.metadata()?.permissions();
+        let mode = original_permissions.mode() & !WRITE_PERMISSIONS;
+        directory.set_permissions(Permissions::from_mode(mode))?;
+        Ok(Self { directory, original_permissions })
+    }
+}
+
+impl Drop for CoveredDirectory {
+    fn drop(&mut self) {
+        _ = self.directory.set_permissions(self.original_permissions.clone());
+    }
+}
+
 /// It unmounts when it is dropped.
 pub struct Mount {
     path: PathBuf,
     device_id: u64,
     connection: OwnedFd,
+    _covered_directory: Option<CoveredDirectory>,
     /// Its destructor would unmount whatever is at the path.
     session: ManuallyDrop<BackgroundSession>,
 }
@@ -77,7 +106,7 @@ impl Mount {
         config.acl = if geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
         // Transactions run under one lock, and the kernel would send each request to the coldest thread.
         config.n_threads = Some(1);
-        let device = open_device()?;
+        let (device, directory) = (open_device()?, File::open(path));
         let session = if needs_syncs
             && geteuid().is_root()
             && mount_on_loop_device(device.as_fd(), path).is_ok()
@@ -92,6 +121,7 @@ impl Mount {
                 path: path.to_owned(),
                 device_id: identify_file(path)?.0,
                 connection: session.as_fd().try_clone_to_owned()?,
+                _covered_directory: directory.and_then(CoveredDirectory::deny_writes).ok(),
                 session: ManuallyDrop::new(session.spawn()?),
             })
         };
@@ -145,10 +175,15 @@ fn prepare_directory(path: &Path) -> io::Result<()> {
         }
         Ok(_) => {}
     }
-    match fs::read_dir(path)?.next() {
-        Some(_) => Err(Errno::ENOTEMPTY.into()),
-        None => Ok(()),
+    if fs::read_dir(path)?.next().is_some() {
+        return Err(Errno::ENOTEMPTY.into());
     }
+    // A killed instance has left it without write permission, which `fusermount3` requires.
+    let mode = fs::metadata(path)?.permissions().mode();
+    if mode & WRITE_PERMISSIONS == 0 {
+        _ = fs::set_permissions(path, Permissions::from_mode(mode | OWNER_WRITE_PERMISSION));
+    }
+    Ok(())
 }
 
 /// Returns the device id and the inode number. For the root of a FUSE mount, this sends no request.

@@ -39,8 +39,7 @@ impl ReplayedLinks {
             && let data_directory = transaction.read_inode(directory)?.parent
             && transaction.find_entry(data_directory, TABLESPACE_MAP)?.is_none()
         {
-            let content = transaction.read_file(number, 0..PATH_MAX as u64)?;
-            let target = content.list_slices().collect::<Vec<_>>().concat();
+            let target = transaction.read_file(number, 0..PATH_MAX as u64)?.to_vec();
             let link = RemovedLink { directory, name: name.to_owned(), target };
             *self.0.lock() = Some((thread_id, link));
         }

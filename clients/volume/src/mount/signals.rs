@@ -7,6 +7,8 @@ use nix::{
     libc,
     sys::signal::{SigHandler, Signal, signal},
 };
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
+use signal_hook_tokio::SignalsInfo;
 
 use crate::{Result, VolumeError};
 
@@ -31,13 +33,13 @@ pub fn preserve_ignored_hangup(command: &mut Command) {
 
 pub struct Signals {
     /// In order of priority. In one stream, a signal that keeps arriving would starve the others.
-    signal_streams: Vec<(Signal, signal_hook_tokio::Signals)>,
+    signal_streams: Vec<(Signal, SignalsInfo<WithRawSiginfo>)>,
 }
 
 impl Signals {
     pub fn install_handlers() -> Result<Self> {
         let signal_streams = (TERMINATION_SIGNALS.into_iter().chain(OTHER_SIGNALS))
-            .map(|signal| Ok((signal, signal_hook_tokio::Signals::new([signal as i32])?)))
+            .map(|signal| Ok((signal, SignalsInfo::new([signal as i32])?)))
             .collect::<io::Result<_>>()
             .map_err(VolumeError::wrap_io("install the signal handlers"))?;
         Ok(Self { signal_streams })
@@ -59,10 +61,18 @@ impl Signals {
     }
 
     pub async fn receive_signal(&mut self) -> Signal {
+        self.receive_signal_with_origin().await.0
+    }
+
+    /// Also returns whether a key of the terminal has sent it, and thus to the whole process group.
+    pub async fn receive_signal_with_origin(&mut self) -> (Signal, bool) {
         poll_fn(|context| {
             (self.signal_streams.iter_mut())
                 .find_map(|(signal, stream)| {
-                    stream.poll_next_unpin(context).is_ready().then_some(*signal)
+                    let Poll::Ready(details) = stream.poll_next_unpin(context) else { return None };
+                    let is_from_key = matches!(signal, Signal::SIGINT | Signal::SIGQUIT)
+                        && details.is_some_and(|it| it.si_code == libc::SI_KERNEL);
+                    Some((*signal, is_from_key))
                 })
                 .map_or(Poll::Pending, Poll::Ready)
         })

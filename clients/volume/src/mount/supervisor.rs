@@ -14,7 +14,7 @@ use std::{
 
 use nix::{
     sys::signal::{Signal, kill},
-    unistd::{Pid, getpid},
+    unistd::{Pid, getpgid, getpgrp, getpid},
 };
 use rustix::{
     fs::{MemfdFlags, memfd_create},
@@ -71,13 +71,15 @@ pub async fn supervise_command(
         tokio::select! {
             biased;
             error = volume.wait_for_failure() => break Err(error),
-            signal = signals.receive_signal() => {
+            (signal, is_from_key) = signals.receive_signal_with_origin() => {
                 if watchdog.is_paused && TERMINATION_SIGNALS.contains(&signal) {
                     // A clean shutdown would need the cluster.
                     let cause = io::Error::other(format!("terminated by {signal}"));
                     volume.record_failure(VolumeError::wrap_io("reach the cluster")(cause));
                 } else if !matches!(signal, Signal::SIGCHLD | Signal::SIGCONT) {
-                    _ = kill(guard_id, signal);
+                    if !(is_from_key && shares_process_group(guard_id)) {
+                        _ = kill(guard_id, signal);
+                    }
                 } else if let (Some(exit_code), _) = reap_children(guard_id, |_, _| {}) {
                     break mount.check_path().map(|()| exit_code);
                 }
@@ -100,6 +102,11 @@ pub async fn supervise_command(
     };
     end_command(guard_id, foreign_ids).await;
     result
+}
+
+/// Returns whether a signal to the group of this process reaches the command too.
+fn shares_process_group(guard_id: Pid) -> bool {
+    list_descendants(guard_id, &[]).into_iter().any(|id| getpgid(Some(id)) == Ok(getpgrp()))
 }
 
 /// Kills the guard and the processes of the command, but none of `foreign_ids`.

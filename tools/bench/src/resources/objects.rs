@@ -86,7 +86,8 @@ impl ObjectClassifier {
             total.count += count;
             total.size_mib += convert_to_mib(byte_count);
         };
-        let parse_purged_id = |id: &str| id.parse().ok().filter(|id| !content.live_ids.contains(id));
+        let parse_purged_id =
+            |id: &str| id.parse().ok().filter(|id| !content.live_ids.contains(id));
         let mut objects_by_log = BTreeMap::<_, Vec<_>>::new();
         let (mut oldest_live_time_s, mut backup_head_count) = (time_s, 0);
         for object in content.objects.iter().rev() {
@@ -115,7 +116,11 @@ impl ObjectClassifier {
                     let share = content.call_records.get(&object.key).copied().unwrap_or_default();
                     let count = u64::from(share.is_additional_chunk);
                     add_totals(ObjectKind::CallRecord, count, share.byte_count);
-                    add_totals(ObjectKind::Catalog, 1 - count, object.byte_count - share.byte_count);
+                    add_totals(
+                        ObjectKind::Catalog,
+                        1 - count,
+                        object.byte_count - share.byte_count,
+                    );
                     continue;
                 }
                 ["catalog-backup", "heads", _] if backup_head_count < MAX_BACKUP_HEAD_COUNT => {

@@ -1,6 +1,13 @@
 //! The arguments, errors, signals and exit codes of the commands.
 
-use std::{fs, ops::Range, path::Path, time::Duration};
+use std::{
+    fs::{self, File},
+    io,
+    ops::Range,
+    os::fd::AsRawFd,
+    path::Path,
+    time::Duration,
+};
 
 use pagestore_client::{ChangeQuery, Client, ClientConfig, DatabaseName, Lsn};
 use rustix::{
@@ -260,6 +267,12 @@ for _ in range(5):
     let mut command = hide_loop_devices(node.create_command("data", &node.write_program(program)));
     command.process_group(0);
     node.spawn_process(command);
+    assert_eq!(wait_for_stopping_command(&mut node).await, Some(0));
+    assert!(!node.read_log().contains("repeated"), "the signal has arrived twice");
+}
+
+/// Returns the exit code of a command that stops and resumes its supervisor.
+async fn wait_for_stopping_command(node: &mut ComputeNode<'_>) -> Option<i32> {
     let supervisor_id = node.get_process_id();
     // If the lease expires during a stop, the paused command cannot resume the supervisor.
     let resume_supervisor = async {
@@ -269,8 +282,56 @@ for _ in range(5):
         }
     };
     tokio::select! {
-        exit_code = node.wait_for_exit() => assert_eq!(exit_code, Some(0)),
-        () = resume_supervisor => {}
+        exit_code = node.wait_for_exit() => exit_code,
+        never = resume_supervisor => never,
     }
-    assert!(!node.read_log().contains("repeated"), "the signal has arrived twice");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn key_of_the_terminal_reaches_the_command_once() {
+    // The supervisor is stopped, so that the two signals do not coalesce. It forwards `SIGUSR1` last.
+    let program = r#"
+import os, signal, sys
+supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
+terminal, has_own_group = int(sys.argv[1]), sys.argv[2] == "own"
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1])
+if has_own_group:
+    os.setpgid(0, 0)
+for key, number in [(b"\x03", signal.SIGINT), (b"\x1c", signal.SIGQUIT)]:
+    while not has_own_group and "State:\tT" not in open(f"/proc/{supervisor_id}/status").read():
+        os.kill(supervisor_id, signal.SIGSTOP)
+    os.write(terminal, key)
+    signal.sigwait([number])
+    os.kill(supervisor_id, signal.SIGCONT)
+    for _ in range(3):
+        os.kill(supervisor_id, signal.SIGUSR1)
+        signal.sigwait([signal.SIGUSR1])
+    assert number not in signal.sigpending(), "the signal has arrived twice"
+    os.kill(supervisor_id, number)
+    signal.sigwait([number])
+"#;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    for (arguments, group) in [("data", "job"), ("data --no-trace", "job"), ("data", "own")] {
+        let terminal = File::options().read(true).write(true).open("/dev/ptmx").unwrap();
+        let descriptor = terminal.as_raw_fd();
+        let script = format!("{} {descriptor} {group}", node.write_program(program));
+        let mut command = hide_loop_devices(node.create_command(arguments, &script));
+        let enter_terminal = move || {
+            // SAFETY: the only pointer argument is that of an integer, which the kernel reads.
+            let result = unsafe {
+                libc::setsid();
+                libc::fcntl(descriptor, libc::F_SETFD, 0);
+                libc::ioctl(descriptor, libc::TIOCSPTLCK, &0);
+                let peer = libc::ioctl(descriptor, libc::TIOCGPTPEER, libc::O_RDWR);
+                libc::ioctl(peer, libc::TIOCSCTTY, 0)
+            };
+            if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+        };
+        // SAFETY: `enter_terminal` only makes system calls.
+        unsafe { command.pre_exec(enter_terminal) };
+        node.spawn_process(command);
+        assert_eq!(wait_for_stopping_command(&mut node).await, Some(0), "{arguments}, {group}");
+    }
 }

@@ -155,3 +155,68 @@ async fn links_of_a_copy_are_isolated_below_linked_directories_and_in_tablespace
     let expected_targets = "local.disabled-in-copy\n".repeat(3) + "local\n";
     assert_eq!(node.run_script("branch", script).await, expected_targets);
 }
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn links_of_a_copy_are_isolated_in_every_directory_that_an_engine_writes() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let isolated_links = "data/inner/pg_tblspc/1 data/old/15/main/pg_wal data/base/5/16384.1 data/global/1262 \
+        data/pg_logical/snapshots wal/archive_status space/PG_15_1/5/16385 space/PG_15_1/nested/pg_wal \
+        mariadb/shop mariadb/sales/orders.MYD mysql/ib_logfile0";
+    let retained_links = "data/server.key data/inner/pg_hba.conf data/conf.d/local data/old/python \
+        mariadb/server-cert.pem mariadb/ssl/key.pem bin/python";
+    let script = format!(
+        "mkdir -p local/child; local_directory=$PWD/local; cd mount
+        for link in {isolated_links} {retained_links}; do mkdir -p $(dirname $link); ln -s $local_directory $link; done
+        for path in data data/inner data/old/15/main data/base/5 space/PG_15_1/nested; do touch $path/PG_VERSION; done
+        touch mariadb/aria_log_control mysql/ibdata1; mkdir data/pg_tblspc
+        ln -s ../wal data/pg_wal; ln -s ../../space data/pg_tblspc/2; ln -s . wal/cycle
+        ln -s $local_directory/child scratch; ln -s ../scratch/.. data/pg_xact; test -e data/pg_xact/child"
+    );
+    node.run_script("data", &script).await;
+    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+    cluster.run_command("db branch data branch").await;
+    let script = format!(
+        "cd mount; for link in {isolated_links} data/pg_xact {retained_links}; do test ! -e $link/child || echo $link; done"
+    );
+    for arguments in ["branch", &past_version] {
+        let output = node.run_script(arguments, &script).await;
+        assert_eq!(output.replace('\n', " ").trim_end(), retained_links);
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn lock_file_is_removed_from_a_data_directory_within_another() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "cd mount; mkdir inner; touch PG_VERSION inner/PG_VERSION inner/postmaster.pid";
+    node.run_script("data", script).await;
+    assert_eq!(node.run_script("data", "ls mount/inner").await, "PG_VERSION\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn settings_of_a_copy_are_overridden_once_whatever_its_configuration_file_is() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = r#"echo local > "it's.conf"; local_file="$PWD/it's.conf"; cd mount
+        for name in plain missing linked; do mkdir -p $name/global $name/base/1; touch $name/PG_VERSION $name/base/1/PG_VERSION; done
+        printf 'work_mem = 1MB' > plain/postgresql.auto.conf; chown 65534 missing
+        ln -s "$local_file" linked/postgresql.auto.conf"#;
+    node.run_script("data", script).await;
+    cluster.run_command("db branch data branch").await;
+    node.run_script("branch", "true").await;
+    cluster.run_command("db branch branch second").await;
+    let script = r#"cat "it's.conf"; cd mount; grep -c '^archive_mode = off$' */postgresql.auto.conf
+        head -qn 1 plain/*.conf linked/*.conf; stat -c %u missing/*.conf; ls plain/base/1"#;
+    let expected = format!(
+        "local\nlinked/postgresql.auto.conf:1\nmissing/postgresql.auto.conf:1\nplain/postgresql.auto.conf:1\n\
+         work_mem = 1MB\ninclude_if_exists '{}/it''s.conf'\n65534\nPG_VERSION\n",
+        node.directory.path().display()
+    );
+    assert_eq!(node.run_script("second", script).await, expected);
+    let script = "cat mount/plain/postgresql.auto.conf";
+    assert_eq!(node.run_script("data", script).await, "work_mem = 1MB");
+}

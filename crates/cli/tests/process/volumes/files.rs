@@ -13,7 +13,7 @@ use std::{
 
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use rustix::{
-    fs::{FallocateFlags, fallocate, statvfs},
+    fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statvfs, statx},
     io::Errno,
     process::Signal,
 };
@@ -215,4 +215,31 @@ async fn open_file_can_be_linked_again_after_the_removal_of_a_link() {
             assert_eq!(file.metadata().unwrap().nlink(), 1);
         }
     }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn stat_beside_the_removal_of_a_link_fails_no_link() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    node.mount_volume("data").await;
+    let [path, alias, other] = ["file", "alias", "other"].map(|name| node.mount_point.join(name));
+    let file = File::create(&path).unwrap();
+    let read_link_count = || {
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+        statx(&file, "", flags, StatxFlags::NLINK).unwrap().stx_nlink
+    };
+    for index in 0..40 {
+        fs::hard_link(&path, &alias).unwrap_or_else(|error| panic!("link {index}: {error}"));
+        fs::write(&other, "").unwrap();
+        thread::scope(|scope| {
+            // The removal returns only after its commit, but the next `stat` shows it at once.
+            let removal = scope.spawn(|| match index % 2 {
+                0 => fs::remove_file(&alias).unwrap(),
+                _ => fs::rename(&other, &alias).and_then(|()| fs::remove_file(&alias)).unwrap(),
+            });
+            while read_link_count() == 2 && !removal.is_finished() {}
+        });
+    }
+    assert_eq!(read_link_count(), 1);
 }

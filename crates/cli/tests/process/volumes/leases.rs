@@ -13,13 +13,17 @@ use std::{
 
 use pagestore_client::{Client, ClientConfig, DatabaseName, Lsn};
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
-use tokio::{io::AsyncReadExt, process::Command, time::sleep};
+use tokio::{
+    io::AsyncReadExt,
+    process::Command,
+    time::{sleep, timeout},
+};
 
 use super::support::{
     ComputeNode, get_durable_lsn, hide_loop_devices, limit_descriptors, read_process_state,
     start_cluster,
 };
-use crate::support::{expect_success, wait_until};
+use crate::support::{HANG_TIMEOUT, expect_success, wait_until};
 
 /// Returns whether the instance has waited for a lease. With its own `TMPDIR`, it is as on another machine.
 async fn run_on_other_machine(node: &ComputeNode<'_>, name: &str, script: &str) -> bool {
@@ -439,6 +443,40 @@ signal.pause()
     assert_eq!(first.wait_for_exit().await, Some(1));
     let answers: Vec<bool> = readers.into_iter().map(|it| it.join().unwrap().is_ok()).collect();
     assert_eq!(answers, [false; 7]);
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+#[should_panic = "the kernel's cache has answered"]
+async fn mappings_of_the_command_give_no_answer_while_the_supervisor_is_stopped() {
+    let program = r#"
+import mmap, os, signal
+file = os.open("mount/file", os.O_RDWR | os.O_CREAT)
+os.write(file, b"old")
+view = mmap.mmap(file, 3)
+print("mapped", view[:])
+signal.pause()
+"#;
+    let cluster = start_cluster().await;
+    let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let command = first.create_command("data", &first.write_program(program));
+    first.spawn_process(hide_loop_devices(command));
+    first.wait_for_output("mapped").await;
+    let path = format!("/proc/{}/cwd/mount/file", first.get_process_id());
+    let file = File::options().read(true).write(true).open(path).unwrap();
+    file.read_exact_at(&mut [0; 3], 0).unwrap();
+    first.send_signal(Signal::STOP);
+    second.run_script("data", "echo new > mount/file").await;
+    let reader = thread::spawn(move || file.read_exact_at(&mut [0; 3], 0));
+    // A read that needs a request returns only after the kill.
+    _ = timeout(
+        HANG_TIMEOUT / 2,
+        wait_until("the read has returned", async || reader.is_finished().then_some(())),
+    )
+    .await;
+    first.stop_process(Signal::KILL).await;
+    let result = reader.join().unwrap();
+    assert!(result.is_err(), "the kernel's cache has answered");
 }
 
 /// Returns whether each of [`create_cached_reads`] succeeds after a kill of both processes and a successor's commit.

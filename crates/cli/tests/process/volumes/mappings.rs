@@ -311,7 +311,6 @@ print("closed")
 
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and Python"]
-#[should_panic = "the kernel has a wrong link count"]
 async fn open_by_the_guard_changes_no_link_count_after_the_removal_of_a_link() {
     let program = r#"
 import os, subprocess

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    os::unix::fs::symlink,
+    os::unix::fs::{MetadataExt, symlink},
     path::Path,
     time::Duration,
 };
@@ -13,8 +13,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::support::{ComputeNode, hide_loop_devices, start_cluster, unshare_mounts};
-use crate::support::{EXECUTABLE, HANG_TIMEOUT, expect_success};
+use super::support::{
+    ComputeNode, hide_loop_devices, read_process_state, start_cluster, unshare_mounts,
+};
+use crate::support::{EXECUTABLE, HANG_TIMEOUT, expect_success, wait_until};
 
 async fn run_shell(node: &ComputeNode<'_>, script: &str) {
     expect_success(Command::new("sh").args(["-ec", script]).current_dir(&node.directory)).await;
@@ -148,6 +150,7 @@ async fn stale_mount_is_removed_without_privileges() {
         }
         run_volume 'kill -KILL $(cut -d " " -f 4 /proc/$PPID/stat)' || test $? = 137
         run_volume true
+        test $(stat -c %a target) = 755
         test -z "$(grep -F "$PWD/target" /proc/self/mounts)""#;
     let cluster = start_cluster().await;
     let node = ComputeNode::new(&cluster);
@@ -155,4 +158,40 @@ async fn stale_mount_is_removed_without_privileges() {
     command.args(["-ec", script, EXECUTABLE]).current_dir(&node.directory);
     command.env("PAGESTORE_URL", &cluster.url).env("PAGESTORE_TOKEN", cluster.token.as_str());
     expect_success(command.env("TMPDIR", node.directory.path())).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn unprivileged_command_writes_no_local_file_after_a_lazy_unmount() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    run_shell(&node, "mkdir -m 775 mount; chown 65534 mount").await;
+    let script = "echo started; while ! test -e unmounted; do sleep 0.05; done
+        touch mount/file || true; echo finished; exec sleep infinity";
+    // On a stalled machine the lease can expire, after which the command is paused until it is killed.
+    let mut has_finished = false;
+    while !has_finished {
+        node.spawn_process(hide_loop_devices(node.create_command("data --user 65534", script)));
+        node.wait_for_output("started").await;
+        // The stop stands for the time until the supervisor notices the change.
+        node.send_signal(Signal::STOP);
+        let supervisor_id = node.get_process_id();
+        let is_stopped = async || (read_process_state(supervisor_id) == Some('T')).then_some(());
+        wait_until("the supervisor has stopped", is_stopped).await;
+        let unmount = format!(
+            "import ctypes; assert ctypes.CDLL(None).umount2(b'{}', {}) == 0",
+            node.mount_point.display(),
+            libc::MNT_DETACH
+        );
+        let mut command = Command::new("nsenter");
+        command.arg(format!("--mount=/proc/{supervisor_id}/ns/mnt"));
+        expect_success(command.args(["python3", "-c", &unmount])).await;
+        run_shell(&node, "touch unmounted").await;
+        has_finished =
+            timeout(Duration::from_secs(15), node.wait_for_output("finished")).await.is_ok();
+        assert_eq!(node.stop_process(Signal::CONT).await, Some(1));
+        run_shell(&node, "rm unmounted").await;
+    }
+    assert_eq!(fs::read_dir(&node.mount_point).unwrap().count(), 0, "the local disk has a file");
+    assert_eq!(node.mount_point.metadata().unwrap().mode() & 0o777, 0o775);
 }

@@ -201,3 +201,57 @@ async fn copy_replays_the_creation_of_a_tablespace_in_the_mount_of_its_original(
     assert_eq!(original.run_query(query).await, "t|0");
     original.stop_and_verify_checksums().await;
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+async fn copy_uses_neither_the_wal_archive_nor_the_replication_slot_of_its_original() {
+    let cluster = start_cluster().await;
+    cluster.run_command("volume create publisher").await;
+    let node = ComputeNode::new(&cluster);
+    let archive = node.directory.path().join("archive");
+    let initialize = async |name: &str, settings: &str| {
+        let script = format!(
+            "mkdir -p archive; initdb --data-checksums --wal-segsize 1 --no-locale mount/data
+            echo \"{settings}\" >> mount/data/postgresql.conf"
+        );
+        node.run_script(&format!("{name} --user postgres"), &script).await;
+        let server = Server::start(&cluster, name).await;
+        server.run_query("CREATE TABLE names (name text)").await;
+        server
+    };
+    let publisher = initialize("publisher", "wal_level = logical").await;
+    publisher.run_query("CREATE PUBLICATION names FOR TABLE names").await;
+    let settings = format!("archive_mode = on\narchive_command = 'cp %p {}/%f'", archive.display());
+    let original = initialize("data", &settings).await;
+    let host = publisher.node.directory.path().display();
+    let query = format!(
+        "CREATE SUBSCRIPTION names CONNECTION 'host={host}' PUBLICATION names WITH (copy_data = false)"
+    );
+    original.run_query(&query).await;
+    original.stop_and_verify_checksums().await;
+    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+    cluster.run_command("db branch data branch").await;
+    publisher.run_query("INSERT INTO names VALUES ('published')").await;
+
+    let count_archived_files = || fs::read_dir(&archive).unwrap().count();
+    let archived_count = count_archived_files();
+    for arguments in ["branch", &past_version] {
+        let copy = Server::start(&cluster, arguments).await;
+        copy.run_query("CREATE TABLE other AS SELECT pg_switch_wal()").await;
+        let worker_count = copy.run_query("SHOW max_logical_replication_workers").await;
+        // The shutdown archives all complete segments.
+        copy.stop_and_verify_checksums().await;
+        assert_eq!(count_archived_files(), archived_count, "{arguments} has archived its WAL");
+        assert_eq!(worker_count, "0");
+    }
+    let original = Server::start(&cluster, "data").await;
+    let has_row = async || (original.run_query("TABLE names").await == "published").then_some(());
+    wait_until("the original has received the row", has_row).await;
+    original.stop_and_verify_checksums().await;
+    assert!(count_archived_files() > archived_count);
+
+    let branch = Server::start(&cluster, "branch").await;
+    branch.run_query("ALTER SYSTEM RESET archive_mode").await;
+    branch.stop_and_verify_checksums().await;
+    assert_eq!(Server::start(&cluster, "branch").await.run_query("SHOW archive_mode").await, "on");
+}

@@ -1,0 +1,75 @@
+//! Keeps a copy of a PostgreSQL data directory from using the WAL archive and the replication slots of its
+//! original, which its configuration and its subscriptions name.
+
+use std::path::Path;
+
+use nix::libc::{PATH_MAX, S_IFLNK, S_IFREG};
+
+use crate::{
+    file_system::{NewFile, Outcome, Transaction, format::InodeNumber},
+    storage::{RequestResult, Volume},
+};
+
+/// PostgreSQL reads it last, wherever its other configuration files are. The last value of a setting applies.
+const SETTINGS_FILE: &str = "postgresql.auto.conf";
+/// The directory of a single database has a `PG_VERSION` too, but not this one.
+const CLUSTER_DIRECTORY: &[u8] = b"global";
+const OVERRIDES: &str = "
+# pagestore: these keep this copy of a volume from using the WAL archive and the replication slots of its original.
+archive_mode = off
+archive_cleanup_command = ''
+recovery_end_command = ''
+max_logical_replication_workers = 0
+primary_conninfo = ''
+";
+
+/// `path` is the absolute path of `data_directory`.
+pub async fn override_settings(
+    volume: &Volume,
+    data_directory: InodeNumber,
+    path: &Path,
+) -> RequestResult<()> {
+    if volume.execute(|it| append_overrides(it, data_directory)).await? {
+        tracing::warn!(
+            "{} turns off WAL archiving, subscriptions and streaming from a primary, because this volume \
+             is a copy; if it replaces its original, remove those lines",
+            path.join(SETTINGS_FILE).display()
+        );
+    }
+    Ok(())
+}
+
+/// Returns whether it has changed the file.
+fn append_overrides(transaction: &mut Transaction<'_>, directory: InodeNumber) -> Outcome<bool> {
+    if transaction.find_entry(directory, CLUSTER_DIRECTORY)?.is_none() {
+        return Ok(false);
+    }
+    let name = SETTINGS_FILE.as_bytes();
+    let mut content = Vec::new();
+    if let Some(number) = transaction.find_entry(directory, name)? {
+        let inode = transaction.read_inode(number)?;
+        if inode.get_file_type() == S_IFREG {
+            let suffix_range = inode.size.saturating_sub(OVERRIDES.len() as u64)..inode.size;
+            if transaction.read_file(number, suffix_range)?.to_vec() == OVERRIDES.as_bytes() {
+                return Ok(false);
+            }
+            return transaction.write_file(number, inode.size, OVERRIDES.as_bytes()).map(|()| true);
+        } else if inode.get_file_type() != S_IFLNK {
+            return Ok(false);
+        }
+        // The target can be the original's file.
+        content.extend(b"include_if_exists '");
+        for byte in transaction.read_file(number, 0..PATH_MAX as u64)?.to_vec() {
+            content.extend(b"'\\".contains(&byte).then_some(byte));
+            content.push(byte);
+        }
+        content.push(b'\'');
+        transaction.remove_file(directory, name, false)?;
+    }
+    content.extend(OVERRIDES.as_bytes());
+    let owner = transaction.read_inode(directory)?;
+    let file =
+        NewFile { mode: S_IFREG as u16 | 0o600, user_id: owner.user_id, group_id: owner.group_id };
+    let number = transaction.create_file(directory, name, file)?;
+    transaction.write_file(number, 0, &content).map(|()| true)
+}
