@@ -26,11 +26,23 @@ The kernel also drops no page that has a pending request. A third process would 
 
 `ptrace` stops a process at each signal, and has no option that exempts one. A faster guard only lowers the period at which a timer starves its process. [The alternatives to tracing](volume-process-tree.md) keep no process from surviving a kill.
 
+## Paths that cease to lead to the volume
+
+The kernel resolves the command's paths without a request, and tells no file system of a lazy unmount or of a rename above its mount. So no daemon can act before the next write.
+
+| Idea | Result |
+|---|---|
+| No write permission below the mount | [Built](bugs/volume-command-wrote-below-a-removed-mount.md). It does not stop root. |
+| A private mount namespace | It needs root, keeps other volumes' mounts alive, and hides the command's own mounts. Directories are shared by all namespaces, so a rename still takes effect. |
+| `inotify` on each parent | It shortens the 100 ms to a wakeup, and still comes after the rename. |
+
+After a rename, the old path does not exist. A write reaches the local disk only if a process creates that path again.
+
 ## What stays a known issue
 
 These have a fix in principle, which needs root or changes what the command sees. Each has an expected-failure test.
 
-- After `umount --lazy`, the command can write to the local directory for a moment. A private mount namespace would prevent that, but would keep other volumes' mounts alive. No namespace prevents the rename of a parent directory.
+- After `umount --lazy`, a command that runs as root can write to the local directory for a moment.
 - Under `--no-trace`, a new process can survive a kill of both `pagestore` processes, and `SIGCONT` resumes a process that the guard cannot trace. A PID namespace and the cgroup freezer would prevent them.
 
 ## The exit after `fsx`
