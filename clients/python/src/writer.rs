@@ -30,16 +30,26 @@ impl Writer {
         self.executor.get_runtime().map(|_| &**self.writer)
     }
 
-    /// Limits a wait of the Rust writer, which has no timeout of its own.
+    /// Limits a wait of the Rust writer, which has no timeout of its own. A backlog can take longer than
+    /// the timeout, so that counts from the last acknowledgement.
     fn wait_with_timeout(
         &self,
         python: Python<'_>,
         future: impl Future<Output = std::result::Result<(), ApiError>> + Send,
-        create_error: impl FnOnce() -> ApiError + Send,
+        create_error: impl Fn() -> ApiError + Send + Sync,
     ) -> Result<()> {
         self.executor.run_future(python, async {
-            let result = tokio::time::timeout(self.request_timeout, future).await;
-            result.unwrap_or_else(|_| Err(create_error()))
+            let mut future = std::pin::pin!(future);
+            loop {
+                let progress = self.writer.wait_until_durable(self.writer.get_durable_lsn().next());
+                tokio::select! {
+                    biased;
+                    result = &mut future => return result,
+                    result = tokio::time::timeout(self.request_timeout, progress) => {
+                        result.unwrap_or_else(|_| Err(create_error()))?;
+                    }
+                }
+            }
         })
     }
 }
@@ -75,16 +85,8 @@ impl Writer {
             let lsn = lsn.map_or_else(|| self.writer.get_submitted_lsn().next(), Lsn);
             match self.writer.submit(lsn, page_count, vec![batch.clone()]) {
                 Err(error) if error.code == ErrorCode::Throttled => {
-                    // The backlog can take longer than the timeout, which counts the time without progress.
-                    let next_lsn = self.writer.get_durable_lsn().next();
-                    let progress = async {
-                        tokio::select! {
-                            biased;
-                            result = self.writer.wait_for_capacity() => result,
-                            result = self.writer.wait_until_durable(next_lsn) => result,
-                        }
-                    };
-                    self.wait_with_timeout(python, progress, || error)?;
+                    let capacity = self.writer.wait_for_capacity();
+                    self.wait_with_timeout(python, capacity, || error.clone())?;
                 }
                 result => return Ok(result.map(|_| lsn.0)?),
             }
@@ -124,7 +126,7 @@ impl Writer {
         }
         self.wait_with_timeout(python, self.writer.wait_until_durable(Lsn(lsn)), || {
             ApiError::lsn_not_durable(format!(
-                "lsn {lsn} is not durable after {:?}; the writer keeps resending it",
+                "lsn {lsn} is not durable after {:?} without an acknowledgement; the writer keeps resending it",
                 self.request_timeout
             ))
         })
