@@ -16,21 +16,30 @@ statementPrototype.iterate = function (...values) {
   return this.readonly ? iterateRows.apply(this, values) : this.all(...values).values();
 };
 
-// An I/O error rolls a transaction back. If its function catches that, later statements must not commit.
-const { transaction: createTransaction } = Database.prototype;
+// An I/O error rolls a transaction back. If the program catches it, later statements must not commit.
+// The extension refuses them until the next call of admitStatements.
+const { exec: runScript, transaction: createTransaction } = Database.prototype;
+function admitStatements(connection) {
+  if (connection.inTransaction) return;
+  runScript.call(connection, "PRAGMA pagestore_rollback_state = 0");
+  connection.isTracked = true;
+}
 Database.prototype.transaction = function (body) {
   const connection = this;
   return createTransaction.call(this, function (...values) {
     connection.depth = (connection.depth ?? 0) + 1;
-    try { return body.apply(this, values); } finally { connection.depth -= 1; }
+    try { return body.apply(this, values); } finally { if (--connection.depth === 0) admitStatements(connection); }
   });
 };
 for (const [prototype, name] of [[statementPrototype, "run"], [statementPrototype, "all"], [Database.prototype, "exec"]]) {
   const method = prototype[name];
   prototype[name] = function (...values) {
-    const { depth, inTransaction } = this.database ?? this;
-    if (depth && !inTransaction) throw new Database.SqliteError("the transaction is rolled back", "SQLITE_ABORT");
-    return method.apply(this, values);
+    const connection = this.database ?? this, sql = this.source ?? values[0];
+    if (connection.depth && !connection.inTransaction) throw new Database.SqliteError("the transaction is rolled back", "SQLITE_ABORT");
+    if ((connection.isTracked ? /^\s*BEGIN\b/i : /(^|;|\n)\s*(BEGIN|SAVEPOINT)\b/i).test(sql)) admitStatements(connection);
+    try { return method.apply(this, values); } finally {
+      if (/(^\s*END|(^|;)\s*(COMMIT|ROLLBACK))(\s+TRANSACTION)?[\s;]*$/i.test(sql)) admitStatements(connection);
+    }
   };
 }
 

@@ -27,9 +27,6 @@ Where no second rollback follows, the read transaction stays open without a stat
 
 A tester of this fix, a model, found two gaps. A paused query that reads no table, such as `VALUES`, does not end the transaction as others do. And the lock of a second pagestore database leaks too, so the state is the connection's.
 
-**What remains.** Beside a paused query with `FROM`, `IN` or `PRAGMA`, no statement is expired, since that would abort it. If it reads no table after all, as a recursive CTE, a statement that is already prepared reads the old snapshot
-(`a_violated_constraint_beside_a_recursive_query_without_a_table_releases_the_snapshot`). `EXPLAIN` would tell, but its end can commit, which must not happen inside a rollback.
-If the R-tree is in a temporary or local database, and the pagestore database is only read, the VFS gets no call at all
-(`a_violated_constraint_of_a_temporary_rtree_releases_the_snapshot` is expected to fail). After a failed unlock, a pragma that reads only the first page, such as `user_version`, can be stale once.
+Later changes, and what remains, are in [the next report](sqlite-leak-beside-queries-and-interrupts.md).
 
 **Tests.** `virtual_tables::*`, `test_a_failed_commit_of_two_virtual_tables_releases_its_snapshot`, `test_a_violated_constraint_of_an_rtree_releases_its_snapshot`.

@@ -27,21 +27,34 @@ _DISCARDED_ERROR = re.compile(
 )
 _ROLLBACK_ERROR_NAMES = ("SQLITE_IOERR", "SQLITE_FULL", "SQLITE_INTERRUPT")
 _ROLLBACK_MESSAGES = ("disk I/O error", "database or disk is full", "interrupted", "")
-_CHECK_PRAGMAS = ("pagestore_check_commit", "pagestore_is_writing", "pagestore_rollback_state")
+_CHECK_PRAGMAS = (
+    "pagestore_check_commit",
+    "pagestore_commit_lsn",
+    "pagestore_is_writing",
+    "pagestore_rollback_state",
+)
+# SQLite takes a byte order mark for a space.
 _LITERALS_AND_COMMENTS = re.compile(
-    r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)""", re.DOTALL
+    r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)|\ufeff""", re.DOTALL
 )
 _TRANSACTION_KEYWORD = re.compile(
-    r"\s*(?:(?P<begin>BEGIN)|(?P<commit>COMMIT|END)|(?P<rollback>ROLLBACK)(?!.*\bTO\b))\b",
-    re.IGNORECASE | re.DOTALL,
+    r"[\s;]*(?:(?P<begin>BEGIN)|(?P<commit>COMMIT|END)|(?P<rollback>ROLLBACK)(?![^;]*\bTO\b))\b",
+    re.IGNORECASE,
 )
-_MAY_CONTROL_TRANSACTION = re.compile(r"\s*[-/BCER]", re.IGNORECASE)
+_SAVEPOINT_END = re.compile(
+    r"\s*(?:(?P<release>RELEASE)|ROLLBACK\s+(?:TRANSACTION\s+)?TO)\s+(?:SAVEPOINT\s+)?"
+    r"(?P<name>[^\s;]+)[\s;]*",
+    re.IGNORECASE,
+)
+_MAY_CONTROL_TRANSACTION = re.compile(r"\s*[-/;\ufeffBCER]", re.IGNORECASE)
+_EXISTS_KEYWORD = re.compile(r"\bEXISTS\b", re.IGNORECASE)
+_SCHEMA_CONDITION = re.compile(r"\bIF\s+(?:NOT\s+)?EXISTS\b", re.IGNORECASE)
 _UNSEEN_ERROR = "an I/O error of another cursor"
 
 
 def _find_transaction_keyword(sql: str) -> str | None:
     """Return `begin`, `commit` or `rollback` if the first statement of `sql` is one of those."""
-    match = _TRANSACTION_KEYWORD.match(_LITERALS_AND_COMMENTS.sub(" ", sql).partition(";")[0])
+    match = _TRANSACTION_KEYWORD.match(_LITERALS_AND_COMMENTS.sub(" ", sql))
     return match.lastgroup if match else None
 
 
@@ -52,6 +65,14 @@ def _ends_transaction(script: str) -> bool:
         statements = [sql for sql in statements if sql.strip() != "END"]
     keywords = filter(None, map(_find_transaction_keyword, reversed(statements)))
     return next(keywords, None) in ("commit", "rollback")
+
+
+def _has_schema_condition(sql: str) -> bool:
+    """Return whether `sql` has `IF EXISTS` or `IF NOT EXISTS`."""
+    return bool(
+        _EXISTS_KEYWORD.search(sql)
+        and _SCHEMA_CONDITION.search(_LITERALS_AND_COMMENTS.sub(" ", sql))
+    )
 
 
 def _query_pragma(connection: sqlite3.Connection, pragma: str) -> str | None:
@@ -73,6 +94,7 @@ def _get_rollback_state(connection: sqlite3.Connection) -> int:
 def _forget_rollback(connection: Any) -> None:
     """Admit statements again. The first call makes the VFS refuse them after a rollback."""
     connection._rollback_cause, connection._has_failed_commit = None, False
+    connection._reverted_savepoint = None
     _query_pragma(connection, "pagestore_rollback_state = 0")
 
 
@@ -205,12 +227,19 @@ class Cursor(sqlite3.Cursor):
         if isinstance(sql, str) and _MAY_CONTROL_TRANSACTION.match(sql):
             connection._detect_rollback()
         if connection._rollback_cause is not None:
+            if not is_script and connection._skips_savepoint_end(sql):
+                method("", *arguments)
+                return
             connection._admit_statement(_find_transaction_keyword(sql))
         try:
             _call_checked(connection, method, sql, *arguments, is_script=is_script)
         except sqlite3.OperationalError:
             connection._has_failed_commit = _find_transaction_keyword(sql) == "commit"
             raise
+        # Beside an open cursor, the VFS gets no call for such a statement if it has nothing to do.
+        may_be_schema_statement = is_script or (self.description is None and self.rowcount < 0)
+        if may_be_schema_statement and _has_schema_condition(sql):
+            _query_pragma(connection, "pagestore_commit_lsn = schema")
 
     def __take_rows(self, max_count: int | None) -> list[Any]:
         assert self.__rows is not None
@@ -322,6 +351,8 @@ class Connection(sqlite3.Connection):
     """The error that has rolled the transaction back, until the application ends it."""
     _has_failed_commit = False
     """Whether that error was raised by a commit, so that any other statement starts anew."""
+    _reverted_savepoint: str | None = None
+    """The name in the last `ROLLBACK TO` since that error, until its `RELEASE`."""
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)
@@ -333,6 +364,18 @@ class Connection(sqlite3.Connection):
             # A later statement that needs no lock may have begun another transaction.
             super().rollback()
             self._rollback_cause = _UNSEEN_ERROR
+
+    def _skips_savepoint_end(self, sql: str) -> bool:
+        """Return whether `sql` discards a savepoint, which the rollback has done already.
+
+        After an error of such a statement, Django would roll back silently instead of committing.
+        """
+        match = _SAVEPOINT_END.fullmatch(sql)
+        # Any other `RELEASE` keeps changes, and can commit them.
+        if not match or (match["release"] and match["name"] != self._reverted_savepoint):
+            return False
+        self._reverted_savepoint = None if match["release"] else match["name"]
+        return True
 
     def _admit_statement(self, keyword: str | None) -> None:
         """Raise unless a statement with `keyword` ends the transaction that was rolled back."""

@@ -63,19 +63,21 @@ def deny_pragmas_and_functions(action, *_):
 
 
 @pytest.mark.parametrize(
-    "authorizer",
+    "set_callback",
     [
-        None,
-        pytest.param(
-            deny_pragmas_and_functions, marks=pytest.mark.xfail(raises=AssertionError, strict=True)
-        ),
+        lambda writer: None,
+        lambda writer: writer.set_authorizer(deny_pragmas_and_functions),
+        lambda writer: writer.set_authorizer(lambda *_: sqlite3.SQLITE_OK),
+        lambda writer: writer.set_trace_callback(lambda _: None),
+        lambda writer: writer.set_progress_handler(lambda: 0, 1),
     ],
+    ids=["none", "denial", "authorizer", "trace", "progress"],
 )
 def test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored(
-    client, name, connection, authorizer
+    client, name, connection, set_callback
 ):
     writer = sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True)
-    writer.set_authorizer(authorizer)
+    set_callback(writer)
     blob = writer.blobopen("items", "value", 1)
     blob.write(b"new")
     client.open_database(name).open_writer()
@@ -83,7 +85,6 @@ def test_a_blob_that_a_plain_connection_closes_without_an_error_is_stored(
         with closing(writer):
             blob.close()
     except sqlite3.OperationalError as error:
-        # Another error is no `AssertionError`, so it fails the test.
         if error.sqlite_errorname not in FAILED_COMMIT_ERROR_NAMES:
             raise
         expected_value = b"old"

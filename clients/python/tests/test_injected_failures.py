@@ -305,3 +305,26 @@ def test_a_violated_constraint_of_an_rtree_releases_its_snapshot(
                 connection.execute("UPDATE areas SET min_x = 999 WHERE id = 1")
             writer.execute(f"UPDATE items SET rank = {rank}")
             assert run_transaction(connection, [*begin, query])[-1] == [(rank,)]
+
+
+@pytest.mark.parametrize("open_connection", DRIVERS)
+@pytest.mark.parametrize("has_cursor", [False, True])
+def test_a_violated_constraint_of_an_rtree_aborts_no_other_query(
+    client, name, tmp_path, open_connection, has_cursor
+):
+    """Earlier versions of SQLite expire all statements when they disconnect a virtual table."""
+    databases = Databases(client, name, tmp_path, open_connection, 4096)
+    with databases.connect(databases.uri) as connection:
+        connection.execute(f"ATTACH '{databases.uri}&mode=ro' AS other")
+        attached_query = "SELECT count(*) FROM other.areas_node"
+        expected_rows = fetch_rows(connection, attached_query)
+        for failure in ["INSERT INTO areas", "INSERT OR ROLLBACK INTO areas"]:
+            query = "VALUES (1), (2), (3) UNION ALL SELECT count(*) FROM areas_node"
+            rows = iter(connection.execute(query) if has_cursor else [])
+            next(rows, None)
+            with pytest.raises(ERRORS):
+                connection.execute(f"{failure} SELECT * FROM areas")
+            if has_cursor:
+                fetch_rows(connection, f"SELECT '{failure}'")
+                assert len(list(rows)) == 3
+            assert fetch_rows(connection, attached_query) == expected_rows

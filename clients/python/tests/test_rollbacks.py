@@ -116,7 +116,9 @@ def test_a_failed_script_or_first_statement_that_is_a_whole_transaction_can_be_r
 def test_the_rest_of_a_transaction_is_refused_after_a_read_error(connection, fail_statement):
     with pytest.raises(sqlite3.OperationalError):
         fail_statement(connection)
-    for sql in "ROLLBACK TO nested", "INSERT INTO items VALUES ('second')", "COMMIT":
+    # It has nothing to discard, and does not end the refusal.
+    connection.execute("ROLLBACK TO nested")
+    for sql in "RELEASE other", "INSERT INTO items VALUES ('second')", "COMMIT":
         with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
             connection.execute(sql)
     with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
@@ -169,3 +171,28 @@ def test_a_commit_that_has_lost_the_write_lock_rolls_back_and_cannot_be_repeated
     # A pool can reuse the connection without a rollback.
     assert list_items(connection) == []
     connection.commit()
+
+
+@pytest.mark.parametrize("prefix", ["\ufeff", " ;", "/**/;\ufeff"])
+def test_a_transaction_keyword_may_follow_a_byte_order_mark_or_a_semicolon(connection, prefix):
+    with pytest.raises(sqlite3.OperationalError):
+        fail_plain_cursor(connection)
+    connection.execute(f"{prefix}ROLLBACK")
+    assert list_items(connection) == []
+
+
+def test_the_commit_raises_after_a_savepoint_with_the_error_is_discarded(connection):
+    """These are the statements of nested `atomic` blocks in Django."""
+    connection.execute('SAVEPOINT "outer"')
+    connection.execute('SAVEPOINT "inner"')
+    with pytest.raises(sqlite3.OperationalError):
+        fail_execute(connection)
+    with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
+        connection.execute('RELEASE SAVEPOINT "inner"')
+    connection.execute('ROLLBACK TO SAVEPOINT "inner"')
+    with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
+        connection.execute('RELEASE SAVEPOINT "outer"')
+    connection.execute('RELEASE SAVEPOINT "inner"')
+    with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
+        connection.commit()
+    assert list_items(connection) == []

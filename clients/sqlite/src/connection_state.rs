@@ -79,6 +79,7 @@ struct Inner {
     /// A failure that has ended a transaction, and that SQLite or the driver may have ignored.
     unreported_failure: Option<Error>,
     rollback_state: RollbackState,
+    /// `None` after a rollback for which no callback could be arranged.
     scheduled_rollback: Option<Arc<ScheduledRollback>>,
 }
 
@@ -162,8 +163,8 @@ impl ConnectionState {
         self.inner.lock().unreported_failure.take().map_or(Ok(()), Err)
     }
 
-    pub fn set_scheduled_rollback(&self, rollback: Arc<ScheduledRollback>) {
-        self.inner.lock().scheduled_rollback = Some(rollback);
+    pub fn set_scheduled_rollback(&self, rollback: Option<Arc<ScheduledRollback>>) {
+        self.inner.lock().scheduled_rollback = rollback;
         self.scheduled_rollback_count.fetch_add(1, Relaxed);
     }
 
@@ -175,7 +176,11 @@ impl ConnectionState {
     #[inline]
     pub fn has_pending_rollback(&self, earlier_count: u64) -> bool {
         self.count_scheduled_rollbacks() != earlier_count
-            && self.inner.lock().scheduled_rollback.as_ref().is_some_and(|it| it.is_pending())
+            && self.inner.lock().scheduled_rollback.as_ref().is_none_or(|it| it.is_pending())
+    }
+
+    pub fn has_rollback_callback(&self) -> bool {
+        self.inner.lock().scheduled_rollback.is_some()
     }
 
     pub fn is_tracking_rollbacks(&self) -> bool {

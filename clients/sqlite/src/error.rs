@@ -18,6 +18,10 @@ pub enum Error {
     #[error("a failed statement has left its read transaction open")]
     BlobOnLeakedLock,
     #[error(
+        "an interrupted statement has left its read transaction open; start another transaction"
+    )]
+    ReadOnLeakedLock,
+    #[error(
         "a failed statement on a virtual table has left its read transaction open, and the \
          database has changed since; run any statement before the backup"
     )]
@@ -185,6 +189,7 @@ impl Error {
             Self::FailedRtreeConnection(_) => ffi::SQLITE_IOERR_NOMEM,
             Self::SkippedStatistics(_) => ffi::SQLITE_ERROR,
             Self::ConcurrentCreation | Self::BlobOnLeakedLock => ffi::SQLITE_SCHEMA,
+            Self::ReadOnLeakedLock => ffi::SQLITE_IOERR_UNLOCK,
             Self::RefusedToken(_) => ffi::SQLITE_PERM,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
             Self::Session(SessionError::UnknownCommitOutcome { .. })

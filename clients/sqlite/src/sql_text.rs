@@ -10,6 +10,11 @@ fn iter_words(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
         loop {
             let (start, terminator): (usize, &[u8]) = match sql {
                 [] => return None,
+                // SQLite takes a byte order mark at the start of a token for a space.
+                [0xef, 0xbb, 0xbf, rest @ ..] => {
+                    sql = rest;
+                    continue;
+                }
                 [b'-', b'-', ..] => (2, b"\n"),
                 [b'/', b'*', ..] => (2, b"*/"),
                 [b'[', ..] => (1, b"]"),
@@ -45,7 +50,7 @@ mod tests {
 
     #[test]
     fn the_keyword_follows_spaces_and_comments() {
-        for sql in ["UPDATE t", " update\"t\"", "/* a */ -- b\n/**/Update t"] {
+        for sql in ["UPDATE t", "\u{feff}UPDATE t", " update\"t\"", "/* a */ -- b\n/**/Update t"] {
             assert!(starts_with_keyword(sql.as_bytes(), "update"), "{sql}");
         }
         for sql in ["", "updated", "-- update", "/*/ update", "/* update */ SELECT 1"] {

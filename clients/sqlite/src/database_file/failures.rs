@@ -8,7 +8,7 @@ use std::ffi::c_int;
 use super::{DatabaseFile, WriteState};
 use crate::{
     error::{Error, Result},
-    interface::{Nesting, can_cause_rollback, ffi, raise_after_call},
+    interface::{Nesting, can_cause_rollback, ffi},
     virtual_file::Operation,
 };
 
@@ -56,7 +56,7 @@ impl DatabaseFile {
             {
                 let is_busy = result_code & 0xff == ffi::SQLITE_BUSY;
                 let result_code = if is_busy { ffi::SQLITE_IOERR_LOCK } else { result_code };
-                raise_after_call(result_code, &failure.to_string());
+                self.python_exception.get_or_insert((result_code, failure.to_string()));
             }
             self.connection_state.record_unreported_failure(failure);
         }

@@ -1,7 +1,10 @@
 //! Keeps a transaction from reading under a `SHARED` lock that an earlier rollback has left behind.
 
 use super::{DatabaseFile, WriteState};
-use crate::error::{Error, Result};
+use crate::{
+    error::{Error, Result},
+    virtual_file::PragmaResult,
+};
 
 impl DatabaseFile {
     /// Returns whether a rollback of any file is scheduled since this one has taken its last lock.
@@ -11,24 +14,50 @@ impl DatabaseFile {
             && self.connection_state.has_pending_rollback(self.scheduled_rollback_count)
     }
 
+    /// Returns whether no callback ends the leaked transaction, so that each read must fail until SQLite unlocks.
+    pub(super) fn has_unscheduled_leak(&self) -> bool {
+        self.may_have_leaked_lock()
+            && self.read_transaction.is_some()
+            && !self.connection_state.has_rollback_callback()
+    }
+
     /// Is called before or during the rollback of a write transaction. Returns false if the lock can leak.
     pub(super) fn prevent_leaked_lock(&mut self) -> bool {
         if !matches!(&self.write_state, WriteState::Writing(it) if !it.is_committed_without_changes)
-            || self.may_have_leaked_lock()
-            || !self.connection.can_leak_read_transaction()
         {
             return true;
         }
-        let Some(rollback) = self.connection.schedule_rollback() else {
-            return self.connection.count_paused_table_queries() > 0;
-        };
-        self.connection_state.set_scheduled_rollback(rollback);
-        true
+        if !self.may_have_leaked_lock()
+            && self.connection.can_leak_read_transaction()
+            && !self.connection.has_table_query()
+        {
+            self.connection.expire_statements();
+            self.connection_state.set_scheduled_rollback(self.connection.schedule_rollback());
+        }
+        !self.has_unscheduled_leak()
+    }
+
+    /// Ends the transaction before a pragma, which can use the first page without a read.
+    pub(super) fn end_leak_before_pragma(&self) -> PragmaResult {
+        let connection = self.connection;
+        PragmaResult::Deferred(Box::new(move || {
+            connection.end_leaked_transaction();
+            match connection.has_own_transaction() {
+                true => Err(Error::ReadOnLeakedLock),
+                false => Ok(PragmaResult::NotHandled),
+            }
+        }))
     }
 
     /// Is called for each read. A backup and a blob handle start their transactions without a statement.
     pub(super) fn check_leaked_lock(&mut self, is_second_page: bool) -> Result<()> {
-        if !self.may_have_leaked_lock() || self.connection.count_paused_table_queries() > 0 {
+        if !self.may_have_leaked_lock() {
+            return Ok(());
+        }
+        if self.has_unscheduled_leak() {
+            return Err(Error::ReadOnLeakedLock);
+        }
+        if self.connection.has_paused_table_query() {
             return Ok(());
         }
         match self.connection.count_executing_statements() {

@@ -87,7 +87,10 @@ impl DatabaseFile {
 
     /// Covers the schema on which a `CREATE ... IF NOT EXISTS` or `DROP ... IF EXISTS` has had nothing to do.
     /// It takes no write lock, and causes no call at all if its transaction has read before.
-    pub(super) fn raise_commit_lsn_to_schema(&mut self, may_have_run: fn(Connection) -> bool) {
+    pub(super) fn raise_commit_lsn_to_schema(
+        &mut self,
+        may_have_run: impl FnOnce(Connection) -> bool,
+    ) {
         if self.header.has_new_schema && !self.options.is_read_only && may_have_run(self.connection)
         {
             self.raise_commit_lsn();

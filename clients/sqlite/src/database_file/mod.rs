@@ -37,7 +37,7 @@ use crate::{
     error::{Error, Result, SessionError},
     failpoint::check_failpoint,
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
-    interface::{Connection, NewDatabase},
+    interface::{Connection, NewDatabase, raise_after_call},
     options::OpenOptions,
     prefetch::SnapshotReader,
     virtual_file::{Operation, PageSizeStep, PragmaResult, VirtualFile},
@@ -128,6 +128,8 @@ pub struct DatabaseFile {
     databases_to_clear: Vec<NewDatabase>,
     /// The connection's count of scheduled rollbacks at the last lock.
     scheduled_rollback_count: u64,
+    /// The result code and message of a blob's failed commit, which Python must raise after the rollback.
+    python_exception: Option<(c_int, String)>,
 }
 
 impl DatabaseFile {
@@ -414,6 +416,10 @@ impl VirtualFile for DatabaseFile {
         self.header.is_page_cache_stale |=
             matches!(&self.write_state, WriteState::Writing(it) if it.changes.has_changed_pages());
         self.write_state = WriteState::Unlocked;
+        // No statement may follow: its authorizer, trace or progress callback would get the exception, and drop it.
+        if let Some((result_code, message)) = self.python_exception.take() {
+            raise_after_call(result_code, &message);
+        }
         may_read
     }
 

@@ -47,6 +47,7 @@ impl DatabaseFile {
             connection,
             credential_version: connection_state.get_credential_version(),
             checked_exclusive_pragma_count: connection_state.get_exclusive_pragma_count(),
+            python_exception: None,
             scheduled_rollback_count: connection_state.count_scheduled_rollbacks(),
             connection_state,
             is_main,

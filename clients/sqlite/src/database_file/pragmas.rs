@@ -9,7 +9,7 @@ use super::DatabaseFile;
 use crate::{
     error::{Error, Result},
     failpoint::arm_failpoint,
-    interface::{Connection, get_last_error},
+    interface::get_last_error,
     options::parse_value,
     sql_text::{contains_text, starts_with_keyword},
     virtual_file::PragmaResult,
@@ -40,8 +40,10 @@ impl DatabaseFile {
                 let lsn = self.reader.as_ref().map_or(Lsn::ZERO, |reader| reader.snapshot.lsn);
                 return Ok(PragmaResult::Value(self.commit_lsn.unwrap_or(lsn).to_string()));
             }
-            ("pagestore_commit_lsn", None) => {
-                self.raise_commit_lsn_to_schema(Connection::has_used_schema_statement);
+            ("pagestore_commit_lsn", None | Some("schema")) => {
+                self.raise_commit_lsn_to_schema(|it| {
+                    argument.is_some() || it.has_used_schema_statement()
+                });
                 self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 return Ok(PragmaResult::Value(self.last_commit_lsn.to_string()));
             }
@@ -124,6 +126,10 @@ impl DatabaseFile {
                 self.select_snapshot()?;
             }
             ("journal_mode", Some(mode)) => self.connection_state.record_journal_mode(mode),
+            // The VFS itself runs that pragma, while another file takes its lock.
+            _ if name != "locking_mode" && self.has_unscheduled_leak() => {
+                return Ok(self.end_leak_before_pragma());
+            }
             _ => {}
         }
         Ok(PragmaResult::NotHandled)

@@ -139,7 +139,7 @@ impl Connection {
     }
 
     /// Returns whether SQLite has begun a transaction on this file, which follows its locks.
-    pub(super) fn has_own_transaction(self) -> bool {
+    pub fn has_own_transaction(self) -> bool {
         // SAFETY: the schema name is NUL-terminated.
         let get_state =
             |schema: &CStr| unsafe { self.host.api.txn_state()(self.pointer, schema.as_ptr()) };

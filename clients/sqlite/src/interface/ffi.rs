@@ -59,6 +59,7 @@ pub const SQLITE_FCNTL_JOURNAL_POINTER: c_int = 28;
 pub const SQLITE_FCNTL_PDB: c_int = 30;
 pub const SQLITE_FCNTL_DATA_VERSION: c_int = 35;
 
+pub const SQLITE_DBCONFIG_TRIGGER_EQP: c_int = 1008;
 pub const SQLITE_DENY: c_int = 1;
 pub const SQLITE_LIMIT_SQL_LENGTH: c_int = 1;
 pub const SQLITE_STMTSTATUS_RUN: c_int = 6;
@@ -175,6 +176,7 @@ declare_routines! {
     ) -> c_int;
     48 => fn data_count(*mut Statement) -> c_int;
     50 => fn declare_vtab(*mut Sqlite, *const c_char) -> c_int;
+    53 => fn errmsg(*mut Sqlite) -> *const c_char;
     57 => fn finalize(*mut Statement) -> c_int;
     58 => fn free(*mut c_void);
     60 => fn get_autocommit(*mut Sqlite) -> c_int;
@@ -207,6 +209,7 @@ declare_routines! {
     155 => fn backup_finish(*mut c_void) -> c_int;
     156 => fn backup_init(*mut Sqlite, *const c_char, *mut Sqlite, *const c_char) -> *mut c_void;
     159 => fn backup_step(*mut c_void, c_int) -> c_int;
+    163 => fn db_config(*mut Sqlite, c_int, ...) -> c_int;
     167 => fn log(c_int, *const c_char, ...);
     170 => fn stmt_status(*mut Statement, c_int, c_int) -> c_int;
     180 => fn db_filename(*mut Sqlite, *const c_char) -> *const c_char;

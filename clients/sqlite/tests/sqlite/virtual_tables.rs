@@ -103,32 +103,112 @@ fn a_blob_reads_the_latest_version_after_a_violated_constraint_of_an_attached_rt
     assert_eq!(read_blob(&connection), 1);
 }
 
-/// A known issue: its text does not tell it from a query that an expiry would abort.
 #[test]
-#[should_panic(expected = "the query has the old version")]
-fn a_violated_constraint_beside_a_recursive_query_without_a_table_releases_the_snapshot() {
+fn a_violated_constraint_beside_a_query_without_a_table_releases_the_snapshot() {
     let cluster = TestCluster::start(1);
     let [connection, writer] = open_connections(&cluster);
-    assert_eq!(query_value::<u8>(&connection, SELECT), 0);
-    let sql =
-        "WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id FROM numbers) SELECT * FROM numbers";
+    let queries = [
+        "WITH numbers(id) AS (SELECT 1 UNION ALL SELECT id FROM numbers) SELECT * FROM numbers",
+        "SELECT column1 IN (1, 2) FROM (VALUES (1), (2))",
+        "PRAGMA compile_options",
+        "SELECT pagestore_last_error() IN (1, 2) FROM (VALUES (1), (2))",
+    ];
+    for (value, sql) in (1..).zip(queries) {
+        assert_eq!(query_value::<u8>(&connection, SELECT), value - 1);
+        let mut statement = connection.prepare(sql).unwrap();
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+        rows.next().unwrap().unwrap();
+        drop(rows);
+        store_value(&writer, value);
+        assert_eq!(query_value::<u8>(&connection, SELECT), value, "beside {sql}");
+    }
+}
+
+/// A limit of SQLite: an expiry would abort the query if its view did read a table.
+#[test]
+#[should_panic(expected = "the query has the old version")]
+fn a_violated_constraint_beside_a_query_of_a_view_without_a_table_releases_the_snapshot() {
+    let cluster = TestCluster::start(1);
+    let [connection, writer] = open_connections(&cluster);
+    connection.execute_batch("CREATE VIEW numbers AS SELECT * FROM (VALUES (1), (2))").unwrap();
     let fail_insert = |_: &rusqlite::Row<'_>| Ok(connection.execute_batch(DUPLICATE_INSERT));
-    connection.query_row(sql, [], fail_insert).unwrap().unwrap_err();
+    connection.query_row("SELECT * FROM numbers", [], fail_insert).unwrap().unwrap_err();
     store_value(&writer, 1);
     assert_eq!(query_value::<u8>(&connection, SELECT), 1, "the query has the old version");
 }
 
-/// A known issue: the VFS gets no call if its database is only read.
 #[test]
-#[should_panic(expected = "the query has the old version")]
-fn a_violated_constraint_of_a_temporary_rtree_releases_the_snapshot() {
+fn a_violated_constraint_aborts_no_query_that_has_yet_to_open_a_table() {
     let cluster = TestCluster::start(1);
-    let [connection, writer] = open_connections(&cluster);
+    let [connection, _] = open_connections(&cluster);
+    for table in ["counter", "sqlite_schema"] {
+        let sql = format!("SELECT 1 UNION ALL SELECT 1 FROM {table}");
+        let mut statement = connection.prepare(&sql).unwrap();
+        let mut rows = statement.query([]).unwrap();
+        rows.next().unwrap().unwrap();
+        connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+        rows.next().unwrap().unwrap();
+    }
+}
+
+#[test]
+fn no_statement_reads_an_old_version_after_an_interrupted_commit_of_two_virtual_tables() {
+    let cluster = TestCluster::start(1);
+    let [mut connection, writer] = open_connections(&cluster);
+    let other_writer = cluster.open_connection("other", "");
+    other_writer.execute_batch(SCHEMA).unwrap();
+    connection.execute_batch("ATTACH 'other' AS other").unwrap();
+    let queries = [
+        ("PRAGMA user_version", 0),
+        ("PRAGMA other.user_version", 0),
+        ("SELECT * FROM pragma_user_version", 1),
+        (SELECT, 1),
+        ("SELECT value FROM other.counter", 1),
+    ];
+    for (value, (sql, max_failure_count)) in (1..).zip(queries) {
+        assert_eq!(query_value::<u8>(&connection, sql), value - 1);
+        let changes = "BEGIN; SELECT * FROM other.counter;
+            INSERT INTO texts VALUES ('second'); INSERT INTO areas VALUES (2, 1, 2)";
+        connection.execute_batch(changes).unwrap();
+        // FTS5 writes its index during the commit.
+        let handle = connection.get_interrupt_handle();
+        connection.update_hook(Some(move |_, _: &str, _: &str, _| handle.interrupt())).unwrap();
+        connection.execute_batch("COMMIT").unwrap_err();
+        [&writer, &other_writer].iter().for_each(|it| store_value(it, value));
+        let read_value = |_| connection.prepare_cached(sql)?.query_row([], |row| row.get(0));
+        let result = (0..=max_failure_count).map(read_value).find_map(Result::ok);
+        assert_eq!(result, Some(value), "{sql}");
+        connection.update_hook(None::<fn(_, &str, &str, _)>).unwrap();
+    }
+}
+
+/// Returns what `connection` reads after a violated constraint of a temporary R-tree and a commit of 1.
+fn read_after_failure_of_temporary_rtree([connection, writer]: [Connection; 2]) -> u8 {
     connection.execute_batch("CREATE VIRTUAL TABLE temp.copy USING rtree(id, a, b)").unwrap();
     let sql = "INSERT INTO copy SELECT * FROM areas UNION ALL SELECT * FROM areas";
     connection.execute_batch(sql).unwrap_err();
     store_value(&writer, 1);
-    assert_eq!(query_value::<u8>(&connection, SELECT), 1, "the query has the old version");
+    query_value(&connection, SELECT)
+}
+
+/// A limit of SQLite: the VFS gets no call if its database is only read.
+#[test]
+#[should_panic(expected = "the query has the old version")]
+fn a_violated_constraint_of_a_temporary_rtree_releases_the_snapshot() {
+    let cluster = TestCluster::start(1);
+    let value = read_after_failure_of_temporary_rtree(open_connections(&cluster));
+    assert_eq!(value, 1, "the query has the old version");
+}
+
+/// If this fails, SQLite has fixed the leak, and the workaround is needed only for earlier versions.
+#[test]
+fn a_local_file_keeps_its_snapshot_after_a_violated_constraint_of_a_temporary_rtree() {
+    let directory = tempfile::tempdir().unwrap();
+    let connections = [(); 2].map(|()| Connection::open(directory.path().join("map.db")).unwrap());
+    connections[0].execute_batch(&format!("PRAGMA journal_mode = WAL; {SCHEMA}")).unwrap();
+    assert_eq!(read_after_failure_of_temporary_rtree(connections), 0);
 }
 
 #[test]
@@ -171,16 +251,18 @@ fn a_blob_and_a_query_keep_their_snapshot_beside_a_violated_constraint() {
 fn a_query_after_a_violated_constraint_reads_no_old_version_if_the_authorizer_denies_pragmas() {
     let cluster = TestCluster::start(1);
     let [mut connection, writer] = open_connections(&cluster);
-    let authorize = |context: AuthContext<'_>| match context.action {
-        AuthAction::Pragma { .. } => Authorization::Deny,
-        _ => Authorization::Allow,
-    };
-    connection.authorizer(Some(authorize)).unwrap();
-    let mut statement = connection.prepare(SELECT).unwrap();
-    connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
-    store_value(&writer, 1);
-    let mut read_value = || statement.query_row([], |row| row.get::<_, u8>(0));
-    assert_eq!(read_value().or_else(|_| read_value()).unwrap(), 1);
+    for (value, denies_transactions) in [(1, false), (2, true)] {
+        let authorize = move |context: AuthContext<'_>| match context.action {
+            AuthAction::Pragma { .. } => Authorization::Deny,
+            AuthAction::Transaction { .. } if denies_transactions => Authorization::Deny,
+            _ => Authorization::Allow,
+        };
+        connection.authorizer(Some(authorize)).unwrap();
+        let mut statement = connection.prepare(SELECT).unwrap();
+        connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+        store_value(&writer, value);
+        assert_eq!(statement.query_row([], |row| row.get(0)), Ok(value));
+    }
 }
 
 #[test]
@@ -239,5 +321,25 @@ fn an_integrity_check_beside_another_statement_reports_no_damage_after_a_failed_
         assert!(results.len() > 3, "{results:?}");
         assert!(results.iter().all(|it| it.starts_with("error")), "{results:?} after {sql}");
         assert_eq!(results.iter().any(|it| it.contains("out of memory")), sql != "BEGIN");
+    }
+}
+
+#[test]
+#[cfg(debug_assertions)]
+fn an_integrity_check_that_fails_beside_a_query_and_an_rtree_corrupts_no_memory() {
+    let cluster = TestCluster::start(1);
+    let [connection, _] = open_connections(&cluster);
+    for sql in [SELECT, "SELECT * FROM (VALUES (1), (2))"] {
+        connection.execute_batch("BEGIN; INSERT INTO areas VALUES (2, 1, 2)").unwrap();
+        let run_check = |_: &rusqlite::Row<'_>| {
+            let mut check = connection.prepare("PRAGMA integrity_check")?;
+            connection.release_memory()?;
+            connection.pragma_update(None, "pagestore_failpoint", 1)?;
+            Ok(check.query_row([], |row| row.get::<_, String>(0)))
+        };
+        let error = connection.query_row(sql, [], run_check).unwrap().unwrap_err();
+        assert_eq!(error.sqlite_error_code(), Some(rusqlite::ErrorCode::OutOfMemory));
+        connection.execute_batch("PRAGMA pagestore_check_commit").unwrap_err();
+        assert_eq!(query_value::<u8>(&connection, "SELECT count(*) FROM areas"), 1);
     }
 }

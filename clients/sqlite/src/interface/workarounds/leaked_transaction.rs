@@ -5,9 +5,12 @@
 //!
 //! The application owns all of SQLite's hooks. But SQLite disconnects a virtual table whose module has been
 //! dropped at the start of the next `sqlite3_prepare`, and prepares each expired statement again.
+//!
+//! Invariant: no table waits for its disconnection while a query can open a table. Earlier versions of SQLite
+//! expire all statements then, which aborts that query.
 
 use std::{
-    ffi::{CString, c_char, c_int, c_void},
+    ffi::{CStr, CString, c_char, c_int, c_void},
     ptr,
     sync::{
         Arc,
@@ -15,10 +18,18 @@ use std::{
     },
 };
 
-use crate::interface::{Connection, ffi, host::create_c_string};
+use super::nesting::has_table_keyword;
+use crate::{
+    interface::{
+        Connection, ffi,
+        host::{copy_string, create_c_string},
+    },
+    sql_text::{contains_text, starts_with_keyword},
+};
 
 /// Each `sqlite3_prepare` or schema reset before the end of the failed statement uses up one table.
 const TABLE_COUNT: usize = 8;
+const SCHEMA_TABLE_PREFIXES: [&str; 3] = ["sqlite_schema", "sqlite_master", "sqlite_temp_"];
 
 /// The end of a leaked transaction, which precedes the connection's next statement.
 pub struct ScheduledRollback {
@@ -51,12 +62,53 @@ static MODULE: ffi::Module = ffi::Module {
 };
 
 impl Connection {
-    /// Is called during a rollback. Returns `None` if an interrupt, the authorizer or a schema reset prevents it.
+    /// Returns whether a running query reads a table. Its end also ends the transaction, so nothing can leak.
+    pub fn has_table_query(self) -> bool {
+        self.list_running_queries().any(|sql| self.may_open_table(sql))
+    }
+
+    /// Makes each prepared statement pass through `sqlite3_prepare` again.
+    pub fn expire_statements(self) {
+        let (option, mut value) = (ffi::SQLITE_DBCONFIG_TRIGGER_EQP, 0);
+        // SAFETY: the option takes a new value or -1, and a pointer for the resulting value.
+        unsafe {
+            let set_option = |new_value: c_int, output: *mut c_int| {
+                self.host.api.db_config()(self.pointer, option, new_value, output)
+            };
+            // Each change of a flag expires the statements. No authorizer or interrupt prevents it.
+            set_option(-1, &mut value);
+            set_option(1 - value, ptr::null_mut());
+            set_option(value, ptr::null_mut());
+        }
+    }
+
+    /// Returns whether the query `sql` can open a table after its first row.
+    fn may_open_table(self, sql: &[u8]) -> bool {
+        // A pragma can act when it is prepared.
+        if starts_with_keyword(sql, "pragma") {
+            return contains_text(sql, "_check");
+        }
+        if !has_table_keyword(sql) {
+            return false;
+        }
+        // Without a schema, the name of any other table is an error. SQLite resolves those before functions.
+        let mut message = None;
+        self.use_empty_database(|empty| {
+            let statement =
+                empty.prepare_statement(&create_c_string(&String::from_utf8_lossy(sql)));
+            // SAFETY: the message is NUL-terminated.
+            let copy_message = || unsafe { copy_string(self.host.api.errmsg()(empty.pointer)) };
+            message = (statement.result_code != ffi::SQLITE_OK).then(copy_message).flatten();
+        });
+        message.is_some_and(|it| it.starts_with("no such table"))
+            || SCHEMA_TABLE_PREFIXES.iter().any(|name| contains_text(sql, name))
+    }
+
+    /// Is called during a rollback. Returns `None` if an interrupt, a failed allocation or a schema reset prevents it.
     pub fn schedule_rollback(self) -> Option<Arc<ScheduledRollback>> {
-        // A pragma that sets a flag expires all statements, and aborts a query that has yet to open a table.
-        if self.count_paused_table_queries() == 0 {
-            let value = self.query_text("PRAGMA empty_result_callbacks")?;
-            self.start_statement(&format!("PRAGMA empty_result_callbacks = {value}"));
+        // After a failed allocation, SQLite would destroy the client data of a new module twice.
+        if self.prepare_statement(c" ").result_code != ffi::SQLITE_OK {
+            return None;
         }
         let rollback = Arc::new(ScheduledRollback {
             connection: self,
@@ -73,17 +125,40 @@ impl Connection {
     }
 
     fn create_table(self, id: TableId) {
-        let (api, name, mut blob) = (self.host.api, format_module_name(id.1), ptr::null_mut());
-        let (name, client_data) = (name.as_ptr(), Box::into_raw(Box::new(id)).cast());
-        // SAFETY: the names are NUL-terminated, and SQLite passes `client_data` to `drop_id` once.
+        let (api, name) = (self.host.api, format_module_name(id.1));
+        let client_data = Box::into_raw(Box::new(id)).cast();
+        // SAFETY: the name is NUL-terminated, and SQLite passes `client_data` to `drop_id` once.
         unsafe {
-            api.create_module_v2()(self.pointer, name, &MODULE, client_data, Some(drop_id));
+            api.create_module_v2()(
+                self.pointer,
+                name.as_ptr(),
+                &MODULE,
+                client_data,
+                Some(drop_id),
+            );
             // A schema must not be loaded during a rollback. `connect_table` follows that check, and lifts the limit.
             let limit = api.limit()(self.pointer, ffi::SQLITE_LIMIT_SQL_LENGTH, 1);
             // This connects the table without a statement, and then fails because it is virtual.
-            api.blob_open()(self.pointer, c"main".as_ptr(), name, c"".as_ptr(), 0, 0, &mut blob);
+            self.look_up_missing_blob(c"main", &name);
             api.limit()(self.pointer, ffi::SQLITE_LIMIT_SQL_LENGTH, limit);
         }
+    }
+
+    /// Unless `table` is virtual, this runs a program that reads `schema`, without a call of the authorizer.
+    fn look_up_missing_blob(self, schema: &CStr, table: &CStr) {
+        let (schema, table, mut blob) = (schema.as_ptr(), table.as_ptr(), ptr::null_mut());
+        // SAFETY: the names are NUL-terminated. No row of a schema has a negative id, so `blob` stays null.
+        unsafe {
+            self.host.api.blob_open()(
+                self.pointer,
+                schema,
+                table,
+                c"sql".as_ptr(),
+                -1,
+                0,
+                &mut blob,
+            )
+        };
     }
 
     fn drop_module(self, index: usize) {
@@ -95,16 +170,19 @@ impl Connection {
     }
 
     /// The end of any statement that accesses a database does that, even if it fails, unless another is reading.
-    fn end_leaked_transaction(self) {
-        // SAFETY: null selects the highest state of all databases.
-        let state = unsafe { self.host.api.txn_state()(self.pointer, ptr::null()) };
-        if state == ffi::SQLITE_TXN_READ
+    pub fn end_leaked_transaction(self) {
+        // SAFETY: the name is NUL-terminated, and null selects the highest state of all databases.
+        let is_reading = |schema| unsafe {
+            self.host.api.txn_state()(self.pointer, schema) == ffi::SQLITE_TXN_READ
+        };
+        if is_reading(ptr::null())
             && self.is_autocommit()
             && self.count_executing_statements() == 0
             && self.start_statement("ROLLBACK").result_code != ffi::SQLITE_ERROR
-        {
             // The authorizer has denied it.
-            self.start_statement("PRAGMA schema_version");
+            && let Some((schema, _)) = self.list_databases().find(|it| is_reading(it.0.as_ptr()))
+        {
+            self.look_up_missing_blob(schema, c"sqlite_master");
         }
     }
 }
@@ -128,12 +206,14 @@ impl ScheduledRollback {
         if !self.is_pending() {
             return;
         }
-        let is_early = self.connection.count_executing_statements() > 0;
+        let is_early = self.connection.is_executing_sql();
         if is_early && index + 2 < TABLE_COUNT {
             self.dropped_index.store(index + 1, Relaxed);
             self.connection.drop_module(index + 1);
         } else {
             self.finish();
+            // This disconnects the other tables.
+            self.connection.prepare_statement(c"");
             self.connection.end_leaked_transaction();
         }
     }

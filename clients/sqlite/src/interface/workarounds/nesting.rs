@@ -77,18 +77,25 @@ impl Connection {
         self.list_running_statements().any(|(sql, _)| sql.is_empty())
     }
 
-    /// Returns the text of each query of the application that waits for its next step.
-    fn list_paused_queries(&self) -> impl Iterator<Item = &[u8]> {
-        self.list_statements_by_row(true).filter_map(|(sql, is_read_only)| {
-            (is_read_only && !sql.is_empty() && !is_module_query(sql)).then_some(sql)
-        })
+    /// Returns the text of each query of the application that has started and has not been reset.
+    pub(super) fn list_running_queries(&self) -> impl Iterator<Item = &[u8]> {
+        self.list_running_statements().filter_map(select_application_query)
     }
 
-    /// Returns the number of such queries that may read a table. Only those end a transaction when they end.
-    pub fn count_paused_table_queries(self) -> usize {
-        let may_read =
-            |sql: &&[u8]| ["from", "in", "pragma"].iter().any(|it| contains_keyword(sql, it));
-        self.list_paused_queries().filter(may_read).count()
+    /// Returns those that wait for their next step.
+    fn list_paused_queries(&self) -> impl Iterator<Item = &[u8]> {
+        self.list_statements_by_row(true).filter_map(select_application_query)
+    }
+
+    /// Returns whether one of those may read a table, by its keywords.
+    pub fn has_paused_table_query(self) -> bool {
+        self.list_paused_queries().any(has_table_keyword)
+    }
+
+    /// Returns whether a statement besides the paused queries and the blob handles is running.
+    pub(super) fn is_executing_sql(self) -> bool {
+        let statements = self.list_running_statements().filter(|(sql, _)| !sql.is_empty());
+        statements.count() > self.list_paused_queries().count()
     }
 
     /// Returns the number of running statements and blob handles besides the paused queries.
@@ -158,6 +165,14 @@ impl Connection {
         // SAFETY: the connection is open.
         unsafe { self.host.api.interrupt()(self.pointer) };
     }
+}
+
+fn select_application_query((sql, is_read_only): (&[u8], bool)) -> Option<&[u8]> {
+    (is_read_only && !sql.is_empty() && !is_module_query(sql)).then_some(sql)
+}
+
+pub(super) fn has_table_keyword(sql: &[u8]) -> bool {
+    ["from", "in"].iter().any(|keyword| contains_keyword(sql, keyword))
 }
 
 /// SQLite's modules name their tables with a schema in single quotes.

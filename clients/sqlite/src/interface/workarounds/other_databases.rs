@@ -283,7 +283,7 @@ impl Connection {
     }
 
     /// Runs `body` with a new connection to a database in memory, unless the open fails.
-    fn use_empty_database(self, body: impl FnOnce(Self)) {
+    pub(super) fn use_empty_database(self, body: impl FnOnce(Self)) {
         let (api, mut pointer) = (self.host.api, ptr::null_mut());
         // SAFETY: the name is NUL-terminated, and the connection ends here. `close` accepts null.
         unsafe {

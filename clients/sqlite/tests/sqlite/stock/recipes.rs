@@ -150,3 +150,20 @@ fn node_stores_nothing_of_a_transaction_that_catches_a_read_error() {
     let expected_output = "1 notes\nSQLITE_IOERR_READ\nSQLITE_ABORT\nhello\n";
     assert_eq!(String::from_utf8_lossy(&output.stdout), expected_output);
 }
+
+#[test]
+#[cfg(debug_assertions)]
+#[ignore = "requires Node.js and better-sqlite3"]
+fn node_stores_nothing_between_begin_and_commit_after_a_read_error() {
+    let cluster = TestCluster::start(1);
+    let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()
+        + "for (const [begin, end] of [['SAVEPOINT a', 'ROLLBACK'], ['BEGIN', 'COMMIT']]) {
+             const connection = new Database('file:notes?vfs=pagestore', { timeout: 120000 });
+             const statements = [begin, 'PRAGMA pagestore_failpoint = 1', 'DELETE FROM notes',
+               'INSERT INTO notes VALUES (2)', end, 'INSERT INTO notes VALUES (3)'];
+             for (const sql of statements) try { connection.prepare(sql).run(); } catch {}
+           }
+           console.log(database.prepare('SELECT text FROM notes').pluck().all().join());";
+    let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\nhello,3,3\n");
+}
