@@ -5,6 +5,5 @@
 - **Cause:** only the cut of an intact log needed `--accept-store`. A salvage dropped the entries of a database that the copy lacked, and took any damage of the log for the cause of a gap.
 - **Fix:** both need `--accept-store`, unless the catalog lists the log as ended. Damage explains a gap only if it lies before the entry that follows the gap: in an object's index, or in a run of that database.
   A lost header alone explains no gap before a stored entry, which a second tester, a model, found missing.
-- **Remains:** if such damage exists, an older manifest cannot be told from the loss of the commits that the current one has flushed. Asking for `--accept-store` at every gap would make it routine.
-  The expected failure is `a_lost_segment_of_another_database_does_not_explain_the_gap_of_an_older_manifest`.
+- **Remained:** if such damage exists, the log alone cannot tell an older manifest from the loss of the commits that the current one has flushed. [A later fix](lost-segment-hides-older-main-bucket.md) compares their times.
 - **Tests:** `a_salvage_on_a_copy_that_nobody_has_accepted_does_not_cost_the_current_store_a_commit`, `a_lost_log_header_does_not_explain_the_gap_of_an_older_manifest`.

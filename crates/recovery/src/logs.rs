@@ -12,8 +12,8 @@ use pagestore_commit_log::{
 };
 use pagestore_controller::CatalogRecovery;
 use pagestore_manifest::LogStream;
-use pagestore_store_identity::SALVAGED_LOG_PREFIX;
-use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
+use pagestore_store_identity::{MAX_USE_TIME_AGE, SALVAGED_LOG_PREFIX, WitnessRecord};
+use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId, Timestamp};
 
 use crate::{
     ClusterRecovery, Finding, Outcome, RecoveryError,
@@ -35,6 +35,10 @@ type Streams = Vec<(DatabaseId, Generation)>;
 pub(crate) struct LogIndex {
     intact_ids: BTreeSet<LogId>,
     damaged_logs: BTreeMap<LogId, DamagedLog>,
+    /// The time of the last remaining commit of each damaged log.
+    last_commit_times: BTreeMap<LogId, Timestamp>,
+    /// When a controller last ran on the main store.
+    store_use_time: Option<Timestamp>,
     /// The generations of each database that have entries.
     streams: BTreeMap<DatabaseId, BTreeSet<LogStream>>,
     /// The logs that are under `replaced/`.
@@ -128,6 +132,13 @@ impl LogIndex {
         }
     }
 
+    /// Returns whether the main store was still in use at `commit_time`, and at the last commit of `log_id` if
+    /// that log is damaged. Otherwise it may be an older copy, whose manifests lack later flushes.
+    pub fn is_store_as_recent_as_log(&self, log_id: LogId, commit_time: Option<Timestamp>) -> bool {
+        let end_time = self.store_use_time.map(|time| time.saturating_add(MAX_USE_TIME_AGE));
+        commit_time.max(self.last_commit_times.get(&log_id).copied()) < end_time
+    }
+
     /// Copies the objects of a log to `replaced/`, once. The controller deletes those whose entries a
     /// recovery has discarded.
     pub async fn keep_copy(
@@ -153,7 +164,8 @@ impl ClusterRecovery {
         log_ids.extend(self.logs.list_logs().await?);
         let objects = self.bucket.list(UNREPORTED_DAMAGE_PREFIX).await?;
         let unreported_damage_keys = objects.into_iter().map(|object| object.key).collect();
-        let mut index = LogIndex { unreported_damage_keys, ..LogIndex::default() };
+        let store_use_time = WitnessRecord::read(&self.bucket).await?.use_time;
+        let mut index = LogIndex { unreported_damage_keys, store_use_time, ..LogIndex::default() };
         self.add_logs(&mut index, log_ids).await.map(|()| index)
     }
 
@@ -187,7 +199,11 @@ impl ClusterRecovery {
             index.findings.extend(findings);
             index.copied_ids.get_mut().extend(damaged_log.as_ref().map(|_| log_id));
             match damaged_log {
-                Some(log) => _ = index.damaged_logs.insert(log_id, log),
+                Some(log) => {
+                    let time = log.find_last_commit_time().await?;
+                    index.last_commit_times.extend(time.map(|time| (log_id, time)));
+                    index.damaged_logs.insert(log_id, log);
+                }
                 None => _ = index.intact_ids.insert(log_id),
             }
             for (database_id, generation) in streams {

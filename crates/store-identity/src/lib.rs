@@ -42,7 +42,7 @@ pub use keys::{
 pub use marker::{ClusterMarker, raise_marker_levels, read_cluster_marker};
 pub use migration::migrate_cluster;
 pub use record::{ListedWitness, WitnessId, WitnessRecord};
-pub use registry::WitnessRegistry;
+pub use registry::{MAX_USE_TIME_AGE, WitnessRegistry};
 pub use restore::restore_markers;
 pub use sentinel_file::SentinelFiles;
 pub use statement::{confirm_waiting_log_servers, find_waiting_log_server};

@@ -22,6 +22,8 @@ const MAX_SILENCE: Duration = Duration::from_secs(3);
 /// Bounds the error of a store's age, and the age of a disk copy that still counts as a witness.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// While a controller is active, the `use_time` of the record is less than this old.
+pub const MAX_USE_TIME_AGE: Duration = Duration::from_secs(REFRESH_INTERVAL.as_secs() + 1);
 
 /// The list during one term of a controller.
 #[derive(Default)]

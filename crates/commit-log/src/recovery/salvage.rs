@@ -12,8 +12,8 @@ use futures::TryStreamExt;
 use pagestore_log_protocol::LogServerRecord;
 use pagestore_manifest::{LogStream, generate_first_epoch, read_manifest, skip_attachment_epochs};
 use pagestore_types::{
-    DatabaseId, Generation, LogId, LogMember, Lsn, ServerId, WriterEpoch, WriterEpochStart,
-    WriterToken,
+    DatabaseId, Generation, LogId, LogMember, Lsn, ServerId, Timestamp, WriterEpoch,
+    WriterEpochStart, WriterToken,
 };
 use serde::Serialize;
 
@@ -198,6 +198,27 @@ impl DamagedLog {
         }
         spans.sort_by_key(|span| (span.previous_lsn, span.lsn));
         Ok(spans)
+    }
+
+    /// Returns the time of the last commit in an intact run of any stream.
+    pub async fn find_last_commit_time(&self) -> Result<Option<Timestamp>, LogError> {
+        let mut last_time = None;
+        for (stream, _) in self.candidates.iter_streams() {
+            let mut runs = Vec::from_iter(self.candidates.iter_stream_runs(stream));
+            runs.sort_by_key(|run| run.bounds.max_lsn);
+            for run in runs.into_iter().rev() {
+                let fragments = self.read_fragments(run, &mut DamageList::default()).await?;
+                let time = fragments.iter().rev().find_map(|fragment| match fragment.header {
+                    FragmentHeader::Batch { commit, .. } => Some(commit.time),
+                    FragmentHeader::WriterEpoch(_) => None,
+                });
+                last_time = last_time.max(time);
+                if time.is_some() {
+                    break;
+                }
+            }
+        }
+        Ok(last_time)
     }
 
     /// Returns the highest LSN that an entry of a stream continues while no earlier entry can be lost.

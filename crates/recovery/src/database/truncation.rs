@@ -36,6 +36,7 @@ impl DatabaseRecovery<'_> {
         let max_lsn = max_lsn.or(self.find_owner_end_lsn(manifest).await?);
         let prefixes = chain.list_prefixes(flushed_lsn, max_lsn.unwrap_or(Lsn::MAX));
         let mut is_gap_explained = is_rebuilt;
+        let last_commit_time = chain.iter_spans().filter_map(|span| span.commit_time).max();
         let last_lsn = prefixes.last().map_or(flushed_lsn, |prefix| *prefix.lsns.end());
         let mut causes = Vec::from_iter(manifest_problem.map(|it| (get_manifest_key(self.id), it)));
         let mut add_cause =
@@ -44,9 +45,11 @@ impl DatabaseRecovery<'_> {
         for prefix in prefixes {
             let (stream, log_id) = (prefix.stream, prefix.stream.log_id);
             is_gap_explained |= salvaged_ids.contains(&log_id);
+            // An older manifest leaves a gap too, which damage in the same place would hide.
             if prefix.has_later_entries
-                && !is_gap_explained
-                && !logs.may_have_lost_entry(self.id, stream, *prefix.lsns.end()).await?
+                && !(logs.is_store_as_recent_as_log(log_id, last_commit_time)
+                    && (is_gap_explained
+                        || logs.may_have_lost_entry(self.id, stream, *prefix.lsns.end()).await?))
             {
                 self.ensure_log_is_abandoned(log_id)?;
             }

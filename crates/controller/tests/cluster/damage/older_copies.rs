@@ -217,20 +217,50 @@ async fn a_lost_log_header_does_not_explain_the_gap_of_an_older_manifest() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "LSN 3 is discarded")]
-async fn a_lost_segment_of_another_database_does_not_explain_the_gap_of_an_older_manifest() {
-    let cluster = Cluster::start(1).await;
-    let mut other = cluster.create_counter("other", 0).await;
-    let mut counter = cluster.create_counter("orders", 0).await;
-    let older_objects = copy_objects(&cluster.store);
-    counter.increment().await.unwrap();
-    counter.database.flush().await.unwrap();
-    sleep(Duration::from_secs(6)).await;
-    other.increment().await.unwrap();
-    let mut lost_keys = cluster.store.list_keys("logs/");
-    lost_keys.retain(|key| key.ends_with(".segment") || key.ends_with(".copy"));
-    counter.increment().await.unwrap();
-    let mut snapshot = restore_main_bucket(&cluster, older_objects);
-    snapshot.objects.retain(|key, _| !lost_keys.contains(key));
-    snapshot.run_recovery(false).await.expect_err("LSN 3 is discarded");
+async fn lost_log_objects_do_not_explain_the_gap_of_an_older_manifest() {
+    let cases = [[".segment", ".copy"].as_slice(), &[".checkpoint"], &[".checkpoint", ".pack"]];
+    for lost_suffixes in cases {
+        let cluster = Cluster::start(1).await;
+        let mut other = cluster.create_counter("other", 0).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let older_objects = copy_objects(&cluster.store);
+        counter.increment().await.unwrap();
+        counter.database.flush().await.unwrap();
+        sleep(Duration::from_secs(6)).await;
+        other.increment().await.unwrap();
+        let mut lost_keys = cluster.store.list_keys("logs/");
+        lost_keys.retain(|key| lost_suffixes.iter().any(|suffix| key.ends_with(suffix)));
+        counter.increment().await.unwrap();
+        let mut current_objects = copy_objects(&cluster.store);
+        let mut snapshot = restore_main_bucket(&cluster, older_objects);
+        snapshot.objects.retain(|key, _| !lost_keys.contains(key));
+        let error = snapshot.run_recovery(false).await.expect_err("LSN 3 is discarded");
+        assert!(error.to_string().contains("--accept-store"), "{error}");
+
+        snapshot.objects.retain(|key, _| key.starts_with("logs/"));
+        current_objects.retain(|key, _| !key.starts_with("logs/"));
+        snapshot.objects.extend(current_objects);
+        snapshot.run_recovery(false).await.unwrap();
+        assert_eq!(snapshot.read_version(counter.id).await, Ok(3), "{lost_suffixes:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_beside_the_current_main_bucket_needs_no_acceptance_at_any_time_of_the_crash() {
+    for delay_ms in (0..6000).step_by(450) {
+        let cluster = Cluster::start(1).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        counter.database.flush().await.unwrap();
+        sleep(Duration::from_millis(delay_ms)).await;
+        let earlier_keys = cluster.store.list_keys("logs/");
+        counter.increment().await.unwrap();
+        let mut lost_keys = cluster.store.list_keys("logs/");
+        lost_keys.retain(|key| !earlier_keys.contains(key));
+        counter.increment().await.unwrap();
+        let mut snapshot = Snapshot::default();
+        snapshot.capture_state(&cluster);
+        snapshot.objects.retain(|key, _| !lost_keys.contains(key));
+        let findings = snapshot.run_recovery(false).await.unwrap();
+        assert_eq!(list_results(&findings), [(Outcome::PossibleLoss, Some(Lsn(1)))], "{delay_ms}");
+    }
 }
