@@ -30,6 +30,10 @@ pub(crate) fn format_time(time: Timestamp) -> String {
     humantime::format_rfc3339_micros(UNIX_EPOCH + Duration::from_micros(time.0)).to_string()
 }
 
+fn is_hexadecimal(text: &str, length: usize) -> bool {
+    text.len() == length && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
 /// The time of a backup's first start, random digits, and the checksum of the cluster's location. As
 /// an argument it may be `latest`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,19 +54,21 @@ impl BackupId {
 
     /// Returns the backup that has written `key`, or `None` if the key has no form that a backup writes.
     pub(crate) fn extract_from_key(key: &str) -> Option<Self> {
-        let is_hexadecimal = |text: &str, length| {
-            text.len() == length && text.bytes().all(|byte| byte.is_ascii_hexdigit())
-        };
         let (id, path) = key.strip_prefix(BACKUP_PREFIX)?.split_once('/')?;
-        let (time, suffixes) = id.split_once("Z-")?;
         let is_known_path = match path.split('/').collect::<Vec<_>>()[..] {
             ["index", hash] => is_hexadecimal(hash, 64),
             ["databases", database_id, _, ..] => is_hexadecimal(database_id, 32),
             _ => false,
         };
-        let is_generated_id =
+        Self::parse_generated(id).filter(|_| is_known_path)
+    }
+
+    /// Returns `None` unless `text` has the form of a result of [`Self::generate`].
+    fn parse_generated(text: &str) -> Option<Self> {
+        let (time, suffixes) = text.split_once("Z-")?;
+        let is_generated =
             time.len() == 15 && suffixes.split('-').all(|suffix| is_hexadecimal(suffix, 8));
-        id.parse().ok().filter(|_| is_generated_id && is_known_path)
+        text.parse().ok().filter(|_| is_generated)
     }
 
     pub(crate) fn get_prefix(&self) -> String {
@@ -220,7 +226,8 @@ impl BackupStore {
                     "the backup bucket belongs to a cluster; backups need their own bucket";
                 return Err(ApiError::invalid_argument(message));
             }
-            if self.bucket.list_directories(BACKUP_PREFIX).await?.is_empty() {
+            let names = self.bucket.list_directories(BACKUP_PREFIX).await?;
+            if names.iter().all(|name| BackupId::parse_generated(name).is_none()) {
                 return Ok((Catalog::default(), None));
             }
             // The first backup may have started since the first read.

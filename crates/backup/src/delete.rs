@@ -31,18 +31,26 @@ pub struct DeletionReport {
 impl DeletionScope {
     /// Only the backups in `intact_ids` supersede others.
     fn select_backups(&self, catalog: &Catalog, intact_ids: &BTreeSet<BackupId>) -> Vec<BackupId> {
-        let is_selected = |&(index, record): &(usize, &BackupRecord)| match self {
+        // Releases up to 0.4.0 could list an id twice. Its last record decides for both.
+        let mut seen_ids = BTreeSet::new();
+        let mut records = Vec::from_iter(catalog.backups.iter().rev());
+        records.retain(|record| seen_ids.insert(&record.info.id));
+        let is_selected = |&(index, record): &(usize, &&BackupRecord)| match self {
             Self::Backup(id) => record.info.id == *id,
             Self::AllButNewest(kept_count) => {
-                let newer_backups = catalog.backups[index + 1..].iter().filter(|newer| {
+                let newer_backups = records[..index].iter().filter(|newer| {
                     newer.get_cluster() == record.get_cluster()
                         && intact_ids.contains(&newer.info.id)
                 });
                 newer_backups.count() >= kept_count.get()
             }
         };
-        let records = catalog.backups.iter().enumerate().filter(is_selected);
-        records.map(|(_, record)| record.info.id.clone()).collect()
+        records
+            .iter()
+            .enumerate()
+            .filter(is_selected)
+            .map(|(_, record)| record.info.id.clone())
+            .collect()
     }
 }
 
@@ -150,5 +158,39 @@ impl BackupStore {
         let keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
         self.bucket.delete(&keys).await?;
         Ok(DeletionReport { deleted_ids, freed_bytes, damaged_ids })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagestore_types::ClusterId;
+
+    use super::*;
+    use crate::BackupInfo;
+
+    #[test]
+    fn an_id_that_is_listed_twice_counts_as_one_backup() {
+        let create_record = |id: char| BackupRecord {
+            info: BackupInfo {
+                id: id.to_string().parse().unwrap(),
+                cluster_id: ClusterId(1),
+                state: BackupState::Complete,
+                start_time: String::new(),
+                database_count: 0,
+                stored_bytes: 0,
+            },
+            base_ids: Vec::new(),
+            index_hashes: Vec::new(),
+        };
+        for (ids, kept_count, expected_ids) in [("aa", 1, ""), ("aba", 1, "b"), ("cbaa", 2, "c")] {
+            let catalog = Catalog { version: 1, backups: ids.chars().map(create_record).collect() };
+            let intact_ids = catalog.backups.iter().map(|it| it.info.id.clone()).collect();
+            let scope = DeletionScope::AllButNewest(kept_count.try_into().unwrap());
+            let selected_ids = scope.select_backups(&catalog, &intact_ids);
+            assert_eq!(
+                String::from_iter(selected_ids.iter().map(ToString::to_string)),
+                expected_ids
+            );
+        }
     }
 }

@@ -28,17 +28,21 @@ impl BackupStore {
         let start_time = format_time(self.environment.get_wall_time());
         let cluster_info = cluster.client.get_cluster().await?;
         let identity = cluster.verify_identity(&cluster_info, &self.environment).await?;
-        let mut info = BackupInfo {
-            id: BackupId::generate(&self.environment, identity),
+        let create_info = |id| BackupInfo {
+            id,
             cluster_id: identity.id,
             state: BackupState::Unfinished,
-            start_time,
+            start_time: start_time.clone(),
             database_count: 0,
             stored_bytes: 0,
         };
-        let (id, bases) =
-            self.update_catalog(|catalog| begin_backup(catalog, &info, is_full)).await?;
-        info.id = id;
+        // After a lost response, another process may have finished or deleted the backup of an earlier attempt.
+        let begin = |catalog: &mut Catalog| {
+            let id = BackupId::generate(&self.environment, identity);
+            begin_backup(catalog, &create_info(id), is_full)
+        };
+        let (id, bases) = self.update_catalog(begin).await?;
+        let mut info = create_info(id);
 
         let copier = Arc::new(DatabaseCopier::load(self, cluster, job, &info.id, &bases).await?);
         let index = copy_all_databases(&copier).await?;

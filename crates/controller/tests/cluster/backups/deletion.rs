@@ -76,6 +76,36 @@ async fn a_deletion_keeps_the_objects_of_other_programs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_creation_that_loses_a_response_does_not_reuse_an_id_that_another_has_finished() {
+    let (cluster, backups) = start_cluster().await;
+    let filter = RequestFilter::new(RequestKind::Put, "backup-catalog").with_max_match_count(1);
+    let stall = backups.objects.intercept_requests(filter, Interception::StallResponse);
+    let resume_backup = async {
+        stall.wait_until_reached().await;
+        backups.add_backup(&cluster).await
+    };
+    let (id, resumed_id) = futures::join!(backups.add_backup(&cluster), resume_backup);
+    assert_ne!(id, resumed_id);
+    backups.store.delete_backups(&KEEP_ONE).await.unwrap();
+    assert_eq!(backups.list_ids().await, [id]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_directories_of_other_programs_do_not_prevent_the_first_backup() {
+    let (cluster, backups) = start_cluster().await;
+    for key in ["backups/postgres/base.tar", "backups/20270110T000000Z-nightly/index/1"] {
+        backups.objects.set_object(key, "content");
+    }
+    let id = backups.add_backup(&cluster).await;
+    assert_eq!(backups.list_ids().await, [id]);
+
+    for key in ["backup-catalog", "backup-catalog-copy"] {
+        backups.objects.remove_object(key);
+    }
+    assert_eq!(get_error_code(backups.store.list_backups().await), Some(ErrorCode::DataCorrupt));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cluster_on_a_copy_of_the_bucket_has_its_own_backups() {
     let (mut cluster, backups) = start_cluster().await;
     let copy = start_other_cluster(copy_store(&cluster.store)).await;
