@@ -3,15 +3,16 @@
 use std::{
     ffi::OsStr,
     fs::{self, DirBuilder, DirEntry, File, TryLockError},
-    io,
+    io, iter,
     os::unix::fs::{DirBuilderExt, FileExt},
     panic::resume_unwind,
     path::{Path, PathBuf},
-    thread,
+    thread::{self, ScopedJoinHandle},
 };
 
 use pagestore_node::{claim_directory, list_directory_entries};
 use pagestore_platform::disable_copy_on_write;
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, renameat};
 
 use super::header::MAGIC;
@@ -21,6 +22,8 @@ const LOCK_FILE: &str = "lock";
 const INVENTORY_FILE: &str = "inventory";
 /// Follows the name of a file whose inode may not be durable yet.
 const NEW_FILE_SUFFIX: &str = ".new";
+/// The threads that create files at once. Under a task limit, they compete with those of connections.
+const MAX_THREAD_COUNT: usize = 16;
 const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -130,19 +133,29 @@ impl Directory {
 
     /// Durably creates empty files. Each gets its name only once its inode is durable, because a
     /// file system without a journal could otherwise give it the blocks of the inode's former file.
-    pub fn create_files(&self, ids: &[FileId]) -> io::Result<()> {
-        let Some((&first_id, other_ids)) = ids.split_first() else { return Ok(()) };
-        // Concurrent syncs share the flushes of the device.
-        thread::scope(|scope| {
-            let spawn =
-                |&id| thread::Builder::new().spawn_scoped(scope, move || self.create_file(id));
-            let threads: Vec<_> = other_ids.iter().map(spawn).collect::<io::Result<_>>()?;
-            self.create_file(first_id)?;
-            threads
-                .into_iter()
-                .try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
-        })?;
+    ///
+    /// `created_ids` receives every file that remains, also after an error.
+    pub fn create_files(&self, ids: &[FileId], created_ids: &mut Vec<FileId>) -> io::Result<()> {
+        let (pending_ids, new_ids) = (Mutex::new(ids.iter()), Mutex::new(Vec::new()));
+        let create_pending_files = || {
+            iter::from_fn(|| pending_ids.lock().next())
+                .try_for_each(|&id| self.create_file(id).map(|()| new_ids.lock().push(id)))
+        };
+        // Concurrent syncs share the flushes of the device. This thread needs no other one.
+        let result = thread::scope(|scope| {
+            let spawn = |_| thread::Builder::new().spawn_scoped(scope, create_pending_files).ok();
+            let threads = Vec::from_iter((1..ids.len().min(MAX_THREAD_COUNT)).map_while(spawn));
+            let own_result = create_pending_files();
+            let join = |thread: ScopedJoinHandle<_>| {
+                thread.join().unwrap_or_else(|panic| resume_unwind(panic))
+            };
+            threads.into_iter().map(join).fold(own_result, Result::and)
+        });
+        let new_ids = new_ids.into_inner();
         self.sync_entries()
+            .inspect_err(|_| new_ids.iter().for_each(|&id| _ = self.remove_file(id)))?;
+        created_ids.extend(new_ids);
+        result
     }
 
     fn create_file(&self, id: FileId) -> io::Result<()> {

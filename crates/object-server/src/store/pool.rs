@@ -111,17 +111,19 @@ struct SharedPool {
 }
 
 impl SharedPool {
-    fn create_files(&self, file_count: usize) -> io::Result<Vec<FileId>> {
+    fn create_files(&self, file_count: usize, created_ids: &mut Vec<FileId>) -> io::Result<()> {
         let first_id = self.next_file_id.fetch_add(file_count as u64, Relaxed);
         let ids: Vec<_> = (first_id..).take(file_count).map(FileId).collect();
-        self.directory.create_files(&ids).map(|()| ids)
+        self.directory.create_files(&ids, created_ids)
     }
 
     fn replenish_empty_files(&self) -> io::Result<()> {
         loop {
             let Some(file_count) = self.state.lock().compute_batch_size() else { return Ok(()) };
-            let ids = self.create_files(file_count)?;
+            let mut ids = Vec::new();
+            let result = self.create_files(file_count, &mut ids);
             self.state.lock().empty_files.extend(ids);
+            result?;
         }
     }
 
@@ -219,7 +221,11 @@ impl FilePool {
         drop(state);
         let (capacity, id) = match spare_file {
             Some(file) => file,
-            None => (0, self.shared.create_files(1)?[0]),
+            None => {
+                let mut ids = Vec::new();
+                self.shared.create_files(1, &mut ids)?;
+                (0, ids[0])
+            }
         };
         let (pool, capacity) = (self.shared.clone(), capacity.max(size));
         Ok(FileLease { pool, id, capacity, is_reusable: AtomicBool::new(true) })
@@ -321,6 +327,26 @@ mod tests {
         }
         state.empty_files = vec![FileId(0); MAX_RESERVE_FILE_COUNT];
         assert_eq!(state.compute_batch_size(), None);
+    }
+
+    #[test]
+    fn a_batch_that_fails_in_part_leaks_no_file() {
+        let root = tempfile::tempdir().unwrap();
+        let pool = SharedPool {
+            directory: Directory::open(root.path()).unwrap(),
+            next_file_id: AtomicU64::new(0),
+            state: Mutex::new(PoolState { reserve_file_count: 64, ..PoolState::default() }),
+            maintenance_signal: Condvar::new(),
+        };
+        let conflicting_path = root.path().join("objects/0000000000000020.new");
+        File::create(&conflicting_path).unwrap();
+        pool.replenish_empty_files().unwrap_err();
+        let mut stored_ids = pool.directory.recover_file_ids().unwrap();
+        let mut pooled_ids = pool.state.into_inner().empty_files;
+        stored_ids.sort();
+        pooled_ids.sort();
+        assert!(stored_ids.len() >= 0x20);
+        assert_eq!(stored_ids, pooled_ids);
     }
 
     #[test]
