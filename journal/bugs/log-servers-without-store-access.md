@@ -8,6 +8,6 @@
 - **Rejected:** a failure that the log server declares by itself, which would stop commits in every outage. Trims and seals on the controller's word, because they erase segments, whereas a wrong fence only restarts a server.
 - **Regression:** the tester of these fixes, a model, found that a restarted member took the controller's fence for a trim position of 0, and reported its trimmed segments as lost. Only an unchanged member
   asks the controller (`restarted_log_servers_that_cannot_read_the_header_report_no_lost_data`).
-- **Limit:** a log server without the store cannot verify a new connection to a controller, so a fence waits if the controller restarts before the log has moved.
+- **Later:** a fence also [reaches it from a restarted controller](fence-waits-for-controller-verification.md).
 - **Cost:** one GET every 2 s for each log server.
 - **Tests:** `log_servers_without_store_access_are_failed_until_it_returns`, `log_servers_without_store_access_do_not_block_a_failover`, and for healthy log servers `an_outage_of_the_log_bucket_fails_no_log_server`.

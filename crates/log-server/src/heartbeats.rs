@@ -8,14 +8,15 @@ use std::{
     time::Duration,
 };
 
+use futures::future::{BoxFuture, ready};
 use pagestore_log_protocol::LogServerRecord;
 use pagestore_node::ProcessMarker;
 use pagestore_protocol::{
-    ControllerLink,
+    ControllerLink, StoreBinding,
     control::{ControllerRequest, LogServerHeartbeat, LogServerHeartbeatReply, LogServerRequest},
 };
 use pagestore_store_identity::StoreIdentity;
-use pagestore_types::{ApiError, ServerId, envelope::FormatLevel};
+use pagestore_types::{ApiError, ProcessId, ServerId, envelope::FormatLevel};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{node::Node, replicas::HeaderView};
@@ -43,9 +44,24 @@ pub(crate) async fn fetch_last_report(
     })
 }
 
+/// Presents this process's id, which the controller checks, but does not check the controller's.
+pub(crate) struct OneWayBinding(pub ProcessId);
+
+impl StoreBinding for OneWayBinding {
+    fn get_process_id(&self) -> ProcessId {
+        self.0
+    }
+
+    fn verify_peer(&self, _: ProcessId) -> BoxFuture<'_, Result<(), ApiError>> {
+        Box::pin(ready(Ok(())))
+    }
+}
+
 pub(crate) struct Heartbeats {
     node: Arc<Node>,
     link: ControllerLink,
+    /// Has a [`OneWayBinding`], so it reaches a controller that has started since the store became unreadable.
+    unverified_link: ControllerLink,
     marker: Arc<ProcessMarker>,
     identity: Arc<StoreIdentity>,
     is_registered: AtomicBool,
@@ -56,11 +72,13 @@ impl Heartbeats {
     pub fn new(
         node: Arc<Node>,
         link: ControllerLink,
+        unverified_link: ControllerLink,
         marker: Arc<ProcessMarker>,
         identity: Arc<StoreIdentity>,
     ) -> Self {
         let is_registered = node.settings.controller_addresses.is_empty().into();
-        Self { node, link, marker, identity, is_registered, is_stopping: false.into() }
+        let is_stopping = false.into();
+        Self { node, link, unverified_link, marker, identity, is_registered, is_stopping }
     }
 
     /// Succeeds from the first accepted heartbeat until the shutdown, while the disk works.
@@ -83,6 +101,9 @@ impl Heartbeats {
                     Ok(_) => tracing::info!("a controller accepts heartbeats"),
                     Err(error) => tracing::warn!(%error, "no controller accepts heartbeats"),
                 }
+            }
+            if result.is_err() && self.node.store_failure.lock().is_some() {
+                self.request_fences().await;
             }
             if result.is_err() && marker_write_time.elapsed() >= MARKER_WRITE_INTERVAL {
                 marker_write_time = Instant::now();
@@ -110,7 +131,7 @@ impl Heartbeats {
         }
     }
 
-    async fn send_heartbeat(&self) -> Result<LogServerHeartbeatReply, ApiError> {
+    fn create_request(&self) -> ControllerRequest {
         let node = &self.node;
         let headerless_logs = node.replicas.lock().list_headerless_logs();
         let pending_fences = node.replicas.lock().pending_fences.iter().copied().collect();
@@ -137,7 +158,11 @@ impl Heartbeats {
             supported_format_level: FormatLevel::LATEST,
             sentinel_file_time: self.identity.get_file_time(),
         };
-        let request = ControllerRequest::LogServer(LogServerRequest::Heartbeat(heartbeat.into()));
+        ControllerRequest::LogServer(LogServerRequest::Heartbeat(heartbeat.into()))
+    }
+
+    async fn send_heartbeat(&self) -> Result<LogServerHeartbeatReply, ApiError> {
+        let (node, request) = (&self.node, self.create_request());
         let reply: LogServerHeartbeatReply = self.link.call(request, ATTEMPT_TIMEOUT).await?;
         node.is_draining.store(reply.is_draining, Relaxed);
         node.replicas.lock().files.has_no_erasure_delay = reply.is_draining;
@@ -145,12 +170,24 @@ impl Heartbeats {
             .abandoned_logs
             .iter()
             .for_each(|&log_id| node.replicas.lock().discard_abandoned_log(log_id));
-        for &log_id in &reply.sealing_logs {
-            let header = HeaderView::Unsealed { trim_position: 0, is_sealing: true };
-            node.replicas.lock().apply_header(log_id, header);
-        }
+        self.apply_fences(&reply);
         self.identity.record_accepted_heartbeat(reply.catalog_version);
         self.is_registered.store(true, Relaxed);
         Ok(reply)
+    }
+
+    /// That controller may use a copy of the store, so only the fences of its reply count. A wrong one
+    /// restarts a page server, and loses no commit.
+    async fn request_fences(&self) {
+        if let Ok(reply) = self.unverified_link.call(self.create_request(), ATTEMPT_TIMEOUT).await {
+            self.apply_fences(&reply);
+        }
+    }
+
+    fn apply_fences(&self, reply: &LogServerHeartbeatReply) {
+        for &log_id in &reply.sealing_logs {
+            let header = HeaderView::Unsealed { trim_position: 0, is_sealing: true };
+            self.node.replicas.lock().apply_header(log_id, header);
+        }
     }
 }

@@ -8,7 +8,7 @@ use pagestore_node::{
     Acceptor, ProcessMarker, create_monitoring_router, refuse_connections_during,
 };
 use pagestore_platform::Environment;
-use pagestore_protocol::{Authenticator, ConnectionLimits, ControllerLink};
+use pagestore_protocol::{Authenticator, ConnectionLimits, ControllerLink, StoreBinding};
 use pagestore_store_identity::{StoreIdentity, VerificationError, wait_for_cluster};
 use pagestore_types::{DiskId, Incarnation, LogMember, ProcessId};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::{
     drain::watch_drain,
     format::DiskState,
     headers::{poll_headers, probe_store},
-    heartbeats::{Heartbeats, fetch_last_report},
+    heartbeats::{Heartbeats, OneWayBinding, fetch_last_report},
     journal::run_journal,
     maintenance::FileManager,
     metrics::Metrics,
@@ -97,11 +97,13 @@ impl LogServer {
         )
         .await
         .map_err(VerificationError::from)?;
-        let link = ControllerLink::new(
-            environment.clone(),
-            authenticator.clone().with_store_binding(marker.clone()),
-            settings.controller_addresses.clone(),
-        );
+        let create_link = |binding: Arc<dyn StoreBinding>| {
+            let authenticator = authenticator.clone().with_store_binding(binding);
+            let addresses = settings.controller_addresses.clone();
+            ControllerLink::new(environment.clone(), authenticator, addresses)
+        };
+        let link = create_link(marker.clone());
+        let unverified_link = create_link(Arc::new(OneWayBinding(marker.get_process_id())));
         let (node, state) = recover_node(settings, address, incarnation, &link, &services).await?;
         identity.write_files(None, SENTINEL_FILE_TIMEOUT).await;
         let file_manager = FileManager::start(node.clone(), state).await;
@@ -110,7 +112,13 @@ impl LogServer {
 
         let LogServerServices { environment, authenticator, identity, journal_runtime, .. } =
             services;
-        let heartbeats = Arc::new(Heartbeats::new(node.clone(), link, marker, identity.clone()));
+        let heartbeats = Arc::new(Heartbeats::new(
+            node.clone(),
+            link,
+            unverified_link,
+            marker,
+            identity.clone(),
+        ));
         let (health, metrics_node) = (heartbeats.clone(), node.clone());
         let acceptor = Acceptor {
             environment,

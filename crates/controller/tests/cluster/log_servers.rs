@@ -119,6 +119,20 @@ async fn log_servers_without_store_access_do_not_block_a_failover() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn log_servers_without_store_access_do_not_block_the_failover_of_a_restarted_controller() {
+    for interception in [Interception::Reject, Interception::Stall] {
+        let (mut cluster, _servers) = start_replicated_cluster().await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let _fault = cut_store_access(&cluster, interception);
+        counter.increment().await.unwrap();
+        cluster.kill_server(0).await;
+        cluster.restart_controller().await;
+        sleep(Duration::from_secs(20)).await;
+        timeout(Duration::from_secs(1), counter.check_value()).await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_outage_of_the_log_bucket_fails_no_log_server() {
     for interception in [Interception::Fail, Interception::Stall] {
         let (cluster, _servers) = start_replicated_cluster().await;
