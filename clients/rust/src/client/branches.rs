@@ -11,8 +11,17 @@ use crate::Database;
 impl Database {
     /// Records that the existing database `branch_id` has this one's data, so that a purge names it.
     pub async fn add_branch_id(&self, branch_id: DatabaseId) -> Result<(), ApiError> {
-        let request = ServerRequest::AddBranchId { branch_id };
-        self.call_server(request, self.get_config().request_timeout).await
+        let timeout = self.get_config().request_timeout;
+        match self.call_server(ServerRequest::AddBranchId { branch_id }, timeout).await {
+            // A server of release 0.4.0 lacks the request. This one also adds the id, and flushes. It
+            // leaves the manifest of an existing database unchanged.
+            Err(error) if error.code == ErrorCode::InvalidArgument => {
+                let server = self.get_server();
+                let request = ServerRequest::CreateBranch { branch_id, version: None, server };
+                self.call_server(request, timeout).await
+            }
+            result => result,
+        }
     }
 }
 

@@ -1,11 +1,15 @@
-//! A rolling upgrade from the previous release, its rollback and its finalization.
+//! A rolling upgrade from an earlier release, its rollback and its finalization, and mixed clusters.
 
 use std::{fs, os::unix::fs::symlink, path::Path};
 
 use pagestore_local_cluster::{Node, NodeConfig, Role, Signal};
+use pagestore_types::envelope::FormatLevel;
 use serde_json::{Value, json};
 
-use crate::support::{EXECUTABLE, TestCluster, expect_failure, wait_until};
+use crate::{
+    backups::create_backup_command,
+    support::{EXECUTABLE, TestCluster, expect_failure, expect_success, wait_until},
+};
 
 const DATABASE_NAMES: [&str; 3] = ["a", "b", "c"];
 /// What an old process reports when it reads the finalized cluster marker, or the catalog head.
@@ -50,14 +54,16 @@ async fn commit_and_verify(cluster: &TestCluster, last_lsn: &mut u64) {
     cluster.call(&deletion, Value::Null).await;
 }
 
-#[tokio::test]
-#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.3.0"]
-async fn upgrade_rollback_and_finalization_keep_every_commit() {
-    let previous = &std::env::var("PREVIOUS_RELEASE").expect("PREVIOUS_RELEASE is not set");
-    let links = tempfile::tempdir().unwrap();
-    let cluster = TestCluster::start_with(3, |config| {
+fn get_previous_executable() -> String {
+    std::env::var("PREVIOUS_RELEASE").expect("PREVIOUS_RELEASE is not set")
+}
+
+/// Starts nodes of the earlier release, through links in `link_directory`.
+async fn start_previous_cluster(link_directory: &Path) -> TestCluster {
+    TestCluster::start_with(3, |config| {
         config.controllers.push(NodeConfig::default());
         config.log_servers = vec![NodeConfig::default(); 3];
+        config.has_backup_bucket = true;
         for (role, nodes) in [
             ("server", &mut config.servers),
             ("controller", &mut config.controllers),
@@ -69,14 +75,95 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
             }
             for (index, node) in nodes.iter_mut().enumerate() {
                 let id = format!("{role}-{index}");
-                select_executable(links.path(), &id, previous);
-                let link = links.path().join(id).display().to_string();
+                select_executable(link_directory, &id, &get_previous_executable());
+                let link = link_directory.join(id).display().to_string();
                 node.wrapper_command =
                     ["sh", "-c", r#"shift; exec "$0" "$@""#, &link].map(String::from).into();
             }
         }
     })
-    .await;
+    .await
+}
+
+/// Runs the commands of this release that need several nodes, on databases whose names start with `name`.
+async fn run_operator_commands(cluster: &TestCluster, name: &str) {
+    let run_command = async |text: &str| cluster.run_json_command(&text.replace('@', name)).await;
+    cluster.create_database(name, "server-0").await;
+    // Each move has an earlier or a later release at one end, in some of the mixed clusters.
+    for (lsn, server) in [(1, "server-1"), (2, "server-0"), (3, "server-1")] {
+        cluster.increment_counter(name, lsn).await;
+        run_command(&format!("db move @ {server}")).await;
+    }
+    run_command("db branch @ @-branch --lsn 2").await;
+
+    let token = run_command("db token @").await["token"].take();
+    let reader = cluster.with_token(token.as_str().unwrap());
+    reader.assert_counter(name, 3).await;
+    // Release 0.3.0 has no prefix tokens.
+    if cluster.get("/v1/cluster").await["format_level"] == FormatLevel::V3.0 {
+        run_command("db revoke-tokens @").await;
+    } else {
+        let prefix_token = run_command("token issue @ --read").await;
+        run_command(&format!("token revoke {}", prefix_token["id"])).await;
+    }
+    let request_line = format!("GET /v1/databases/{name}/pages/0?lsn=3");
+    assert_eq!(reader.send_with_retries(&request_line, &Value::Null).await.status, 401);
+
+    let run_backup_command = async |text: &str| {
+        let mut command = create_backup_command(cluster, cluster, &text.replace('@', name));
+        expect_success(&mut command).await;
+    };
+    run_backup_command("create").await;
+    for command in ["db delete @-branch --purge --yes", "db delete @ --purge --yes"] {
+        run_command(command).await;
+    }
+    run_backup_command("restore latest --database @").await;
+    run_command("db move @ server-1").await;
+    run_backup_command("restore latest").await;
+    cluster.assert_counter(name, 3).await;
+
+    run_command("db move @ server-0").await;
+    for command in [
+        "db update @ --retention 0",
+        "db compact @",
+        "node drain server-0",
+        "node activate server-0",
+        "db rename @ @-renamed",
+        "db usage",
+    ] {
+        run_command(command).await;
+    }
+    cluster.assert_counter(&format!("{name}-renamed"), 3).await;
+    let purge = run_command("db delete @-renamed --purge --yes").await;
+    assert_eq!(purge["remaining_branches"], json!([format!("{name}-branch")]));
+    cluster.assert_counter(&format!("{name}-branch"), 2).await;
+    run_command("db delete @-branch --purge --yes").await;
+}
+
+#[tokio::test]
+#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.3.0 or 0.4.0"]
+async fn the_commands_of_this_release_work_in_a_mixed_cluster() {
+    let links = tempfile::tempdir().unwrap();
+    let cluster = start_previous_cluster(links.path()).await;
+    let upgrade_steps: [&[&str]; 3] = [&[], &["server-0"], &["controller-0", "controller-1"]];
+    for (index, node_ids) in upgrade_steps.into_iter().enumerate() {
+        for node in cluster.processes.get_nodes() {
+            if node_ids.contains(&node.get_id()) {
+                node.stop().await.unwrap();
+                select_executable(links.path(), node.get_id(), EXECUTABLE);
+                node.start().await.unwrap();
+            }
+        }
+        run_operator_commands(&cluster, &format!("step-{index}")).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.3.0 or 0.4.0"]
+async fn upgrade_rollback_and_finalization_keep_every_commit() {
+    let (previous, links) = (&get_previous_executable(), tempfile::tempdir().unwrap());
+    let cluster = start_previous_cluster(links.path()).await;
+    let previous_level = cluster.get("/v1/cluster").await["format_level"].take();
     for (index, name) in DATABASE_NAMES.into_iter().enumerate() {
         cluster.create_database(name, &format!("server-{index}")).await;
     }
@@ -95,6 +182,18 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
         for node in nodes.iter().cycle().skip(usize::from(is_crash)).take(nodes.len()) {
             restart_node(node, executable, is_crash).await;
         }
+    }
+    if previous_level == FormatLevel::LATEST.0 {
+        // A finalization has nothing to do, so the nodes of release 0.4.0 keep working after it.
+        for node in cluster.processes.list_nodes(Role::Controller) {
+            restart_node(node, EXECUTABLE, true).await;
+        }
+        let result = cluster.run_json_command("cluster finalize").await;
+        assert_eq!(result, json!({"previous_format_level": 4, "format_level": 4}));
+        for role in [Role::Server, Role::Controller] {
+            restart_node(cluster.processes.get_node(role, 0), previous, true).await;
+        }
+        return;
     }
 
     let old_server = cluster.processes.get_server(2);
