@@ -13,6 +13,7 @@ use crate::{
     keys::CLUSTER_KEY,
     marker::{ClusterMarker, Store},
     pairing::verify_pairing,
+    token_salt::has_ended_salt,
 };
 
 /// Replaces each missing or unreadable marker by a copy of another store's. Returns the cluster
@@ -56,7 +57,9 @@ pub async fn restore_markers(
     verify_pairing(bucket, template.required_level).await?;
 
     for store in &damaged_stores {
-        let marker = ClusterMarker { position: store.position, is_complete: true, ..template };
+        let has_ended_tokens = has_ended_salt(bucket).await?;
+        let position = store.position;
+        let marker = ClusterMarker { position, is_complete: true, has_ended_tokens, ..template };
         let content = store.encode_marker(marker);
         // A conflict means that a concurrent recovery has written the marker.
         let _ = match store.bucket.get(CLUSTER_KEY).await? {

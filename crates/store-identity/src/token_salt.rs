@@ -56,6 +56,11 @@ impl Acceptances {
     }
 }
 
+/// Returns whether any acceptance has ended tokens, which the cluster marker must show.
+pub(crate) async fn has_ended_salt(bucket: &Bucket) -> Result<bool, BucketError> {
+    Ok(Acceptances::read_all(bucket).await?.0.into_values().any(|has_veto| has_veto))
+}
+
 /// The content depends only on the key, so a repeated or delayed write changes nothing.
 async fn store_acceptance(
     bucket: &Bucket,

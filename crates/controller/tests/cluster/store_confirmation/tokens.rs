@@ -2,8 +2,8 @@
 
 use pagestore_client::Access;
 use pagestore_protocol::{Authenticator, Connection};
-use pagestore_store_identity::create_cluster_at_level;
-use pagestore_types::{ErrorCode, Secret, envelope::FormatLevel};
+use pagestore_store_identity::{create_cluster_at_level, restore_markers};
+use pagestore_types::{ClusterId, ErrorCode, Secret, envelope::FormatLevel};
 
 use super::*;
 use crate::tokens::issue_prefix_token;
@@ -155,6 +155,12 @@ async fn only_an_acceptance_that_ends_tokens_makes_earlier_releases_refuse_the_s
         let marker = deployment.cluster.store.get_object("cluster").unwrap();
         let expected_version: u32 = if is_older_copy { 3 } else { 2 };
         assert_eq!(marker[4..8], expected_version.to_le_bytes());
+        let store = copy_store(&deployment.cluster.store);
+        store.remove_object("cluster");
+        let environment = Environment::simulated(&deployment.cluster.network, "operator");
+        let fallback = Some((ClusterId(1), FormatLevel::LATEST));
+        restore_markers(&store.connect(), &environment, fallback).await.unwrap();
+        assert_eq!(store.get_object("cluster").unwrap()[4..8], expected_version.to_le_bytes());
         // A standby of any release compares this id before it takes over.
         let connection = deployment.cluster.connect("server-0").await.unwrap();
         let key_id =
