@@ -8,5 +8,4 @@
 - **Regression:** the tester of this fix, a model, found that a compaction waited forever while deletions in the log failed. It returns their error (`a_compaction_reports_a_failure_to_delete_log_objects`).
 - **Cost:** a compaction with expired versions adds two checkpoints and a merge. While databases are released, packs with covered runs are rewritten every 10 s instead of 90 s.
 - **Tests:** `a_compaction_returns_only_once_the_log_has_no_expired_content`, `purged_content_promptly_leaves_the_log_of_a_former_owner`.
-- **Remains:** a compaction does not wait for the log of a former owner, which only that process may rewrite. That needs a request through the controller, and fails while the former owner is unreachable.
-  The expected failure is `a_compaction_directly_after_a_move_erases_the_log_of_the_former_owner`.
+- **Later:** a compaction also [waits for the logs of former owners](compaction-ignored-former-logs.md).

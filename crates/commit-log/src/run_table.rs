@@ -3,6 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use imbl::OrdMap;
+use pagestore_types::{DatabaseId, Generation};
 
 use crate::{
     Coverage,
@@ -54,6 +55,12 @@ pub(crate) struct RunTable {
 impl RunTable {
     pub fn is_empty(&self) -> bool {
         self.streams.is_empty()
+    }
+
+    pub fn has_database(&self, database_id: DatabaseId) -> bool {
+        let mut streams =
+            self.streams.range(StreamId { database_id, generation: Generation::ZERO }..);
+        streams.next().is_some_and(|(stream, _)| stream.database_id == database_id)
     }
 
     pub fn iter_streams(&self) -> impl Iterator<Item = (StreamId, &[NumberedRun])> {

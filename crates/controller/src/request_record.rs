@@ -44,6 +44,7 @@ impl<'a> RequestRecord<'a> {
             ActivateServer { .. } => ("activate_server", true),
             RemoveServer { .. } => ("remove_server", true),
             HasLogServer { .. } => ("has_log_server", false),
+            EraseFormerLogs { .. } => ("erase_former_logs", false),
             FindBranchDamage { .. } => ("find_branch_damage", false),
             GetCluster => ("get_cluster", false),
             SetRebalancePaused { .. } => ("set_rebalance_paused", true),

@@ -15,6 +15,7 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::{
+    cleanup::erase_former_logs,
     finalization::Finalization,
     fleet::FollowerCandidates,
     idempotency::{find_call_digest, needs_current_state},
@@ -256,6 +257,9 @@ impl Node {
             HasLogServer { server } => {
                 encode_result(Ok(LogServerRecord::is_registered(&leader.bucket, &server).await?))
             }
+            EraseFormerLogs { database_id, owner_log_id } => encode_result(
+                erase_former_logs(&leader.term, &leader.fleet, database_id, owner_log_id).await,
+            ),
             FindBranchDamage { database_id } => {
                 encode_result(leader.term.find_branch_damage(database_id).await)
             }

@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    former_logs::erase_former_logs,
     settings::get_wait_timeout,
     state::{ATTACH_TIMEOUT, ServerState},
     token_lifetime::acquire_token_permit,
@@ -50,7 +51,8 @@ pub(crate) fn start_administrative_operation(
     let (operation, consumer) = (request.get_name(), Consumer::new(WorkClass::Commit, database_id));
     let resource = &server.resources.control_operations;
     let permit = resource.try_acquire(consumer, 1).ok_or_else(|| resource.record_refusal())?;
-    let is_audited = !matches!(request, ServerRequest::GetSigningKeyId);
+    let is_audited =
+        !matches!(request, ServerRequest::GetSigningKeyId | ServerRequest::EraseLogEntries);
     let target_lsn = match request {
         ServerRequest::AnnounceRewind { target_lsn } => Some(target_lsn.0),
         _ => None,
@@ -176,6 +178,9 @@ async fn execute_request(
         }
         ServerRequest::Delete => encode_result(engine.delete(database_id).await),
         ServerRequest::Purge => encode_result(engine.purge(database_id).await),
+        ServerRequest::EraseLogEntries => {
+            encode_result(engine.erase_log_entries(database_id).await)
+        }
         ServerRequest::WarmFollower { destination, timeout_ms } => {
             let timeout = Duration::from_millis(timeout_ms.into());
             encode_result(engine.warm_follower(database_id, destination, timeout).await)
@@ -191,15 +196,20 @@ async fn execute_request(
             encode_result(get_attachment().await?.settings.raise_name_version(name_version).await)
         }
         ServerRequest::Flush => encode_result(get_attachment().await?.flusher.flush().await),
-        ServerRequest::Compact => match get_attachment().await?.maintenance.compact().await {
-            Err(error) if ManifestError::is_pending_branch(&error) => {
-                let request = ControllerRequest::FindBranchDamage { database_id };
-                let search =
-                    server.controller_link.call::<Option<String>>(request, BRANCH_SEARCH_TIMEOUT);
-                Err(Box::pin(search).await.ok().flatten().map_or(error, ApiError::data_corrupt))
+        ServerRequest::Compact => {
+            let attachment = get_attachment().await?;
+            match attachment.maintenance.compact().await {
+                Ok(()) => encode_result(Box::pin(erase_former_logs(&server, &attachment)).await),
+                Err(error) if ManifestError::is_pending_branch(&error) => {
+                    let request = ControllerRequest::FindBranchDamage { database_id };
+                    let search = server
+                        .controller_link
+                        .call::<Option<String>>(request, BRANCH_SEARCH_TIMEOUT);
+                    Err(Box::pin(search).await.ok().flatten().map_or(error, ApiError::data_corrupt))
+                }
+                Err(error) => Err(error),
             }
-            result => encode_result(result),
-        },
+        }
         ServerRequest::Evict => {
             let maintenance = &get_attachment().await?.maintenance;
             maintenance.evict().await?;

@@ -12,6 +12,7 @@ mod descriptors;
 mod error;
 mod failpoint_control;
 mod followers;
+mod former_logs;
 mod membership;
 mod metrics;
 mod process;

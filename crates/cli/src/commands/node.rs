@@ -48,7 +48,15 @@ impl NodeCommand {
                 })
             }
             Self::Drain { server } if is_log_server(client, &server).await? => {
-                output.print(&client.drain_log_server(server).await?, format_log_server_state)
+                let info = client.drain_log_server(server).await?;
+                ensure!(
+                    !info.has_unerased_commits,
+                    "{} is drained and can be stopped, but its disk still has commits: {}; erase or \
+                     destroy that disk",
+                    info.member.id,
+                    info.failure.as_deref().unwrap_or_default()
+                );
+                output.print(&info, format_log_server_state)
             }
             Self::Activate { server } if is_log_server(client, &server).await? => {
                 output.print(&client.activate_log_server(server).await?, format_log_server_state)

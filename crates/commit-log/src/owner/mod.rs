@@ -205,6 +205,13 @@ impl CommitLog {
         self.0.shared.merger_wakeup.notify_one();
     }
 
+    /// Returns whether a database has uncovered runs, or a request of the last 30 s for its erasure.
+    pub fn may_have_entries(&self, database_id: DatabaseId) -> bool {
+        let runs = self.0.shared.lock_runs();
+        runs.has_database(database_id)
+            || self.0.shared.ledger.lock().erasure_requests.contains_key(&database_id)
+    }
+
     /// Returns once no object has a covered run of a database, except in a corrupt pack. It costs two
     /// checkpoints and the rewrite of those packs. It waits through an outage of writes, and fails if a deletion does.
     pub async fn erase_covered_entries(&self, database_id: DatabaseId) -> Result<(), LogError> {

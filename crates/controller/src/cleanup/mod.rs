@@ -1,5 +1,6 @@
-//! Background work that reclaims storage. Nothing waits for it, and the store budget paces it.
+//! Background work that reclaims storage. The store budget paces it, and only a compaction waits for any of it.
 
+mod former_logs;
 mod imports;
 mod logs;
 mod manifest_copies;
@@ -10,6 +11,7 @@ mod retention;
 mod shared_layers;
 
 pub(crate) use self::{
-    imports::ImportCleaner, logs::LogCleaner, origins::purge_finished_origins,
-    orphans::OrphanScanner, purges::Purger, retention::RetentionScanner,
+    former_logs::erase_former_logs, imports::ImportCleaner, logs::LogCleaner,
+    origins::purge_finished_origins, orphans::OrphanScanner, purges::Purger,
+    retention::RetentionScanner,
 };

@@ -345,7 +345,9 @@ impl Registry {
         let log_count = (self.list_assignments())
             .filter(|log| log.request.current.iter().flatten().any(|named| *named == member))
             .count();
-        Ok(LogServerInfo { member, zone, state, failure, log_count, load })
+        let has_unerased_commits =
+            state == LogServerState::Drained && server.heartbeat.has_unerased_segments;
+        Ok(LogServerInfo { member, zone, state, failure, has_unerased_commits, log_count, load })
     }
 
     pub fn describe_replication(&self) -> ReplicationInfo {

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_log_server::{JournalDisk, LogServer, SimulatedJournalDisk};
+use pagestore_manifest::get_manifest_key;
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::Lsn;
 use tokio::time::{sleep, timeout};
@@ -108,7 +109,6 @@ async fn a_compaction_returns_only_once_the_log_has_no_expired_content() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the log of the former owner has expired content")]
 async fn a_compaction_directly_after_a_move_erases_the_log_of_the_former_owner() {
     let cluster = Cluster::start(2).await;
     let mut counter = create_shared_pack(&cluster).await;
@@ -118,6 +118,38 @@ async fn a_compaction_directly_after_a_move_erases_the_log_of_the_former_owner()
     counter.database.compact().await.unwrap();
     let keys = list_keys_with_secret(&cluster, "logs/");
     assert_eq!(keys, [""; 0], "the log of the former owner has expired content");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_after_a_failover_erases_a_log_that_a_damaged_database_keeps() {
+    let mut cluster = Cluster::start(2).await;
+    let mut counter = create_shared_pack(&cluster).await;
+    let other_id = cluster.client.get_database(parse_name("other")).await.unwrap().id;
+    cluster.store.corrupt_object(&get_manifest_key(other_id), 20);
+    cluster.kill_server(0).await;
+    sleep(Duration::from_secs(20)).await;
+    counter.increment_and_write(REDACTION).await.unwrap();
+    counter.database.expire_versions(Lsn(3)).await.unwrap();
+    assert!(!list_keys_with_secret(&cluster, "logs/").is_empty());
+    counter.database.compact().await.unwrap();
+    assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_needs_no_controller_unless_an_earlier_attachment_has_just_ended() {
+    for is_moved in [false, true] {
+        let mut cluster = Cluster::start(2).await;
+        let mut counter = create_shared_pack(&cluster).await;
+        if is_moved {
+            cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+            sleep(Duration::from_secs(60)).await;
+        }
+        counter.increment_and_write(REDACTION).await.unwrap();
+        counter.database.expire_versions(Lsn(3)).await.unwrap();
+        cluster.crash_controller(CONTROLLER);
+        timeout(Duration::from_secs(1), counter.database.compact()).await.unwrap().unwrap();
+        assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0], "is_moved: {is_moved}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -141,6 +173,9 @@ async fn a_journal_file_that_cannot_be_erased_does_not_block_a_drain() {
     let drain = cluster.client.drain_log_server("log-0".parse().unwrap());
     let info = timeout(Duration::from_secs(20), drain).await.unwrap().unwrap();
     assert!(info.failure.unwrap().contains("cannot erase journal-"));
+    assert!(info.has_unerased_commits);
+    let other_info = cluster.client.drain_log_server("log-1".parse().unwrap()).await.unwrap();
+    assert!(!other_info.has_unerased_commits);
 }
 
 #[tokio::test(start_paused = true)]

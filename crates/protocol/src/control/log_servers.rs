@@ -116,6 +116,9 @@ pub struct LogServerInfo {
     pub zone: Option<Zone>,
     pub state: LogServerState,
     pub failure: Option<String>,
+    /// It is drained, but `failure` has kept it from erasing all commits.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unerased_commits: bool,
     /// The ensembles that have this incarnation as a member.
     pub log_count: usize,
     pub load: LogServerLoad,

@@ -50,6 +50,8 @@ pub enum ServerRequest {
     Delete,
     /// Removes the objects of a purged database without branches. Any server can do it.
     Purge,
+    /// Erases from this server's log the entries that the manifest covers. It attaches nothing.
+    EraseLogEntries,
     /// Stores the first manifest of `branch_id`, for `server` to attach, unless it has one.
     CreateBranch {
         branch_id: DatabaseId,
@@ -321,6 +323,7 @@ impl ServerRequest {
             Self::FinishRelease => "finish_release",
             Self::Delete => "delete",
             Self::Purge => "purge",
+            Self::EraseLogEntries => "erase_log_entries",
             Self::CreateBranch { .. } => "create_branch",
             Self::RaiseNameVersion { .. } => "raise_name_version",
             Self::Flush => "flush",

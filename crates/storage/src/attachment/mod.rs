@@ -185,6 +185,11 @@ impl Attachment {
         self.start_time
     }
 
+    /// Returns whether a version has expired, and an earlier attachment can have logged commits.
+    pub fn may_have_expired_data_in_former_log(&self) -> crate::Result<bool> {
+        Ok(self.store.generation.0 > 1 && self.view.load_map()?.oldest_lsn.0 > 0)
+    }
+
     /// Returns `false` from the moment that shutdown begins.
     #[inline]
     pub fn is_active(&self) -> bool {

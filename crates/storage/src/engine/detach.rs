@@ -11,7 +11,7 @@ use pagestore_manifest::{
     write_tombstone,
 };
 use pagestore_platform::Backoff;
-use pagestore_types::{ApiError, DatabaseId, Generation, ServerAddress};
+use pagestore_types::{ApiError, DatabaseId, Generation, LogId, ServerAddress};
 use tokio::time::{sleep, timeout};
 
 use super::{AttachMode, StorageEngine, takeover::create_not_owner_error};
@@ -121,6 +121,27 @@ impl StorageEngine {
         self.attachments.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
         self.files.remove_spare_directory(database_id).await;
         Ok(())
+    }
+
+    pub fn get_log_id(&self) -> LogId {
+        self.attachments.log.get_id()
+    }
+
+    /// Returns once this server's log has no entry of a database that it has released.
+    pub async fn erase_log_entries(&self, database_id: DatabaseId) -> Result<()> {
+        let log = self.attachments.log.clone();
+        if !log.may_have_entries(database_id) {
+            return Ok(());
+        }
+        let bucket = self.files.get_bucket(Priority::Compaction).clone();
+        let erasure = async move {
+            // The release may have landed without a response.
+            if let Some(stored) = read_manifest(&bucket, database_id).await? {
+                log.mark_covered_by(&stored.manifest);
+            }
+            Ok(log.erase_covered_entries(database_id).await?)
+        };
+        self.run_task(Priority::Compaction, database_id, "log erasure", erasure).await
     }
 
     /// Removes the objects of a purged database without branches, except its tombstone.
