@@ -115,7 +115,7 @@ impl MemberRequest {
         decode_message(frame, REQUEST_KIND)
     }
 
-    pub(crate) fn push_to(&self, output: &mut FrameWriter) {
+    pub fn push_to(&self, output: &mut FrameWriter) {
         let Self::Append { position, content } = self else {
             return push_message(output, REQUEST_KIND, self);
         };

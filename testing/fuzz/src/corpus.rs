@@ -4,13 +4,17 @@ use std::{collections::BTreeMap, fs, path::Path, sync::LazyLock};
 
 use bytes::Bytes;
 
-use crate::frames::{encode_requests, encode_responses};
+use crate::{
+    frames::{encode_member_requests, encode_requests, encode_responses},
+    metadata::encode_objects,
+};
 
 const CRATE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates");
 /// The first and the last release have the oldest and the newest version of each format.
 const RELEASES: [&str; 2] = ["0.1.0", "0.4.0"];
-/// The key and the path of each format that those releases' fixtures lack.
-const OTHER_OBJECTS: [(&str, &str); 3] = [
+/// The key and the path of each format that those releases' catalogs, databases and logs lack.
+const OTHER_OBJECTS: [(&str, &str); 4] = [
+    ("metadata/witness-record", "cli/tests/fixtures/0.4.0/objects/witness-record"),
     ("catalog/tagged-head", "controller/fixtures/head-v4"),
     ("catalog/tagged-chunk", "controller/fixtures/chunk-v3"),
     (
@@ -25,7 +29,9 @@ pub(crate) static CORPUS: LazyLock<BTreeMap<String, Bytes>> = LazyLock::new(|| {
     let mut corpus = BTreeMap::from([
         ("frames/requests".to_owned(), encode_requests()),
         ("frames/responses".to_owned(), encode_responses()),
+        ("frames/member-requests".to_owned(), encode_member_requests()),
     ]);
+    corpus.extend(encode_objects().map(|(key, content)| (key.to_owned(), content)));
     for (key, path) in OTHER_OBJECTS {
         corpus.insert(key.to_owned(), read_file(&Path::new(CRATE_DIRECTORY).join(path)));
     }
@@ -40,7 +46,7 @@ pub(crate) static CORPUS: LazyLock<BTreeMap<String, Bytes>> = LazyLock::new(|| {
                 .expect("the search starts there")
                 .display()
                 .to_string();
-            // A copy of a manifest has the format of the original, and a heartbeat is JSON.
+            // One copy of a manifest stands for all, and a heartbeat is JSON.
             if key.ends_with(".manifest") || key == "logs/heartbeats" {
                 continue;
             }

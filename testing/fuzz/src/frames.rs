@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use futures::executor::block_on;
+use pagestore_log_protocol::MemberRequest;
 use pagestore_protocol::{
     CommitRequest, FrameReader, FrameWriter, MAX_REQUEST_FRAME_BYTES, PageNumbers, Pages,
     ReadRequest, Request, RequestId, Response, control::ServerRequest,
 };
 use pagestore_types::{
-    ApiError, Commit, DatabaseId, Lsn, Operation, PageSize, ReadTarget, Receipt, RecordBatch,
-    RecordBatchBuilder, VersionQuery, WriterEpoch, WriterToken,
+    ApiError, Commit, DatabaseId, Incarnation, LogId, Lsn, Operation, PageSize, ReadTarget,
+    Receipt, RecordBatch, RecordBatchBuilder, VersionQuery, WriterEpoch, WriterToken,
 };
 
 const PAGE_SIZE: PageSize = PageSize::MIN;
@@ -22,6 +23,9 @@ pub(crate) fn decode_frames(mut stream: &[u8]) -> bool {
             Ok(Some(frame)) => frame,
             result => return result.is_ok(),
         };
+        if MemberRequest::decode(&frame).is_ok() {
+            continue;
+        }
         match (Request::decode(&frame), Response::decode(frame)) {
             (Ok(Request::Commit(request)), _) => apply_commit(&request.commit),
             (_, Ok(Ok(Response::Pages(pages)))) => pages.iter().for_each(drop),
@@ -97,6 +101,19 @@ pub(crate) fn encode_responses() -> Bytes {
         Ok(Response::Pages(Pages { lsn: Lsn(2), page_size: PAGE_SIZE, content })),
     ] {
         writer.push_result(RequestId(1), &result);
+    }
+    take_output(writer)
+}
+
+pub(crate) fn encode_member_requests() -> Bytes {
+    let (log_id, incarnation, mut writer) = (LogId(1), Incarnation(2), FrameWriter::new());
+    for request in [
+        MemberRequest::Open { log_id, incarnation, first_position: 3 },
+        MemberRequest::Append { position: 3, content: Bytes::from_static(b"segment") },
+        MemberRequest::Confirm { log_id, incarnation },
+        MemberRequest::Read { log_id, position: 3 },
+    ] {
+        request.push_to(&mut writer);
     }
     take_output(writer)
 }

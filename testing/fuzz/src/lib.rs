@@ -1,4 +1,4 @@
-//! One fuzz target for the clients' frames, and the stored formats of databases, logs and the catalog.
+//! One fuzz target for the frames of clients and log servers, and the formats of a cluster's bucket.
 //!
 //! The first byte of an input selects an entry of the corpus, and the rest replaces that entry's
 //! content. Checksums are repaired, so that damage reaches the code behind them. Any result is
@@ -8,6 +8,7 @@ mod checksums;
 mod corpus;
 mod database;
 mod frames;
+mod metadata;
 
 use bytes::Bytes;
 
@@ -30,6 +31,7 @@ pub fn check_input(input: &[u8]) -> bool {
             .is_some_and(|result| result.is_ok()),
         Some("logs") => pagestore_commit_log::describe_object(&repair_log_object(content)).is_ok(),
         Some("databases") => database::read_database(key, Bytes::copy_from_slice(content)),
+        Some("metadata") => metadata::decode_object(key, content),
         _ => frames::decode_frames(content),
     }
 }

@@ -129,6 +129,15 @@ mod tests {
                 let truncated = Frame { payload: frame.payload.slice(..length), ..frame };
                 assert!(decode_message(&truncated).is_err(), "{length} bytes");
             }
+            for offset in 0..frame.payload.len() {
+                for value in [0, 1, 0x7f, 0xdd, 0xff] {
+                    let mut payload = frame.payload.to_vec();
+                    payload[offset] = value;
+                    let is_changed = payload != frame.payload;
+                    let result = decode_message(&Frame { payload: payload.into(), ..frame });
+                    assert_eq!(result != decode_message(&frame), is_changed, "offset {offset}");
+                }
+            }
         }
     }
 }

@@ -239,7 +239,13 @@ async fn a_cold_read_takes_at_most_five_round_trips() {
 
 #[tokio::test(start_paused = true)]
 async fn an_attach_that_loses_to_a_late_release_leaves_no_object() {
-    let (mut cluster, a, b, mut database) = start_cluster(create_replay_upload_config()).await;
+    check_attach_before_late_release(create_replay_upload_config(), 2).await;
+    check_attach_before_late_release(create_manual_config(), 1).await;
+}
+
+/// `layer_count` includes the layer of the release, and any that the attach uploads before its CAS.
+async fn check_attach_before_late_release(config: StorageConfig, layer_count: usize) {
+    let (mut cluster, a, b, mut database) = start_cluster(config).await;
     database.commit_additions(4).await;
     let late_release = a.pause_at("shutdown.before_release", &database);
     let release = a.start_release(&database, &b);
@@ -249,7 +255,7 @@ async fn an_attach_that_loses_to_a_late_release_leaves_no_object() {
     let (engine, id) = (b.engine.clone(), database.id);
     let attach = tokio::spawn(async move { engine.attach(id, AttachMode::Ordered).await });
     pause.wait_until_reached().await;
-    assert_eq!(cluster.list_layer_keys(&database).len(), 2);
+    assert_eq!(cluster.list_layer_keys(&database).len(), layer_count);
     late_release.release();
     release.await.unwrap().unwrap();
     pause.release();
@@ -306,7 +312,13 @@ async fn only_a_deleted_database_is_purged() {
 
 #[tokio::test(start_paused = true)]
 async fn a_late_release_is_not_contradicted_by_the_replay_of_a_commit_that_it_refused() {
-    let (mut cluster, a, b, mut database) = start_cluster(create_replay_upload_config()).await;
+    check_replay_of_refused_commit(create_replay_upload_config(), 2).await;
+    check_replay_of_refused_commit(create_manual_config(), 1).await;
+}
+
+/// `layer_count` includes the flushed layer, and any that the attach uploads before its CAS.
+async fn check_replay_of_refused_commit(config: StorageConfig, layer_count: usize) {
+    let (mut cluster, a, b, mut database) = start_cluster(config).await;
     database.create_deltas(1).await;
     let ingest = a.pause_at("ingest.before_apply", &database);
     let (_, ticket) = database.submit_next();
@@ -316,16 +328,17 @@ async fn a_late_release_is_not_contradicted_by_the_replay_of_a_commit_that_it_re
     assert_retryable(a.start_release(&database, &b).await.unwrap());
     assert_retryable(ticket.unwrap().await);
 
-    // This attach uploads the refused commit, and never learns that the release has won.
+    // This attach replays the refused commit, and never learns that the release has won.
     let pause = a.pause_at("attach.before_manifest", &database);
     let (engine, id) = (a.engine.clone(), database.id);
     tokio::spawn(async move { engine.attach(id, AttachMode::Ordered).await });
     pause.wait_until_reached().await;
-    assert_eq!(cluster.list_layer_keys(&database).len(), 2);
+    assert_eq!(cluster.list_layer_keys(&database).len(), layer_count);
     late_release.release();
     sleep(Duration::from_secs(1)).await;
 
     database.attach(&b).await;
+    assert_eq!(database.attachment.view.get_durable_lsn(), Lsn(1));
     wait_for_background_work().await;
     assert_eq!(cluster.list_layer_keys(&database).len(), 1);
     database.commit_additions(4).await;

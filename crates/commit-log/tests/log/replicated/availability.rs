@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_commit_log::LogConfig;
-use pagestore_types::DatabaseId;
+use pagestore_manifest::{Manifest, get_manifest_key};
+use pagestore_types::{DatabaseId, PageSize, envelope::StoredFormat};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::cluster::*;
@@ -189,6 +190,32 @@ async fn failed_seal_leaves_no_copy_of_the_tail() {
     cluster.store.take_requests();
     cluster.seal_and_read(FIRST).await.unwrap_err();
     assert!(cluster.store.take_requests().iter().any(|request| request.key.ends_with(".pack")));
+    assert_eq!(cluster.list_keys(".pack"), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn trim_removes_the_packs_of_a_sealer_that_has_crashed() {
+    let cluster = Cluster::start().await;
+    cluster.append(FIRST, create_commit(1, &[100])).await.unwrap();
+    cluster.isolate_owner();
+    let (sealer, log_id) = (cluster.create_sealer(), cluster.log.get_id());
+    let filter = RequestFilter::new(RequestKind::Put, ".checkpoint");
+    let stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    let attempt = tokio::spawn(async move { sealer.seal(log_id).await });
+    stall.wait_until_reached().await;
+    // It neither finishes nor deletes anything.
+    cluster.store.set_disconnected("sealer", true);
+    drop(stall);
+    attempt.await.unwrap().unwrap_err();
+    cluster.store.set_disconnected("sealer", false);
+    let leaked_keys = cluster.list_keys(".pack");
+    assert_eq!(leaked_keys.len(), 1);
+
+    assert_eq!(cluster.seal_and_read(FIRST).await.unwrap().len(), 1);
+    let mut tombstone = Manifest::new(FIRST, PageSize::MIN, None, None);
+    tombstone.mark_deleted();
+    cluster.store.set_object(&get_manifest_key(FIRST), tombstone.encode());
+    assert!(cluster.create_sealer().trim_sealed_log(log_id).await.unwrap());
     assert_eq!(cluster.list_keys(".pack"), [""; 0]);
 }
 
