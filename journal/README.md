@@ -125,6 +125,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 
 ## Code structure and formats
 
+- [Why the fixes after 0.4.0 have no format level](no-format-level-5.md)
 - [Splitting the attachment](attachment-components.md)
 - [One written format, with tagged fields](tagged-formats.md)
 - [Refusing the programs of releases 0.1.0 and 0.2.0](refusing-old-programs.md)
@@ -160,6 +161,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 
 - [Offline guesses of the admin token, and unencrypted data](limit-admin-token-and-encryption.md)
 - [A misplaced catalog object of format level 1](limit-catalog-identity-at-level-1.md)
+- [A copy of the store from the moment of a disk failure](limit-copy-at-a-disk-failure.md)
 - [Shared files and backups keep erased data](limit-erasure-of-shared-files-and-backups.md)
 - [A manifest that is put back after the finalization keeps its format](limit-manifest-put-back-after-finalization.md)
 - [A move or a deletion has no time limit while the store is down](limit-move-during-a-store-outage.md)

@@ -1,6 +1,10 @@
 # The recovery of a very large commit takes minutes
 
-A server with 2 GiB served a 680 MB commit of 16-byte writes [after 152 s](independent-check.md). That was not measured again, and the [method](recovery-memory.md) is unchanged.
+A server with 2 GiB served a 680 MB commit of 16-byte writes [after 152 s](independent-check.md). The [method](recovery-memory.md) is unchanged.
+
+One later run did not repeat that time. A server with 2 GiB served a commit of 694 MB, with 30 million such writes to 100,000 pages, after 23 s and 22 s of CPU time. Its peak was 1,859 MiB, and 300 sampled pages were right.
+That was a release build without LTO, with the object server on tmpfs, on 32 CPUs with a load average above 100. The first run's page count and CPU time were not recorded, so the cause of the difference is unknown.
+
 Such a commit reaches a log only from release 0.1.0 or from a server with more memory.
 
 **No promise is broken.** P4 limits a shutdown, and not an attach. P5 says "No legal input exhausts a server's memory or stops it": the recovery stays within

@@ -9,5 +9,5 @@
 - **Rejected:** taking the node off the list, which lets a server that has stopped earlier confirm the copy alone. Refusing a sentinel that is several renewals
   later would not cover the object server.
 - **Cost:** A full stop during such a fault needs `cluster accept-store`.
-- **Remains:** a copy from the 2 s after a failure, or the 6 s after the start of a stall. It equals the original store after a power loss at that moment.
+- **Remains:** a copy from the 2 s after a failure, or the 6 s after the start of a stall. [No fix exists](../limit-copy-at-a-disk-failure.md) for that.
 - **Test:** `a_server_that_cannot_write_its_file_confirms_no_older_copy`, `a_failed_disk_needs_no_operator_once_it_has_recovered`.

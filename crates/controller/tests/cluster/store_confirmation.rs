@@ -628,16 +628,21 @@ async fn a_stopped_server_confirms_no_older_copy_beside_a_server_with_a_failed_d
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic = "the store is confirmed"]
-async fn a_server_confirms_no_copy_from_the_moment_at_which_its_disk_has_failed() {
-    let (mut deployment, mut counter) = Deployment::start(1, 0).await;
-    deployment.files["server-0"].set_read_only(true);
-    let copy = deployment.copy_and_commit(&mut counter).await;
-    deployment.kill_all_nodes().await;
-    deployment.files["server-0"].set_read_only(false);
-    deployment.restore_objects(&copy, "");
-    deployment.start_nodes([0]).await;
-    deployment.assert_waiting(&counter, "server-0").await;
+async fn a_copy_from_the_time_of_a_disk_failure_is_refused_after_2_s_or_by_any_other_server() {
+    for (server_count, copy_delay_s) in [(1, 2), (2, 0)] {
+        for failure_delay_ms in [0, 300, 700] {
+            let (mut deployment, mut counter) = Deployment::start(server_count, 0).await;
+            sleep(Duration::from_millis(failure_delay_ms)).await;
+            deployment.files["server-0"].set_read_only(true);
+            sleep(Duration::from_secs(copy_delay_s)).await;
+            let copy = deployment.copy_and_commit(&mut counter).await;
+            deployment.kill_all_nodes().await;
+            deployment.files["server-0"].set_read_only(false);
+            deployment.restore_objects(&copy, "");
+            deployment.start_nodes(0..server_count).await;
+            deployment.assert_waiting(&counter, &format!("server-{}", server_count - 1)).await;
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
