@@ -79,6 +79,10 @@ impl State {
         finish_time.max(self.virtual_time.saturating_sub(MAX_CREDIT))
     }
 
+    fn has_credit(&self, consumer: Consumer) -> bool {
+        self.get_start_time(consumer) < self.virtual_time
+    }
+
     fn charge_turn(&mut self, consumer: Consumer, cost: Duration) {
         let finish_time = self.get_start_time(consumer) + cost;
         self.accounts.entry(consumer).or_default().finish_time = finish_time;
@@ -125,15 +129,19 @@ impl TurnQueue {
         if !self.is_contended.load(Relaxed) {
             return self.unprobed_ns.load(Relaxed) < PROBE_INTERVAL.as_nanos() as u64;
         }
-        let state = self.state.lock();
-        state.get_start_time(consumer) < state.virtual_time
+        self.state.lock().has_credit(consumer)
     }
 
-    /// Charges a turn that has skipped the queue.
+    /// Charges a turn that has skipped the queue as `admitted_consumer`, and has served `consumer`.
+    /// If that had no credit, both are charged. Otherwise any number of its tasks could skip the queue.
     #[inline]
-    pub fn record_turn(&self, consumer: Consumer, cost: Duration) {
+    pub fn record_turn(&self, admitted_consumer: Consumer, consumer: Consumer, cost: Duration) {
         if self.is_contended.load(Relaxed) {
-            self.state.lock().charge_turn(consumer, cost);
+            let mut state = self.state.lock();
+            if admitted_consumer != consumer && !state.has_credit(consumer) {
+                state.charge_turn(admitted_consumer, cost);
+            }
+            state.charge_turn(consumer, cost);
         } else {
             let unprobed_ns = self.unprobed_ns.load(Relaxed) + cost.as_nanos() as u64;
             self.unprobed_ns.store(unprobed_ns, Relaxed);
@@ -276,7 +284,7 @@ mod tests {
         let [heavy, light] = [1, 2].map(|id| Consumer::new(WorkClass::Read, DatabaseId(id)));
         let count_skips = |consumer| {
             let skips = (0..).take_while(|_| queue.may_skip_queue(consumer));
-            skips.inspect(|_| queue.record_turn(consumer, COST)).count() as u32
+            skips.inspect(|_| queue.record_turn(consumer, consumer, COST)).count() as u32
         };
         assert_eq!(count_skips(heavy) * COST, PROBE_INTERVAL);
         let mut permit = queue.wait_for_turn(heavy).await;
@@ -296,7 +304,7 @@ mod tests {
             [WorkClass::Commit, WorkClass::Read].map(|it| Consumer::new(it, DatabaseId(1)));
         let other = Consumer::new(WorkClass::Read, DatabaseId(2));
         let mut permit = queue.wait_for_turn(other).await;
-        queue.record_turn(commits, 100 * COST);
+        queue.record_turn(commits, commits, 100 * COST);
         permit.record_turn(COST);
         permit = permit.wait_for_next_turn(other).await;
         assert_eq!([commits, reads].map(|it| queue.may_skip_queue(it)), [false, true]);

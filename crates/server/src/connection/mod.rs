@@ -50,6 +50,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::{
     attachment_cache::AttachmentCache,
     commit_assembly::CommitAssembler,
+    large_frames::InputPauses,
     metered_stream::MeteredStream,
     reads::{ReadEvent, ReadState},
     timeouts::ActivityMonitor,
@@ -101,7 +102,7 @@ struct Connection {
     consumer: Consumer,
     stream: MeteredStream,
     input: FrameReader,
-    is_refusing_large_frames: bool,
+    pauses: InputPauses,
     output: FrameWriter,
     output_gate: OutputGate,
     /// The requests that are waiting for storage, an attach, an LSN or another runtime.
@@ -156,7 +157,7 @@ impl Connection {
             consumer,
             stream: MeteredStream::new(connection.stream),
             input: FrameReader::new(MAX_REQUEST_FRAME_BYTES).with_shared_buffers(),
-            is_refusing_large_frames: false,
+            pauses: InputPauses::default(),
             output: FrameWriter::new(),
             output_gate: OutputGate::default(),
             pending: FuturesUnordered::new(),
@@ -203,7 +204,7 @@ impl Connection {
                 poll_fn(|context| Poll::Ready(self.run_turn(context, waiter_count))).await;
             match &permit {
                 Some(permit) => permit.record_turn(self.turn_cost),
-                None => turns.record_turn(self.consumer, self.turn_cost),
+                None => turns.record_turn(consumer, self.consumer, self.turn_cost),
             }
             has_backlog = matches!(outcome, Ok(TurnOutcome::Backlog));
             match outcome {
@@ -365,6 +366,7 @@ impl Connection {
         }
         let state = self.output.poll_flush(context, &mut self.stream);
         if self.output.get_queued_bytes() < queued_bytes {
+            self.pauses.record_output();
             self.activity.record_progress(self.turn.start_time);
         }
         state

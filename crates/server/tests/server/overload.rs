@@ -440,3 +440,64 @@ async fn copy_records_in_a_memory_layer_are_replayed_in_slices() {
     let Response::Pages(pages) = response else { panic!("expected Pages") };
     assert!(pages.content == expected_page.repeat(8), "page 0 differs at lsn 1");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_first_reads_of_many_connections_do_not_all_skip_the_queue() {
+    const CONNECTION_COUNT: usize = 400;
+    let node = TestServer::start_simulated(|_| {}).await;
+    let (heavy_id, light_id) = (node.create_database(1).await, node.create_database(1).await);
+    let mut heavy_clients = join_all((0..CONNECTION_COUNT).map(|_| node.connect())).await;
+    let mut light_client = node.connect().await;
+    assert_pages(light_client.call(create_read(light_id, 1, [0])).await, 1, [0]);
+    let count_page_reads =
+        |id| node.server.get_engine().get_attachment(id).unwrap().get_load().read_count;
+    // These scans keep the queue of each reactor contended.
+    let mut tasks = JoinSet::new();
+    let mut scanned_ids = Vec::new();
+    let _slow_cpu = start_slow_cpu();
+    for _ in 0..4 {
+        scanned_ids.push(start_scan(&node, &mut tasks, 1 << 20, Duration::ZERO).await);
+    }
+    while scanned_ids.iter().any(|&id| count_page_reads(id) < 1024) {
+        tokio::task::yield_now().await;
+    }
+
+    let send_reads = async {
+        for client in &mut heavy_clients {
+            client.send_batch((0..40).map(|_| create_read(heavy_id, 1, [0]))).await;
+        }
+        light_client.send(create_read(light_id, 1, [0])).await
+    };
+    let request_id = tokio::task::coop::unconstrained(send_reads).await;
+    assert_pages(light_client.receive(request_id).await, 1, [0]);
+    // The credit of a database covers about 15 such turns on each of the two reactors, in two classes.
+    let turn_count = count_page_reads(heavy_id) / 40;
+    assert!(turn_count <= 100, "{turn_count} turns have preceded the other database's read");
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_short_waits_for_buffer_memory_do_not_leave_a_connection_silent() {
+    let network = SimulatedNetwork::new(0);
+    network.set_buffer_bytes(1 << 30);
+    let environment = Environment::simulated(&network, "server-0");
+    let configure =
+        |settings: &mut pagestore_server::ServerSettings| settings.buffer_memory_bytes = 1 << 20;
+    let node = TestServer::start_in(environment, "server-0:1", MemoryStore::new(), configure).await;
+    let id = node.create_database(1).await;
+    let create_large_commit = |lsn| create_pipelined_commit(id, lsn, 20);
+    // A commit leaves the buffer every 0.5 s, and none is acknowledged.
+    let rate = 2 * create_commit_request(id, 2, 20).commit.get_byte_count() as u64;
+    let settings = node.server.get_engine().get_attachment(id).unwrap().settings.clone();
+    settings
+        .change_settings(move |it| it.limits.max_ingest_bytes_per_s = Some(rate))
+        .await
+        .unwrap();
+    let filter = RequestFilter::new(RequestKind::Put, "logs/");
+    let _stall = node.store.intercept_requests(filter, Interception::Stall);
+
+    let mut client = node.connect().await;
+    let request_ids =
+        client.send_batch((2..40).map(create_large_commit).chain([Request::Ping])).await;
+    client.receive_until(Instant::now() + Duration::from_secs(1)).await;
+    assert!(client.has_received(request_ids[38]), "the ping has waited for over 1 s");
+}
