@@ -42,7 +42,7 @@ impl SlabState {
     pub const EVACUATION_FLAG: u64 = 1 << 16;
     /// The slab has been evacuated above the limit, so its remaining extents belong to readers.
     pub const PINNED_FLAG: u64 = 1 << 17;
-    /// Its free extents have been returned to the kernel. It still counts as resident.
+    /// Its free extents have been returned to the kernel, and it has a [`SlabTrim`].
     pub const TRIMMED_FLAG: u64 = 1 << 18;
 
     pub fn is_pinned(self) -> bool {
@@ -58,6 +58,14 @@ impl SlabState {
     pub fn get_class_index(self) -> usize {
         (self.0 >> 32) as usize
     }
+}
+
+/// The last return of a slab's free extents to the kernel.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SlabTrim {
+    /// That of the slab before the return.
+    pub reference_count: usize,
+    pub released_bytes: usize,
 }
 
 /// An allocated extent of the cache.
@@ -91,6 +99,8 @@ pub(crate) struct Allocator {
     pub buffer_slab_count: AtomicUsize,
     /// The [`SlabState`] of each slab.
     states: WordArray,
+    /// The [`SlabTrim`] of each slab that has [`SlabState::TRIMMED_FLAG`].
+    trims: WordArray,
     /// For each slab, the set of its free extents.
     free_extents: WordArray,
     /// For each class, the set of its slabs that have a free extent.
@@ -134,6 +144,7 @@ impl Arena {
             next_victim_index: AtomicUsize::new(0),
             buffer_slab_count: AtomicUsize::new(0),
             states: WordArray::new(slab_count),
+            trims: WordArray::new(slab_count),
             free_extents: WordArray::new(slab_count * MAX_EXTENT_COUNT / 64),
             partial_slabs: WordArray::new(sizes.classes.len() * slab_count.div_ceil(64)),
             cursors: sizes.classes.iter().map(|_| AtomicUsize::new(0)).collect(),
@@ -155,9 +166,13 @@ impl Arena {
         pool.populate_slabs(target_index.min(pool.get_limit_index()), HUGE_PAGE_BYTES / SLAB_BYTES)
     }
 
-    /// Returns the size of the slabs that are in use, or free and populated.
+    /// Returns the size of the slabs that are in use, or free and populated, less what those above the
+    /// limit have returned to the kernel.
     pub fn get_resident_bytes(&self) -> u64 {
-        (self.0.pool.count_resident_slabs() * SLAB_BYTES) as u64
+        let pool = &self.0.pool;
+        let trims = (pool.get_limit_index()..pool.get_end_index()).map(|it| self.0.get_trim(it));
+        let released_bytes = trims.map(|trim| trim.released_bytes).sum();
+        (pool.count_resident_slabs() * SLAB_BYTES).saturating_sub(released_bytes) as u64
     }
 
     /// Returns the memory that a cached extent of `length` bytes occupies.
@@ -172,6 +187,23 @@ impl Allocator {
     #[inline]
     pub fn get_state(&self, slab_index: usize) -> SlabState {
         SlabState(self.states[slab_index].load(SeqCst))
+    }
+
+    /// Returns zeros unless the slab is in use, and has had no allocation since its last trim.
+    pub fn get_trim(&self, slab_index: usize) -> SlabTrim {
+        let state = self.get_state(slab_index);
+        if state.get_reference_count() == 0 || state.0 & SlabState::TRIMMED_FLAG == 0 {
+            return SlabTrim::default();
+        }
+        let bits = self.trims[slab_index].load(SeqCst);
+        SlabTrim { reference_count: (bits >> 32) as usize, released_bytes: bits as u32 as usize }
+    }
+
+    /// The caller must own the evacuation of the slab.
+    pub fn set_trim(&self, slab_index: usize, trim: SlabTrim) {
+        let bits = (trim.reference_count as u64) << 32 | trim.released_bytes as u64;
+        self.trims[slab_index].store(bits, SeqCst);
+        self.set_flag(slab_index, SlabState::TRIMMED_FLAG);
     }
 
     /// Returns `None` for an unused slab.
@@ -228,9 +260,9 @@ impl Allocator {
         self.states[slab_index].fetch_update(SeqCst, SeqCst, update).ok().map(SlabState)
     }
 
-    /// Returns whether `flag` was clear. The caller must own a reference.
-    pub fn set_flag(&self, slab_index: usize, flag: u64) -> bool {
-        self.states[slab_index].fetch_or(flag, SeqCst) & flag == 0
+    /// The caller must own a reference.
+    pub fn set_flag(&self, slab_index: usize, flag: u64) {
+        self.states[slab_index].fetch_or(flag, SeqCst);
     }
 
     /// Reverts [`Self::add_reference`].

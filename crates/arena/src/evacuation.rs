@@ -4,7 +4,7 @@ use std::sync::{Weak, atomic::Ordering::Relaxed};
 
 use crate::{
     SLAB_BYTES,
-    allocator::{Allocator, Arena, CachedExtent, ExtentEvictor, SlabState},
+    allocator::{Allocator, Arena, CachedExtent, ExtentEvictor, SlabState, SlabTrim},
     size_class::SizeClass,
 };
 
@@ -30,33 +30,34 @@ impl Evacuation<'_> {
         })
     }
 
-    /// Returns the free extents of a slab that readers still hold to the kernel, once. Otherwise one
+    /// Returns the free extents of a slab that readers still hold to the kernel. Otherwise one
     /// page in the buffer of a slow connection would keep a whole slab resident.
     fn release_free_extents(&self) {
         let &Self { allocator, class, slab_index } = self;
-        if allocator.get_state(slab_index).get_reference_count() == 1
-            || !allocator.set_flag(slab_index, SlabState::TRIMMED_FLAG)
-        {
+        let reference_count = allocator.get_state(slab_index).get_reference_count();
+        if [1, allocator.get_trim(slab_index).reference_count].contains(&reference_count) {
             return;
         }
         let free_extents = allocator.get_free_extents(slab_index);
         let get_offset = |index| slab_index * SLAB_BYTES + index * class.extent_bytes;
-        let mut start_index = 0;
+        let (mut start_index, mut released_bytes) = (0, 0);
         for end_index in 0..=class.extent_count {
             if end_index == class.extent_count || !free_extents.remove(end_index) {
                 let range = get_offset(start_index)..get_offset(end_index);
                 // SAFETY: this call has removed these extents from `free_extents`.
-                unsafe { allocator.pool.mapping.release_range(range) };
+                released_bytes += unsafe { allocator.pool.mapping.release_range(range) };
                 (start_index..end_index).for_each(|index| free_extents.insert(index));
                 start_index = end_index + 1;
             }
         }
+        allocator.set_trim(slab_index, SlabTrim { reference_count, released_bytes });
     }
 }
 
 impl Drop for Evacuation<'_> {
     fn drop(&mut self) {
         if self.slab_index >= self.allocator.pool.get_limit_index() {
+            self.release_free_extents();
             self.allocator.set_flag(self.slab_index, SlabState::PINNED_FLAG);
         }
         // SAFETY: `Arena::start_evacuation` has added this reference.
@@ -144,19 +145,20 @@ impl Arena {
     }
 
     fn compute_limit_index(&self, limit_bytes: u64) -> usize {
-        let mut limit_index = limit_bytes as usize / SLAB_BYTES;
+        let mut available_bytes = limit_bytes as usize;
         // A buffer cannot be moved, and neither can an evicted extent that a reader still holds. Each
-        // such slab above the limit lowers it.
+        // such slab above the limit lowers it by its resident size.
         for slab_index in (0..self.0.pool.get_end_index()).rev() {
-            if slab_index < limit_index {
+            if slab_index < available_bytes / SLAB_BYTES {
                 break;
             }
             let state = self.0.get_state(slab_index);
             if self.0.get_class(state).is_some_and(|class| !class.is_cached || state.is_pinned()) {
-                limit_index = limit_index.saturating_sub(1);
+                let resident_bytes = SLAB_BYTES - self.0.get_trim(slab_index).released_bytes;
+                available_bytes = available_bytes.saturating_sub(resident_bytes);
             }
         }
-        limit_index
+        available_bytes / SLAB_BYTES
     }
 
     /// Returns the size of the slabs below the limit that hold no buffer.
@@ -173,7 +175,6 @@ impl Arena {
         let slab_indexes = self.0.pool.get_limit_index()..self.0.pool.get_end_index();
         for evacuation in slab_indexes.filter_map(|index| self.start_evacuation(index)) {
             evacuation.iter_extents().for_each(|extent| evictor.evict_extent(extent));
-            evacuation.release_free_extents();
             drop(evacuation);
             self.release_excess_slabs();
         }

@@ -78,15 +78,15 @@ impl Mapping {
         }
     }
 
-    /// Returns the whole pages of `range` to the kernel.
+    /// Returns the whole pages of `range` to the kernel. The result is their size.
     ///
     /// # Safety
     ///
     /// Nothing else may access `range`.
-    pub unsafe fn release_range(&self, range: Range<usize>) {
+    pub unsafe fn release_range(&self, range: Range<usize>) -> usize {
         let range = range.start.next_multiple_of(page_size())..range.end - range.end % page_size();
         if range.is_empty() {
-            return;
+            return 0;
         }
         let (length, start) = (range.len(), self.get_pointer(range).as_ptr().cast());
         // SAFETY: the range is within the mapping, and the caller has exclusive access.
@@ -95,6 +95,7 @@ impl Mapping {
             _ = madvise(start, page_size(), Advice::LinuxFree);
             _ = madvise(start, length, Advice::LinuxDontNeed);
         }
+        length
     }
 }
 

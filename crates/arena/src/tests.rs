@@ -118,10 +118,11 @@ fn slabs_that_readers_hold_above_the_limit_are_taken_from_the_cache() {
     let cache = TestCache::new(&arena);
     cache.fill_arena(&arena, 0, 8192);
     let held_entries = [1023, 990, 950, 900].map(|key| cache.0.lock().unwrap().remove(&key));
-    for expected_bytes in [5 * MIB, 4 * MIB] {
+    // The held extents lower the limit by one slab.
+    for slab_bytes in [4 * MIB, 4 * MIB - SLAB_BYTES as u64] {
         arena.set_limit_bytes(4 * MIB);
         arena.evict_excess_slabs();
-        assert_eq!(arena.get_resident_bytes(), expected_bytes);
+        assert_eq!(arena.get_resident_bytes(), slab_bytes + 4 * 8192);
     }
     let [entry, ..] = held_entries.each_ref().map(|entry| entry.as_ref().unwrap());
     assert!(entry.iter().all(|&byte| byte == 255));
@@ -129,25 +130,33 @@ fn slabs_that_readers_hold_above_the_limit_are_taken_from_the_cache() {
     // Only the held extents have stayed resident, so the others are zeros again.
     arena.set_limit_bytes(8 * MIB);
     let neighbors = [(); 4 * 31].map(|()| arena.allocate_cached(8192, 0).unwrap());
-    assert_eq!(arena.get_resident_bytes(), 4 * MIB);
+    assert_eq!(arena.get_resident_bytes(), 4 * MIB + 3 * SLAB_BYTES as u64);
     assert!(neighbors.iter().all(|extent| extent.iter().all(|&byte| byte == 0)));
 }
 
-/// A known issue: a slab with one held extent counts in full, although its other extents are returned.
 #[test]
-#[should_panic(expected = "the held extents have emptied the cache")]
 fn one_held_extent_in_each_slab_above_the_limit_leaves_most_of_the_cache() {
-    let arena = Arena::new(8 * MIB);
-    let cache = TestCache::new(&arena);
-    cache.fill_arena(&arena, 0, 8192);
-    let remove_entry = |key| cache.0.lock().unwrap().remove(&key).unwrap();
-    let _held_entries = Vec::from_iter((512..1024).step_by(32).map(remove_entry));
-    for _ in 0..2 {
-        arena.set_limit_bytes(4 * MIB);
-        arena.evict_excess_slabs();
+    for is_evicted in [true, false] {
+        let arena = Arena::new(8 * MIB);
+        let cache = TestCache::new(&arena);
+        cache.fill_arena(&arena, 0, 8192);
+        let remove_entry = |key| cache.0.lock().unwrap().remove(&key).unwrap();
+        let mut held_entries = Vec::from_iter((512..1024).step_by(32).map(remove_entry));
+        let shrink_arena = || {
+            for _ in 0..2 {
+                arena.set_limit_bytes(4 * MIB);
+                if is_evicted { arena.evict_excess_slabs() } else { cache.evacuate_slabs(&arena) }
+            }
+        };
+        shrink_arena();
+        let entry_count = cache.fill_arena(&arena, 1024, 8192) + cache.0.lock().unwrap().len();
+        assert!(entry_count > 256, "the held extents have emptied the cache: {entry_count}");
+        assert!(arena.get_resident_bytes() <= 4 * MIB);
+        held_entries.clear();
+        shrink_arena();
+        cache.fill_arena(&arena, 2048, 8192);
+        assert_eq!((arena.get_resident_bytes(), cache.0.lock().unwrap().len()), (4 * MIB, 512));
     }
-    let entry_count = cache.fill_arena(&arena, 1024, 8192) + cache.0.lock().unwrap().len();
-    assert!(entry_count > 256, "the held extents have emptied the cache: {entry_count} entries");
 }
 
 #[test]
