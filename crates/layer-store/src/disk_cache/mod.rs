@@ -54,6 +54,7 @@ const RESERVATION_TIMEOUT: Duration = Duration::from_secs(1);
 const EVICTION_TIMEOUT: Duration = Duration::from_millis(100);
 /// How long a shutdown waits for the disk to remove or list its directory.
 const DISPOSAL_TIMEOUT: Duration = Duration::from_secs(2);
+const STALL_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The victims are estimated from at least this many copies, which gives their rank to about 1%.
 const VICTIM_SAMPLE_LENGTH: usize = 1024;
 const MAX_SPARE_AGE: Duration = Duration::from_secs(600);
@@ -94,11 +95,23 @@ pub struct DiskCache {
     is_estimate_in_use: AtomicBool,
 }
 
-/// Creates the root directory of the cache unless it exists, and returns its entries.
+/// Creates the root directory of the cache unless it exists, and returns its entries. It waits while the disk
+/// is stalled, and fails on any other error.
 pub async fn prepare_cache_directory(disk: &dyn Disk) -> std::io::Result<Vec<DirectoryEntry>> {
     let root = Path::new(ROOT_DIRECTORY);
-    disk.create_directory(root, Box::new(())).await?;
-    disk.list_directory(root).await
+    loop {
+        let listing = async {
+            disk.create_directory(root, Box::new(())).await?;
+            disk.list_directory(root).await
+        };
+        match listing.await {
+            Err(error) if error.kind() == std::io::ErrorKind::TimedOut => {
+                tracing::warn!(%error, "waiting for the disk of the local cache");
+                tokio::time::sleep(STALL_RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 impl DiskCache {

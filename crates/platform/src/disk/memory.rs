@@ -55,6 +55,7 @@ struct DiskState {
     capacity_bytes: Option<u64>,
     latency: Duration,
     is_failing: bool,
+    is_stalled: bool,
     write_fault: Option<WriteFault>,
     /// The other target of a misdirected or stale write.
     last_written_file: Weak<Inode>,
@@ -105,6 +106,11 @@ impl MemoryDisk {
     /// Makes every operation fail with `EIO` while `is_failing` is set.
     pub fn set_failing(&self, is_failing: bool) {
         self.state.lock().is_failing = is_failing;
+    }
+
+    /// Makes every operation time out while `is_stalled` is set, as a stalled [`crate::SystemDisk`] does.
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.state.lock().is_stalled = is_stalled;
     }
 
     /// Applies `write_fault` to every later write. A new file whose write is lost has zeros.
@@ -186,6 +192,9 @@ impl MemoryDisk {
         }
         if state.is_failing {
             return Err(io::Error::from_raw_os_error(libc::EIO));
+        }
+        if state.is_stalled {
+            return Err(io::ErrorKind::TimedOut.into());
         }
         operation(&mut state)
     }

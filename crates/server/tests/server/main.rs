@@ -15,4 +15,5 @@ mod overload;
 mod reads;
 mod revocation;
 mod shutdown;
+mod start_up;
 mod support;
