@@ -15,6 +15,8 @@ const MIN_MEAN_OPEN_LAYER_BYTES: u64 = 32 << 10;
 pub struct StorageConfig {
     /// The size of the pool that the block cache fills, and that commits and jobs borrow from.
     pub shared_memory_bytes: u64,
+    /// What a small server lacks beside that pool. The cache yields it, so a store outage must leave it.
+    pub headroom_deficit_bytes: u64,
     /// Senders are throttled when unflushed commits occupy this much.
     pub max_unflushed_bytes: u64,
     /// Open layers are flushed when they occupy this much in all. It bounds the work of recovery.
@@ -64,11 +66,13 @@ impl StorageConfig {
     /// Divides the memory of the whole process, leaving room for connections and the allocator.
     pub fn new(memory_bytes: u64, local_disk_bytes: u64) -> Self {
         let file_buffer_bytes = (memory_bytes / 16).min(512 * MIB);
-        let headroom_bytes = (memory_bytes / 8 + 160 * MIB).min(memory_bytes / 2);
+        let needed_headroom_bytes = memory_bytes / 8 + 160 * MIB;
+        let headroom_bytes = needed_headroom_bytes.min(memory_bytes / 2);
         let shared_memory_bytes = memory_bytes - headroom_bytes;
         let max_unflushed_bytes = (shared_memory_bytes / 7).min(1024 * MIB);
         Self {
             shared_memory_bytes,
+            headroom_deficit_bytes: needed_headroom_bytes - headroom_bytes,
             max_unflushed_bytes,
             // Small and large commits each have that budget, which one large commit may exceed. So
             // all of them can be flushed at once, and no final flush waits for a stuck one.
@@ -124,7 +128,8 @@ impl StorageConfig {
 
     /// Returns the memory for the commits of a store outage. Each is in the log's tail and in a layer.
     pub fn get_max_outage_bytes(&self) -> u64 {
-        self.shared_memory_bytes / 3 * 2
+        let deficit_bytes = self.headroom_deficit_bytes.min(self.shared_memory_bytes / 2);
+        (self.shared_memory_bytes - deficit_bytes) / 3 * 2
     }
 
     /// Returns the memory for `layer_count` open layers. A flush costs two requests however small it

@@ -167,8 +167,8 @@ impl MemoryPool {
         // An outage and the unflushed commits leave only a sixth of the pool.
         let attachment_excess_bytes =
             self.attachments.get_usage().saturating_sub(self.total_bytes / 6);
-        self.log_tail
-            .set_capacity(get_rest(&self.large_commits).saturating_sub(attachment_excess_bytes));
+        let tail_capacity = get_rest(&self.large_commits).min(config.get_max_outage_bytes());
+        self.log_tail.set_capacity(tail_capacity.saturating_sub(attachment_excess_bytes));
         self.large_commits.set_capacity(get_rest(&self.log_tail).min(large_commit_bytes));
         self.new_files
             .set_capacity(compute_new_file_capacity(config, self.get_buffer_cache_bytes(config)));
@@ -309,6 +309,24 @@ mod tests {
         pool.divide_commit_memory(&config, 0);
         let commit_bytes = pool.log_tail.get_capacity() + config.max_unflushed_bytes;
         assert!(commit_bytes + attachments.get_cost() <= config.shared_memory_bytes);
+    }
+
+    #[tokio::test]
+    async fn an_outage_leaves_a_small_server_the_memory_that_has_no_permit() {
+        // It was measured at the end of an outage with 2,000 databases.
+        const UNCHARGED_BYTES: u64 = 120 << 20;
+        for limit_bytes in [256 << 20, 320 << 20, 400 << 20, 512 << 20] {
+            let config = StorageConfig::new(limit_bytes, 0);
+            let pool = MemoryPool::new(&config, &Scheduler::default());
+            let consumer = Consumer::for_server(WorkClass::Commit);
+            let attachments = pool.attachments.force_acquire(consumer, config.max_attachment_bytes);
+            pool.divide_commit_memory(&config, 0);
+            let capacities =
+                [&pool.log_tail, &pool.unflushed, &pool.file_buffers].map(Resource::get_capacity);
+            let total_bytes = capacities.iter().sum::<u64>() + attachments.get_cost();
+            let max_bytes = limit_bytes - limit_bytes / 16 - UNCHARGED_BYTES;
+            assert!(total_bytes <= max_bytes, "{total_bytes} of {limit_bytes} bytes");
+        }
     }
 
     #[tokio::test]

@@ -25,7 +25,8 @@ mod token_lifetime;
 
 pub use error::ServerError;
 pub use process::{
-    ALLOCATOR_OPTIONS, ServerConfig, get_default_memory_limit, retry_during_restart, run,
+    ALLOCATOR_OPTIONS, MIN_MEMORY_LIMIT, ServerConfig, get_default_memory_limit,
+    retry_during_restart, run,
 };
 pub use server::Server;
 pub use settings::{ServerServices, ServerSettings, StorageResources};

@@ -382,16 +382,16 @@ fn unchanged_local_databases_do_not_get_a_commit_refused() {
 #[test]
 fn a_commit_of_many_small_changes_is_not_refused_as_too_large() {
     let cluster = TestCluster::start_with(1, |config| {
-        config.servers[0].memory_bytes = Some(128 << 20);
+        config.servers[0].memory_bytes = Some(256 << 20);
     });
     let connection = cluster.open_connection("items", "");
-    let rows = create_rows(250_000, "2 AS value, zeroblob(36)");
+    let rows = create_rows(500_000, "2 AS value, zeroblob(36)");
     let sql = format!("CREATE TABLE items AS {rows}; INSERT INTO items SELECT * FROM items");
     connection.execute_batch(&sql).unwrap();
-    assert_eq!(query_value::<i64>(&connection, "SELECT sum(value) FROM items"), 1_000_000);
+    assert_eq!(query_value::<i64>(&connection, "SELECT sum(value) FROM items"), 2_000_000);
     connection.execute_batch("UPDATE items SET value = 3").unwrap();
     let reader = cluster.open_isolated_connection("items", "");
-    assert_eq!(query_value::<i64>(&reader, "SELECT sum(value) FROM items"), 1_500_000);
+    assert_eq!(query_value::<i64>(&reader, "SELECT sum(value) FROM items"), 3_000_000);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use bytesize::ByteSize;
 use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use pagestore_local_cluster::{ClusterConfig, LocalCluster, NodeConfig, Secrets};
 use pagestore_node::{ProcessSignals, claim_directory};
-use pagestore_server::get_default_memory_limit;
+use pagestore_server::{MIN_MEMORY_LIMIT, get_default_memory_limit};
 use pagestore_types::ENSEMBLE_SIZE;
 
 use super::demo::{EXAMPLE_DATABASE, run_demo};
@@ -19,8 +19,6 @@ use crate::{
     connection::{DEFAULT_DATA_DIRECTORY, DEFAULT_PORT},
     output::{format_table, print_progress},
 };
-
-const MIN_MEMORY_SHARE: ByteSize = ByteSize::mib(128);
 
 #[derive(clap::Args)]
 pub struct DevOptions {
@@ -84,7 +82,7 @@ impl DevOptions {
         let executable = std::env::current_exe().context("cannot locate the executable")?;
         // One further share is for the other nodes.
         let memory_share =
-            (get_default_memory_limit() / (u64::from(self.servers) + 1)).max(MIN_MEMORY_SHARE.0);
+            (get_default_memory_limit() / (u64::from(self.servers) + 1)).max(MIN_MEMORY_LIMIT.0);
         let server_config = NodeConfig {
             memory_bytes: Some(self.memory_limit.map_or(memory_share, |size| size.0)),
             local_disk_bytes: self.local_disk_limit.map(|size| size.0),

@@ -155,7 +155,7 @@ async fn commits_use_object_storage_without_a_quorum_and_return_to_log_servers()
 async fn small_commits_and_statuses_continue_through_a_store_outage_beside_a_bulk_sender() {
     const BULK_COMMIT_COUNT: u64 = 48;
     let (cluster, database) =
-        start_cluster(3, |config| config.servers[0].memory_bytes = Some(128 << 20)).await;
+        start_cluster(3, |config| config.servers[0].memory_bytes = Some(256 << 20)).await;
     let bulk_writer = cluster.create_database("bulk").await.open_writer().await.unwrap();
     append_commit(&database).await;
     let log_id = cluster.client.list_servers().await.unwrap()[0].log_id;
@@ -164,8 +164,8 @@ async fn small_commits_and_statuses_continue_through_a_store_outage_beside_a_bul
     object_server.set_outage(true).await.unwrap();
     for lsn in 1..=BULK_COMMIT_COUNT {
         let mut builder = RecordBatchBuilder::default();
-        (0..256).for_each(|page| builder.push(page, Operation::Image { data: &[1; PAGE_SIZE] }));
-        drop(bulk_writer.submit(Lsn(lsn), 256, builder.finish()).unwrap());
+        (0..512).for_each(|page| builder.push(page, Operation::Image { data: &[1; PAGE_SIZE] }));
+        drop(bulk_writer.submit(Lsn(lsn), 512, builder.finish()).unwrap());
     }
     // It outlasts the failure timeout and the controller's lease several times.
     let end_time = Instant::now() + Duration::from_secs(8);
@@ -175,7 +175,7 @@ async fn small_commits_and_statuses_continue_through_a_store_outage_beside_a_bul
         assert_content(&database, lsn).await;
         sleep(Duration::from_millis(20)).await;
     }
-    // Three commits of 1 MiB use the log servers and fill the database's flush budget. The others
+    // Three commits of 2 MiB use the log servers and fill the database's flush budget. The others
     // must not use the memory that is reserved for small commits in an outage.
     assert_eq!(bulk_writer.get_durable_lsn(), Lsn(3));
     list_log_servers(&cluster)[0].kill().await.unwrap();
@@ -190,9 +190,9 @@ async fn small_commits_and_statuses_continue_through_a_store_outage_beside_a_bul
 
 #[tokio::test]
 async fn small_commits_exceed_the_flush_budget_in_an_outage_although_bulk_senders_fill_it() {
-    // The server has 9 MiB for unflushed commits, and the small ones below have 12 MiB.
+    // The server has 27 MiB for unflushed commits, and the small ones below have 36 MiB.
     let (cluster, _) =
-        start_cluster(3, |config| config.servers[0].memory_bytes = Some(128 << 20)).await;
+        start_cluster(3, |config| config.servers[0].memory_bytes = Some(384 << 20)).await;
     let mut writers = Vec::new();
     for index in 0..40 {
         let database = cluster.create_database(&format!("database-{index}")).await;
@@ -214,15 +214,15 @@ async fn small_commits_exceed_the_flush_budget_in_an_outage_although_bulk_sender
     object_server.set_outage(true).await.unwrap();
     let (bulk_writers, small_writers) = writers.split_at(8);
     for lsn in 1..=4 {
-        bulk_writers.iter().for_each(|writer| submit_commit(writer, lsn, 600 << 10));
+        bulk_writers.iter().for_each(|writer| submit_commit(writer, lsn, 1800 << 10));
     }
-    for lsn in 1..=48 {
+    for lsn in 1..=144 {
         small_writers.iter().for_each(|writer| submit_commit(writer, lsn, 8 << 10));
         wait_until_durable(small_writers, lsn).await;
     }
-    // Bulk commits use the log servers too, but only within the 9 MiB.
+    // Bulk commits use the log servers too, but only within the 27 MiB.
     let bulk_count: u64 = bulk_writers.iter().map(|writer| writer.get_durable_lsn().0).sum();
-    assert!(bulk_count * (600 << 10) <= 9 << 20, "{bulk_count} bulk commits are durable");
+    assert!(bulk_count * (1800 << 10) <= 27 << 20, "{bulk_count} bulk commits are durable");
     object_server.set_outage(false).await.unwrap();
     wait_until_durable(bulk_writers, 4).await;
 }

@@ -23,7 +23,7 @@ use crate::support::{
     specify_commit,
 };
 
-const MEMORY_LIMIT_BYTES: u64 = 128 << 20;
+const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
 const COMMIT_PAGE_COUNT: u64 = 32;
 const WRITER_COUNT: u64 = 3;
 /// Each writer offers half of the server's memory.

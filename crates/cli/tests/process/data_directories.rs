@@ -4,7 +4,7 @@ use std::fs;
 
 use pagestore_local_cluster::Role;
 
-use crate::support::{TestCluster, create_command, expect_failure, list_files};
+use crate::support::{EXECUTABLE, TestCluster, create_command, expect_failure, list_files};
 
 #[tokio::test]
 async fn directory_with_unrelated_files_is_refused_and_unchanged() {
@@ -75,4 +75,25 @@ async fn a_server_does_not_follow_its_store_into_a_new_cluster() {
     assert!(server.read_log_tail().contains("was last used with cluster"));
     server.erase_disk().unwrap();
     server.start().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_cache_on_ramfs_that_exceeds_the_memory_is_refused() {
+    let probe = std::process::Command::new("unshare").args(["--mount", "true"]).output();
+    if !probe.is_ok_and(|output| output.status.success()) {
+        return eprintln!("Skipped: this test needs the right to create a mount namespace.");
+    }
+    // It stands in for the controller and the store, and never answers.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let directory = tempfile::tempdir().unwrap();
+    let script = format!(
+        "mount -t ramfs ramfs \"$1\" && exec \"$0\" server --id a --listen 127.0.0.1:0 \
+         --controller {url} --s3-endpoints {url} --s3-access-key-id a --reactor-count 1 \
+         --data-dir \"$1\" --local-disk-limit 100TiB"
+    );
+    let mut command = tokio::process::Command::new("unshare");
+    command.args(["--mount", "sh", "-c", &script, EXECUTABLE]).arg(directory.path());
+    command.env("PAGESTORE_S3_SECRET_ACCESS_KEY", "a").env("PAGESTORE_ADMIN_TOKEN", "a".repeat(32));
+    expect_failure(command.kill_on_drop(true), "on tmpfs or ramfs").await;
 }

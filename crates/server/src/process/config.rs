@@ -11,7 +11,7 @@ use pagestore_types::{ServerId, Zone};
 
 use super::{
     resources::{
-        get_available_disk_bytes, get_available_memory, get_default_memory_limit, is_on_tmpfs,
+        get_available_disk_bytes, get_available_memory, get_default_memory_limit, is_in_memory,
     },
     tuning::StorageTuning,
 };
@@ -23,7 +23,8 @@ use crate::{
     },
 };
 
-const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+/// The executable, the threads and the allocator occupy about 90 MiB, whatever the limit is.
+pub const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 /// An idle connection occupies about 5 KiB, and may retain 4 KiB that no resource accounts for.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 32 << 10;
 /// A worker has an event loop and an io_uring, each with its signals.
@@ -59,8 +60,8 @@ pub struct ServerConfig {
     #[arg(long, value_name = "URL", value_delimiter = ',', required = true)]
     pub controller: Vec<String>,
 
-    /// The memory of the whole process, such as 16GiB [default: the cgroup limit, or half of
-    /// physical memory].
+    /// The memory of the whole process, such as 16GiB, and at least 256MiB [default: the cgroup
+    /// limit, or half of physical memory].
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Option<ByteSize>,
 
@@ -199,8 +200,8 @@ impl ServerConfig {
         Ok(settings)
     }
 
-    /// Returns the limits of the memory and of the local disk. Files on tmpfs occupy memory too, so the
-    /// defaults then leave room for each other.
+    /// Returns the limits of the memory and of the local disk. Files on tmpfs or ramfs occupy memory too,
+    /// so the defaults then leave room for each other.
     pub(super) fn resolve_limits(&self) -> Result<(u64, u64), ServerError> {
         let wrap_error = |cause| ServerError::DataDirectory { path: self.data_dir.clone(), cause };
         let memory = get_available_memory();
@@ -211,7 +212,7 @@ impl ServerConfig {
             None => get_free_bytes()? / 2,
         };
         let mut tmpfs_bytes = 0;
-        if is_on_tmpfs(&self.data_dir).map_err(wrap_error)? {
+        if is_in_memory(&self.data_dir).map_err(wrap_error)? {
             if self.local_disk_limit.is_none() {
                 let unused_bytes =
                     self.memory_limit.map(|limit| available.0.saturating_sub(limit.0));
@@ -220,13 +221,14 @@ impl ServerConfig {
             tmpfs_bytes = disk_bytes.min(get_free_bytes()?);
         }
         let max_limit = ByteSize(available.0.saturating_sub(tmpfs_bytes));
-        let limit = self
-            .memory_limit
-            .unwrap_or_else(|| ByteSize(get_default_memory_limit()).min(max_limit));
+        let limit = self.memory_limit.unwrap_or_else(|| {
+            ByteSize(get_default_memory_limit()).max(MIN_MEMORY_LIMIT).min(max_limit)
+        });
         if (MIN_MEMORY_LIMIT..=max_limit).contains(&limit) {
             return Ok((limit.0, disk_bytes));
         }
-        let cache = format!(" beside its local_disk_limit of {} on tmpfs", ByteSize(tmpfs_bytes));
+        let cache =
+            format!(" beside its local_disk_limit of {} on tmpfs or ramfs", ByteSize(tmpfs_bytes));
         Err(ServerError::InvalidConfig(format!(
             "memory_limit {limit} must be from {MIN_MEMORY_LIMIT} to the {max_limit} that this \
              process may use{}",
@@ -268,6 +270,14 @@ mod tests {
         let error =
             resolve_settings(&format!("{options} --local-disk-limit=2MiB"), 1 << 16).unwrap_err();
         assert!(error.to_string().contains("tmpfs"), "{error}");
+    }
+
+    #[test]
+    fn a_memory_limit_that_the_server_cannot_keep_is_refused() {
+        let options = "--data-dir=. --local-disk-limit=1MiB --memory-limit";
+        resolve_settings(&format!("{options}=256MiB"), 1 << 16).unwrap();
+        let error = resolve_settings(&format!("{options}=255MiB"), 1 << 16).unwrap_err();
+        assert!(error.to_string().contains("must be from 256.0 MiB"), "{error}");
     }
 
     #[test]

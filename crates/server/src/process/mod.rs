@@ -33,7 +33,9 @@ use rustix::io::Errno;
 use tokio::{runtime::Builder, time::timeout};
 
 pub use self::{
-    allocator::ALLOCATOR_OPTIONS, config::ServerConfig, resources::get_default_memory_limit,
+    allocator::ALLOCATOR_OPTIONS,
+    config::{MIN_MEMORY_LIMIT, ServerConfig},
+    resources::get_default_memory_limit,
 };
 use crate::{Server, ServerError, ServerServices, StorageResources, server::SHUTDOWN_TIMEOUT};
 

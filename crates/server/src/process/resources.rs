@@ -49,13 +49,18 @@ fn find_cgroup_memory_limit(mount_point: &Path, membership: &str) -> Option<u64>
 /// does not shrink when a server restarts with a full cache.
 pub(super) fn get_available_disk_bytes(directory: &Path) -> io::Result<u64> {
     let statistics = rustix::fs::statvfs(directory)?;
+    // ramfs has no size, and neither has a tmpfs with `size=0`.
+    if statistics.f_blocks == 0 && is_in_memory(directory)? {
+        return Ok(get_available_memory().physical_bytes);
+    }
     Ok(statistics.f_bavail * statistics.f_frsize + sum_file_bytes(directory)?)
 }
 
 /// Returns whether the files in `directory` occupy memory, for which the kernel charges their writer.
-pub(super) fn is_on_tmpfs(directory: &Path) -> io::Result<bool> {
+pub(super) fn is_in_memory(directory: &Path) -> io::Result<bool> {
     const TMPFS_MAGIC: FsWord = 0x0102_1994;
-    Ok(rustix::fs::statfs(directory)?.f_type == TMPFS_MAGIC)
+    const RAMFS_MAGIC: FsWord = 0x8584_58f6_u32 as FsWord;
+    Ok([TMPFS_MAGIC, RAMFS_MAGIC].contains(&rustix::fs::statfs(directory)?.f_type))
 }
 
 fn sum_file_bytes(directory: &Path) -> io::Result<u64> {

@@ -1,0 +1,10 @@
+# The smallest memory limits did not hold
+
+- **Found by** the testers of overload and of the record of requests, both models. It was a known issue.
+- **Symptom:** a server with `--memory-limit 128MiB` reached 144 to 161 MiB, and a cgroup could kill it. One with 256 MiB and 2,000 databases reached 257 MiB at the end of a store outage.
+- **Cause:** about 90 MiB do not depend on the limit: 44 for the mapped executable, and the rest for threads, connections and the allocator. Below 427 MiB, the server reserves only half of its limit for all that has no permit.
+  The cache normally yields the difference. The commits of an outage cannot, and they could take two thirds of the pool.
+- **Fix:** a limit below 256 MiB is refused. The budget for an outage leaves out what the reserve lacks.
+- **Rejected:** smaller budgets for 128 MiB. The fixed part would leave under 10 MiB for commits, attachments and the cache together.
+- **Cost:** at 256 MiB, commits are throttled after 43 MiB of an outage instead of 85. From 427 MiB on nothing changes. Four tests that used 128 MiB now have two or three times the limit and the load.
+- **Tests:** `a_memory_limit_that_the_server_cannot_keep_is_refused`, and `an_outage_leaves_a_small_server_the_memory_that_has_no_permit` for the budgets. The resident size needs a run of two minutes.
