@@ -27,6 +27,11 @@ use crate::{Input, choose_one, flood::create_read, read_peak_resident_bytes};
 /// Only ends a run that would hang.
 const HANG_TIMEOUT: Duration = Duration::from_secs(300);
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+/// A client of the run may have opened a further connection, so the wait for those of the flood is limited.
+const MAX_CLOSE_DURATION: Duration = Duration::from_secs(20);
+const CONNECTION_METRIC: &str = "connections";
+const REFUSAL_METRICS: [&str; 2] =
+    [r#"request_errors_total{code="throttled"}"#, r#"request_errors_total{code="unavailable"}"#];
 const SETUP_CONCURRENCY: usize = 16;
 /// These bound the memory and the sockets of this process.
 const MAX_TOTAL_COMMIT_BYTES: usize = 512 << 20;
@@ -182,6 +187,7 @@ async fn measure_input(
     let (address, store) =
         (cluster.get_server(0).get_address(), cluster.get_node(Role::ObjectServer, 0));
     let connection = Connection::connect(&Environment::system(), &address, &config.token).await?;
+    let connection_count = sum_metrics(cluster, &[CONNECTION_METRIC]).await?;
     let floods = (tenants.iter().zip(&statuses))
         .map(|(tenant, status)| input.flood.send_requests(&address, &tenant.token, status));
     let load = async {
@@ -198,20 +204,27 @@ async fn measure_input(
     };
     let end_time = Instant::now() + phase_duration;
     let ((), probes) = tokio::try_join!(load, send_probes(&connection, &statuses, end_time))?;
+    // A closed connection gets another turn, whose requests would fence a writer or count as refusals.
+    let deadline = Instant::now() + MAX_CLOSE_DURATION;
+    while sum_metrics(cluster, &[CONNECTION_METRIC]).await? > connection_count
+        && Instant::now() < deadline
+    {
+        sleep(PROBE_INTERVAL).await;
+    }
 
     stream::iter(&tenants)
         .map(empty_caches)
         .buffered(SETUP_CONCURRENCY)
         .try_collect::<Vec<_>>()
         .await?;
-    let refusal_count = count_refusals(cluster).await?;
+    let refusal_count = sum_metrics(cluster, &REFUSAL_METRICS).await?;
     for tenant in &tenants[..SETUP_CONCURRENCY] {
         check_commit_and_read(&tenant.database).await?;
     }
     Ok(ManyDatabasesReport {
         peak_resident_bytes: read_peak_resident_bytes(cluster.get_server(0))?,
         max_response_time: probes.iter().map(|probe| probe.0).max().unwrap_or_default(),
-        healthy_refusal_count: count_refusals(cluster).await? - refusal_count,
+        healthy_refusal_count: sum_metrics(cluster, &REFUSAL_METRICS).await? - refusal_count,
         probe_count: probes.len(),
         refused_probe_count: probes.iter().filter(|probe| probe.1).count(),
     })
@@ -269,15 +282,15 @@ async fn check_commit_and_read(database: &Database) -> Result<()> {
     Ok(())
 }
 
-/// Returns how many requests the page server has answered with `throttled` or `unavailable`.
-async fn count_refusals(cluster: &LocalCluster) -> Result<usize> {
+/// Returns the sum of the page server's metrics with these `names`.
+async fn sum_metrics(cluster: &LocalCluster, names: &[&str]) -> Result<usize> {
     let url = format!("{}/metrics", cluster.get_server(0).get_url());
     let request = pagestore_local_cluster::create_http_client(None)?.get(url).timeout(HANG_TIMEOUT);
     let metrics = request.send().await?.error_for_status()?.text().await?;
-    let parse_count = |code| {
-        let prefix = format!("pagestore_server_request_errors_total{{code=\"{code}\"}} ");
+    let parse_count = |name| {
+        let prefix = format!("pagestore_server_{name} ");
         let value = metrics.lines().find_map(|line| line.strip_prefix(&prefix));
         anyhow::Ok(value.with_context(|| format!("no metric {prefix}"))?.parse::<usize>()?)
     };
-    Ok(parse_count("throttled")? + parse_count("unavailable")?)
+    names.iter().map(parse_count).sum()
 }
