@@ -104,7 +104,7 @@ pub struct RateDebt {
     pub cost: u64,
 }
 
-/// The debts of `max_reads_per_s` and `max_ingest_bytes_per_s`, from a release to the next attach.
+/// The debts of `max_reads_per_s` and `max_ingest_bytes_per_s`, which the next attach continues.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredRateDebts {
     pub time: Timestamp,
@@ -190,7 +190,7 @@ pub struct Manifest {
     /// An attach removes it. It is not stored below format level 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reservation: Option<Box<StoredReservation>>,
-    /// An attach removes it. It is not stored below format level 4.
+    /// It is not stored below format level 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rate_debts: Option<Box<StoredRateDebts>>,
 }

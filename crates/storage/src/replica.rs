@@ -73,6 +73,12 @@ impl Replica {
         }
     }
 
+    /// Returns whether only the owner can tell if `lsn` has expired. It must follow the check of the lease.
+    #[inline]
+    pub fn is_expiring(&self, lsn: Lsn) -> bool {
+        matches!(self, Self::Follower(follower) if follower.is_expiring(lsn))
+    }
+
     /// Must precede the response to a read that has waited.
     #[inline]
     pub fn check_lease(&self) -> Result<()> {

@@ -7,9 +7,14 @@ use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_client::{Access, Database, FollowerState, LimitsUpdate};
 use pagestore_manifest::FOLLOWER_LEASE_DURATION;
 use pagestore_platform::{DiskOperationKind, Environment, MemoryDisk};
-use pagestore_protocol::{Connection, ReadRequest, Request, Response, control::DatabaseState};
+use pagestore_protocol::{
+    Connection, ReadRequest, Request, Response,
+    control::{DatabaseState, ServerState},
+};
 use pagestore_transfer::{HeldVersion, verify_stored_pages};
-use pagestore_types::{ErrorCode, Lsn, Operation, ReadTarget, Receipt, RecordBatchBuilder};
+use pagestore_types::{
+    ErrorCode, Lsn, Operation, ReadTarget, Receipt, RecordBatchBuilder, VersionQuery,
+};
 use tokio::time::{Instant, sleep};
 use tower::ServiceExt;
 
@@ -645,4 +650,75 @@ async fn a_new_read_limit_is_not_charged_for_the_earlier_reads_of_a_follower() {
         sleep(Duration::from_secs(1)).await;
         assert!(count_served_reads(&follower, &counter, 1).await > 0, "{earlier_limit:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_follower_serves_a_version_that_its_owner_has_expired() {
+    for (is_partitioned, has_retention) in [(false, false), (true, false), (true, true)] {
+        let (cluster, mut counter, _) = start_followed_counter(2).await;
+        let (follower, lsn) = (cluster.connect("server-1").await.unwrap(), Lsn(1));
+        counter.verify().await;
+        let database = &counter.database;
+        database.flush().await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(read_replica(&follower, &counter, lsn).await, Ok(1));
+        if is_partitioned {
+            cluster.network.partition_hosts("server-0", "server-1");
+        }
+        match has_retention {
+            true => database.set_retention(Some(1)).await.unwrap(),
+            false => database.expire_versions(lsn.next()).await.unwrap(),
+        }
+        wait_until(async || database.get_status().await.unwrap().oldest_lsn > lsn).await;
+        let result = read_replica(&follower, &counter, lsn).await;
+        assert!(result.is_err(), "is_partitioned {is_partitioned}, has_retention {has_retention}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_keeps_serving_a_held_version_after_a_refused_expiry() {
+    let (cluster, counter, _) = start_followed_counter(2).await;
+    let follower = cluster.connect("server-1").await.unwrap();
+    let _version =
+        HeldVersion::acquire(&counter.database, Some(VersionQuery::Lsn(Lsn(1)))).await.unwrap();
+    let result = counter.database.expire_versions(Lsn(2)).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::InvalidArgument));
+    sleep(Duration::from_secs(1)).await;
+    assert_eq!(read_replica(&follower, &counter, Lsn(1)).await, Ok(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_is_not_ready_while_its_layers_wait_for_the_download_budget() {
+    const LAYER_COUNT: usize = 100;
+    let (mut cluster, disk) = (Cluster::start(0).await, MemoryDisk::new());
+    cluster.start_server_with(0, |options| {
+        options.settings.storage.max_concurrent_compactions = 0;
+        options.settings.storage.is_compression_enabled = false;
+    });
+    cluster.start_server_with(1, |options| {
+        // Only the first layers fit in its block cache.
+        options.settings.storage.shared_memory_bytes = 1 << 20;
+        options.disk = Some(disk.clone());
+    });
+    wait_until(async || cluster.list_processes().await.len() == 2).await;
+    cluster.wait_for_state(0, ServerState::Active).await;
+    let mut counter = cluster.create_counter("followed", 0).await;
+    wait_for_followers(&mut counter, 1).await;
+    let (writer, data) = (
+        counter.database.open_writer().await.unwrap(),
+        &vec![1; counter.database.get_page_size().as_usize()],
+    );
+    for _ in 0..LAYER_COUNT {
+        let mut records = RecordBatchBuilder::default();
+        let page_count = (64 << 10) / data.len() as u64;
+        (1..=page_count).for_each(|page| records.push(page, Operation::Image { data }));
+        let lsn = writer.get_submitted_lsn().next();
+        writer.submit(lsn, page_count + 1, records.finish()).unwrap().await.unwrap();
+        counter.database.flush().await.unwrap();
+    }
+    sleep(Duration::from_millis(500)).await;
+    assert!(disk.list_files().len() < LAYER_COUNT);
+    assert_eq!(list_ready_followers(&counter).await, [0; 0], "{} files", disk.list_files().len());
+    wait_for_ready_follower(&counter).await;
+    assert!(disk.list_files().len() >= LAYER_COUNT);
 }

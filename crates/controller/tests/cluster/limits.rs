@@ -276,3 +276,54 @@ async fn a_delayed_write_does_not_restore_a_withdrawn_default_limit() {
         assert_eq!(record["max_size_bytes"], 1 << 30, "{has_outage}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_excess_over_both_rates_survives_crashes() {
+    let mut cluster = Cluster::start(3).await;
+    let database = cluster.create_counter("a", 0).await.database.with_retry_budget(false);
+    let update = LimitsUpdate {
+        max_reads_per_s: Some(Some(5)),
+        max_ingest_bytes_per_s: Some(Some(2560)),
+        ..Default::default()
+    };
+    database.update_limits(update).await.unwrap();
+    let (writer, start_time) = (database.open_writer().await.unwrap(), Instant::now());
+    database.read_pages(&[0; 120], Lsn(1)).await.unwrap();
+    writer.submit(Lsn(2), 1, create_images(120)).unwrap().await.unwrap();
+    sleep(Duration::from_millis(1100)).await;
+    for _ in 0..2 {
+        let manifest = cluster.get_manifest(database.get_id()).await;
+        cluster.kill_server(parse_server_index(&manifest.ownership.get_server().unwrap().id)).await;
+        database.get_status().await.unwrap();
+    }
+    let read_page = async {
+        database.read_page(0, Lsn(1)).await.unwrap();
+        start_time.elapsed()
+    };
+    let commit_image = async {
+        writer.submit(Lsn(3), 1, create_images(1)).unwrap().await.unwrap();
+        start_time.elapsed()
+    };
+    // Each request has used up 24 s of its limit, of which the burst covers one.
+    for duration in <[_; 2]>::from(tokio::join!(read_page, commit_image)) {
+        assert!((22.0..25.0).contains(&duration.as_secs_f64()), "{duration:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crash_does_not_restore_an_excess_that_a_higher_limit_has_paid_for() {
+    let mut cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("a", 0).await;
+    for (limit, page_count) in [(1, 120), (12, 1)] {
+        let update = LimitsUpdate { max_reads_per_s: Some(Some(limit)), ..Default::default() };
+        counter.database.update_limits(update).await.unwrap();
+        sleep(Duration::from_secs(11)).await;
+        counter.database.read_pages(&vec![0; page_count], Lsn(1)).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+    }
+    cluster.kill_server(0).await;
+    counter.database.get_status().await.unwrap();
+    let start_time = Instant::now();
+    counter.check_value().await.unwrap();
+    assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+}

@@ -84,6 +84,7 @@ impl StorageEngine {
         }
         attachment.maintenance.check_maintenance();
         attachment.limits.refresh_limits();
+        attachment.limits.check_unsaved_debts();
         attachment.manifest.check_unsaved_usage(SCAN_INTERVAL);
         attachment.maintenance.check_cached_versions(SCAN_INTERVAL);
         let idle_duration = match had_request {

@@ -330,7 +330,6 @@ impl Takeover {
 
         let mut manifest = previous.clone();
         (manifest.generation, manifest.reservation) = (store.generation, None);
-        let rate_debts = manifest.rate_debts.take();
         manifest.ownership =
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
@@ -429,7 +428,9 @@ impl Takeover {
                 if may_have_lost_holds() {
                     // The suspension replaces these holds, which would otherwise cause one in every attach.
                     manifest.retain_holds(|hold| hold.expiration_time > now);
-                } else if !self.early_holds.lock().has_holds(database_id) {
+                } else if !previous.may_have_followers
+                    && !self.early_holds.lock().has_holds(database_id)
+                {
                     let expiry_time = self.attachments.expiry_clock.get_time();
                     view.update_map(|map| expire_whole_files(&mut manifest, map, expiry_time));
                 }
@@ -454,8 +455,8 @@ impl Takeover {
             applier,
             digests,
         );
-        if let Some(debts) = rate_debts {
-            attachment.limits.import_debts(&debts);
+        if let Some(debts) = &previous.rate_debts {
+            attachment.limits.import_debts(debts);
         }
         if let Some(memory) = unflushed_memory {
             attachment.queue.adopt_inherited_entries(memory);

@@ -70,6 +70,9 @@ pub struct ManifestChange {
     pub(crate) version: u64,
     pub(crate) flushed: CommitInfo,
     pub(crate) oldest_lsn: Lsn,
+    /// The owner may raise `oldest_lsn` to this without a further wait for the follower.
+    #[serde(default)]
+    pub(crate) expiring_lsn: Lsn,
     pub(crate) settings: DatabaseSettings,
     pub(crate) added: Vec<LayerDescriptor>,
     pub(crate) removed: Vec<LayerDescriptor>,
@@ -78,13 +81,14 @@ pub struct ManifestChange {
 impl ManifestChange {
     pub(crate) fn new<'a>(
         manifest: &Manifest,
+        expiring_lsn: Lsn,
         added: impl IntoIterator<Item = &'a LayerDescriptor>,
         removed: impl IntoIterator<Item = &'a LayerDescriptor>,
     ) -> Self {
         let &Manifest { version, flushed, oldest_lsn, settings, .. } = manifest;
         let added = added.into_iter().cloned().collect();
         let removed = removed.into_iter().cloned().collect();
-        Self { version, flushed, oldest_lsn, settings, added, removed }
+        Self { version, flushed, oldest_lsn, expiring_lsn, settings, added, removed }
     }
 }
 

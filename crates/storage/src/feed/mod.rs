@@ -7,6 +7,7 @@
 //! - A subscription starts under the lock of manifest updates, so it misses none.
 //! - Every lease that a follower of this database may hold is covered by a subscription, by an entry of
 //!   `ended_deliveries`, or by `earlier_lease_deadline`.
+//! - `oldest_lsn` rises only once no follower serves a read below its new value.
 //! - The feed is closed before the manifest is released, so no lease is renewed after that.
 
 pub(crate) mod link;
@@ -16,7 +17,7 @@ pub(crate) mod receipt;
 use std::{
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
     time::Duration,
 };
@@ -62,6 +63,8 @@ pub struct FollowerFeed {
     /// Is generated for the first follower.
     receipt_key: OnceLock<ReceiptKey>,
     has_links: AtomicBool,
+    /// See [`ManifestChange::expiring_lsn`].
+    expiring_lsn: AtomicU64,
     /// A task waits to add subscriptions.
     pub(crate) has_pending_start: AtomicBool,
     state: Mutex<FeedState>,
@@ -75,7 +78,7 @@ impl FollowerFeed {
         manifest: &Manifest,
     ) -> Arc<Self> {
         let delay = FOLLOWER_LEASE_DURATION * u32::from(manifest.may_have_followers);
-        let (receipt_key, has_links, has_pending_start, state) = Default::default();
+        let (receipt_key, has_links, expiring_lsn, has_pending_start, state) = Default::default();
         let earlier_lease_deadline = Instant::now() + delay;
         Arc::new(Self {
             store,
@@ -83,6 +86,7 @@ impl FollowerFeed {
             earlier_lease_deadline,
             receipt_key,
             has_links,
+            expiring_lsn,
             has_pending_start,
             state,
         })
@@ -117,8 +121,20 @@ impl FollowerFeed {
     ) {
         if self.has_links.load(SeqCst) {
             let [added, removed] = [added, removed].map(|it| it.iter().map(|it| &it.descriptor));
-            let change = ManifestChange::new(manifest, added, removed);
+            let change = ManifestChange::new(manifest, self.get_expiring_lsn(), added, removed);
             self.push_event(&DatabaseEvent::Manifest(Box::new(change)));
+        }
+    }
+
+    fn get_expiring_lsn(&self) -> Lsn {
+        Lsn(self.expiring_lsn.load(SeqCst))
+    }
+
+    /// Makes the followers leave the reads below `lsn` to the owner. It is called under the lock of manifest
+    /// updates, with the current `manifest`.
+    pub(crate) fn push_expiring_lsn(&self, manifest: &Manifest, lsn: Lsn) {
+        if self.expiring_lsn.fetch_max(lsn.0, SeqCst) < lsn.0 {
+            self.push_manifest(manifest, &[], &[]);
         }
     }
 
@@ -155,6 +171,7 @@ impl FollowerFeed {
             receipt_key: *self.receipt_key.get_or_init(generate_key),
             manifest: ManifestChange::new(
                 manifest,
+                self.get_expiring_lsn(),
                 catalog.iter_layers(manifest).map(|it| &**it),
                 [],
             ),

@@ -88,6 +88,8 @@ pub struct Follower {
     warming_signal: Notify,
     lease: Arc<ArcSwap<Lease>>,
     token_generation: AtomicU64,
+    /// Only the owner knows whether a version below this has expired. The view learns it later.
+    expiring_lsn: AtomicU64,
     /// Is notified when `token_generation` rises.
     revocation_signal: Notify,
     default_limits: Arc<ArcSwap<DatabaseLimits>>,
@@ -141,6 +143,7 @@ impl Follower {
             lease,
             store,
             token_generation: AtomicU64::new(0),
+            expiring_lsn: AtomicU64::new(0),
             revocation_signal: Notify::new(),
             default_limits,
             is_successor: AtomicBool::new(false),
@@ -184,6 +187,7 @@ impl Follower {
         if self.token_generation.fetch_max(token_generation, SeqCst) < token_generation {
             self.revocation_signal.notify_waiters();
         }
+        self.expiring_lsn.store(change.expiring_lsn.max(change.oldest_lsn).0, SeqCst);
         (state.manifest_version, state.limits) = (change.version, change.settings.limits);
         self.refresh_read_limit(state);
         state.tail.confirm_lsn(change.flushed.lsn);
@@ -200,7 +204,7 @@ impl Follower {
     fn get_status(&self, state: &State) -> FollowerStatus {
         let follower_state = if !state.has_backfill || state.tail.has_gap() || !self.has_lease() {
             FollowerState::Lagging
-        } else if state.warming.loaded_hint_number == 0 {
+        } else if state.warming.loaded_hint_number == 0 || state.warming.is_paced {
             FollowerState::Warming
         } else {
             FollowerState::Ready
@@ -217,6 +221,12 @@ impl Follower {
     #[inline]
     pub(crate) fn serves_reads(&self, target: ReadTarget) -> bool {
         (target != ReadTarget::Owner || self.is_successor.load(SeqCst)) && self.has_lease()
+    }
+
+    /// Returns whether the view has `lsn`, although the owner may have expired it.
+    #[inline]
+    pub(crate) fn is_expiring(&self, lsn: Lsn) -> bool {
+        lsn.0 < self.expiring_lsn.load(SeqCst) && lsn >= self.view.get_oldest_lsn()
     }
 
     pub(crate) fn check_lease(&self) -> Result<()> {

@@ -26,6 +26,8 @@ pub(super) struct WarmingState {
     owner_page_reads_per_s: f32,
     hint_number: u64,
     pub loaded_hint_number: u64,
+    /// A layer has had to wait for the budget of the pacer, and no pass has been completed since.
+    pub is_paced: bool,
     /// Something has changed since the last pass over `layer_ids` began.
     is_pass_due: bool,
     has_task: bool,
@@ -112,6 +114,7 @@ impl Follower {
                 warming.is_pass_due = true;
                 continue;
             }
+            warming.is_paced = false;
             // A new feed has reset the numbers.
             let hint_number = hint_number.min(warming.hint_number);
             let is_first_hint =
@@ -156,10 +159,15 @@ impl Follower {
         layers.retain(|layer| layer.needs_standby_load());
         for layer in layers {
             let byte_count = layer.descriptor.byte_count;
+            let mark_paced = async {
+                self.state.lock().warming.is_paced = true;
+                std::future::pending().await
+            };
             tokio::select! {
                 biased;
                 () = self.wait_for_due_pass() => return false,
                 () = self.write_pacer.acquire_budget(byte_count, reads_per_s_and_tib) => {}
+                () = mark_paced => {}
             }
             if self.state.lock().source.is_err() || !self.has_lease() {
                 return false;

@@ -226,32 +226,32 @@ impl Retention {
         let lsn = self.versions.find_version(VersionQuery::Lsn(lsn)).await?.lsn;
         // `oldest_lsn` is never above the flushed LSN.
         self.flusher.flush().await?;
-        let now = self.expiry_clock.get_time();
+        // A call that a hold refuses must not take these versions from the followers.
+        self.raise_oldest_lsn(&mut self.manifest.load_committed().stored.manifest.clone(), lsn)?;
+        self.view.wait_while_active(self.manifest.announce_expiry(lsn), Duration::MAX).await?;
         let retention = self.clone();
-        self.settings
-            .update_history_settings(&self.admin_queue, move |manifest| {
-                // The reserved holds stand for the retention, so they yield too.
-                let reserved_ids = [SUSPENSION_HOLD_ID, manifest.get_undelete_hold_id()];
-                for hold in
-                    manifest.version_holds.iter_mut().filter(|it| reserved_ids.contains(&it.id))
-                {
-                    hold.lsn = hold.lsn.max(lsn);
-                }
-                let held_lsn = (manifest.version_holds.iter())
-                    .filter(|hold| hold.expiration_time > now)
-                    .map(|hold| hold.lsn)
-                    .fold(
-                        retention.pending_holds.get_lowest_requested_lsn(manifest, now),
-                        Lsn::min,
-                    );
-                if held_lsn < lsn {
-                    let message = format!("lsn {lsn} is above the held LSN {held_lsn}");
-                    return Err(ApiError::invalid_argument(message));
-                }
-                manifest.oldest_lsn = manifest.oldest_lsn.max(lsn);
-                Ok(())
-            })
-            .await
+        let change = move |manifest: &mut Manifest| retention.raise_oldest_lsn(manifest, lsn);
+        self.settings.update_history_settings(&self.admin_queue, change).await
+    }
+
+    /// Fails if a client holds a version below `lsn`.
+    fn raise_oldest_lsn(&self, manifest: &mut Manifest, lsn: Lsn) -> Result<()> {
+        let now = self.expiry_clock.get_time();
+        // The reserved holds stand for the retention, so they yield too.
+        let reserved_ids = [SUSPENSION_HOLD_ID, manifest.get_undelete_hold_id()];
+        for hold in manifest.version_holds.iter_mut().filter(|it| reserved_ids.contains(&it.id)) {
+            hold.lsn = hold.lsn.max(lsn);
+        }
+        let held_lsn = (manifest.version_holds.iter())
+            .filter(|hold| hold.expiration_time > now)
+            .map(|hold| hold.lsn)
+            .fold(self.pending_holds.get_lowest_requested_lsn(manifest, now), Lsn::min);
+        if held_lsn < lsn {
+            let message = format!("lsn {lsn} is above the held LSN {held_lsn}");
+            return Err(ApiError::invalid_argument(message));
+        }
+        manifest.oldest_lsn = manifest.oldest_lsn.max(lsn);
+        Ok(())
     }
 
     /// Returns whether a whole file has expired since the last collection.
@@ -324,6 +324,7 @@ impl Retention {
             lsn = Box::pin(provider.resolve(|source| map.find_held_commit_lsn(source, held_lsn)))
                 .await?;
         }
+        self.manifest.announce_expiry(lsn).await;
         self.manifest
             .update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
                 // The settings may have changed during the search.

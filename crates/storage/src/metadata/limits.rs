@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_layer_store::LayerStore;
-use pagestore_manifest::StoredRateDebts;
+use pagestore_manifest::{RateDebt, StoredRateDebts};
 use pagestore_types::{ApiError, DatabaseLimits, Timestamp};
 use parking_lot::Mutex;
 
@@ -18,6 +18,18 @@ use crate::{
     services::AttachmentServices,
     view::DatabaseView,
 };
+
+/// The debts get a manifest write once the wait that they cause differs by this much from the stored one.
+/// Requests within the burst never cause one.
+const MAX_UNSAVED_WAIT_S: f64 = 3.0;
+
+/// Returns the waits in seconds that `debts` cause at `time`, for reads and for commits.
+fn compute_waits_s(debts: Option<&StoredRateDebts>, time: Timestamp) -> [f64; 2] {
+    let Some(debts) = debts else { return [0.0; 2] };
+    let age_s = time.0.saturating_sub(debts.time.0) as f64 / 1e6;
+    let compute_wait_s = |debt: RateDebt| (debt.cost as f64 / debt.limit as f64 - age_s).max(0.0);
+    [debts.reads, debts.ingest].map(|debt| debt.map_or(0.0, compute_wait_s))
+}
 
 /// The limits in force, and how much of each rate is used.
 pub struct LimitEnforcer {
@@ -68,6 +80,22 @@ impl LimitEnforcer {
         let (reads, ingest) = (self.view.read_limit.export_debt(), self.ingest_limit.export_debt());
         (reads.or(ingest).is_some() && self.store.get_format_level().is_finalized())
             .then(|| Box::new(StoredRateDebts { time: self.get_time(), reads, ingest }))
+    }
+
+    /// Stores the debts if a crash would forget a long wait, or restore one that a higher limit has ended.
+    pub(crate) fn check_unsaved_debts(self: &Arc<Self>) {
+        let (debts, committed) = (self.export_debts(), self.manifest.peek_committed());
+        let stored_debts = committed.stored.manifest.rate_debts.as_deref();
+        if debts.is_none() && stored_debts.is_none() {
+            return;
+        }
+        let time = self.get_time();
+        let [waits_s, stored_waits_s] =
+            [debts.as_deref(), stored_debts].map(|debts| compute_waits_s(debts, time));
+        if waits_s.iter().zip(stored_waits_s).any(|(a, b)| (a - b).abs() > MAX_UNSAVED_WAIT_S) {
+            let limits = self.clone();
+            self.manifest.start_usage_update(move |it| it.rate_debts = limits.export_debts());
+        }
     }
 
     pub(crate) fn import_debts(&self, debts: &StoredRateDebts) {

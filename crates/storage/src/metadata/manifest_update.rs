@@ -23,7 +23,7 @@ use pagestore_manifest::{
     read_existing_manifest, replace_manifest,
 };
 use pagestore_platform::Backoff;
-use pagestore_types::{ApiError, CommitInfo, envelope::StoredFormat};
+use pagestore_types::{ApiError, CommitInfo, Lsn, envelope::StoredFormat};
 
 use super::{
     tokens::{TokenValidity, check_token_generation},
@@ -175,6 +175,17 @@ impl ManifestWriter {
         Ok(())
     }
 
+    /// Must precede an update that raises `oldest_lsn` to `lsn`. Returns once no follower serves a read
+    /// below that. Other updates continue meanwhile.
+    pub(crate) async fn announce_expiry(&self, lsn: Lsn) {
+        if lsn > self.view.get_oldest_lsn() {
+            let updater = self.update_lock.lock().await;
+            self.feed.push_expiring_lsn(&self.peek_committed().stored.manifest, lsn);
+            drop(updater);
+            self.feed.wait_for_followers().await;
+        }
+    }
+
     /// Commits wait for the copy, so it is stored at once, while the store is known to be available.
     pub(crate) fn start_generation_copy(self: &Arc<Self>) {
         let (writer, priority) = (self.clone(), Priority::Handover);
@@ -260,32 +271,32 @@ impl ManifestWriter {
 
     /// Stores the usage if that is due. `interval` is the time since the last call.
     pub(crate) fn check_unsaved_usage(self: &Arc<Self>, interval: Duration) {
-        if self.usage.is_save_due(self.peek_committed().stored.manifest.usage, interval)
-            && !self.has_usage_task.swap(true, Ordering::SeqCst)
-        {
-            let writer = self.clone();
-            self.tasks.spawn_task(
-                &self.tasks.scopes.flush,
-                Priority::Compaction,
-                "usage",
-                async move {
-                    let record_usage = |manifest: &mut Manifest| {
-                        writer.usage.record_usage(manifest);
-                        Ok(())
-                    };
-                    let update = writer.update_manifest(
-                        Priority::Compaction,
-                        Vec::new(),
-                        Vec::new(),
-                        record_usage,
-                    );
-                    if let Err(error) = update.await {
-                        writer.tasks.record_background_error("usage update", &error);
-                    }
-                    writer.has_usage_task.store(false, Ordering::SeqCst);
-                },
-            );
+        if self.usage.is_save_due(self.peek_committed().stored.manifest.usage, interval) {
+            self.start_usage_update(|_| {});
         }
+    }
+
+    /// Stores the usage and `change` in the background, unless such an update is pending.
+    pub(crate) fn start_usage_update(
+        self: &Arc<Self>,
+        change: impl FnOnce(&mut Manifest) + Send + 'static,
+    ) {
+        if self.has_usage_task.swap(true, Ordering::SeqCst) {
+            return;
+        }
+        let (writer, priority) = (self.clone(), Priority::Compaction);
+        self.tasks.spawn_task(&self.tasks.scopes.flush, priority, "usage", async move {
+            let record_usage = |manifest: &mut Manifest| {
+                change(manifest);
+                writer.usage.record_usage(manifest);
+                Ok(())
+            };
+            let update = writer.update_manifest(priority, Vec::new(), Vec::new(), record_usage);
+            if let Err(error) = update.await {
+                writer.tasks.record_background_error("usage update", &error);
+            }
+            writer.has_usage_task.store(false, Ordering::SeqCst);
+        });
     }
 
     /// Reads the manifest and the layer lists, which an attachment otherwise has only from memory.

@@ -130,11 +130,9 @@ impl Connection {
         let is_immediate = request.pages.len() <= PAGES_PER_CLOCK_READ
             && self.reads.count_lookups() == 0
             && self.has_quantum_left();
-        let source = match self.attachments.get_replica(
-            &self.server.engine,
-            request.database_id,
-            request.target,
-        ) {
+        let replica =
+            self.attachments.get_replica(&self.server.engine, request.database_id, request.target);
+        let source = match replica.filter(|replica| !replica.is_expiring(request.lsn)) {
             Some(replica) if replica.prepare_read(request.lsn, request.target) => {
                 replica.charge_reads(request.pages.len())?;
                 if !is_immediate {
