@@ -21,8 +21,5 @@ Each is a clear refusal that loses nothing, and has a test that is expected to f
 | The same, if the main database is in memory and has changed | SQLite then has no super-journal, so no call follows the first phases that could still fail. The local file shows a change only by a write, after the commit would have been sent. An authorizer is skipped while a schema loads, but `journal_mode` then reaches only the main database. `sqlite3_db_cacheflush` omits a changed first page. |
 | A renamed database with a database token, while the former name is free | Its transaction must fail if the name is taken, so a success would tell the token that it is not. A database token is promised to learn nothing about other names. An exception for its own former names needs a stored list or a signed proof of an earlier lookup, and still reveals that bit. |
 | A renamed database without a controller | The client and the server see the same whether the name is free or another database has taken it, and in the second case a commit would go to the wrong database. Only a creation that waits for the server of the name's former holder could [change that](../sqlite-renamed-databases.md). |
-| A deletion from FTS5, or with a trigger, above the size limit | See below. |
 
-Such a deletion adds pages: FTS5 writes a segment of delete markers, and a trigger can insert any amount. To the server it is an insertion, so "a commit that grows the database gets `too_large`" and "a tenant can always delete"
-cannot both hold for it. An allowance on the client's word would raise every tenant's limit, and must be stored, or each move would renew it. The limit was kept.
-A tenant can still delete without an operator, since only the result of a commit counts: it deletes in a local copy, and restores that (`a_database_above_its_size_limit_is_restored_from_a_smaller_local_copy`).
+The deletion above the size limit [is fixed](sqlite-deletion-above-size-limit.md).

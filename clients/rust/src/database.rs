@@ -391,6 +391,13 @@ impl Database {
         self.decode_with_name_version(response)
     }
 
+    /// Lets the commit after the durable LSN `previous_lsn` have `page_count` pages although they exceed
+    /// `max_size_bytes`. It is for a deletion that first adds pages, and can at most double the database.
+    pub async fn allow_growth(&self, previous_lsn: Lsn, page_count: u64) -> Result<(), ApiError> {
+        let request = ServerRequest::AllowGrowth { previous_lsn, page_count };
+        self.call_server(request, self.shared.config.request_timeout).await
+    }
+
     /// Starts a new writer epoch, which fences every earlier writer.
     pub async fn open_writer(&self) -> Result<Writer, ApiError> {
         let token = WriterToken(self.shared.config.environment.generate_u128());

@@ -31,6 +31,8 @@ pub struct Transaction {
     size: u64,
     /// The offset after the last byte that has been written.
     pub written_size: u64,
+    /// Whether it only deletes data, so that the pages which it adds may exceed the size limit.
+    pub is_deletion: bool,
     /// A commit is attempted only once.
     is_commit_started: bool,
 }
@@ -44,6 +46,7 @@ impl Transaction {
             pages: ChangedPages { min_page_count: snapshot.page_count, ..ChangedPages::default() },
             size: snapshot.page_count * database.get_page_size() as u64,
             written_size: 0,
+            is_deletion: false,
             is_commit_started: false,
             database,
         }
@@ -103,6 +106,10 @@ impl Transaction {
         self.size.div_ceil(self.database.get_page_size() as u64)
     }
 
+    pub fn has_size_limit(&self) -> bool {
+        self.lock.has_size_limit()
+    }
+
     pub fn is_commit_started(&self) -> bool {
         self.is_commit_started
     }
@@ -114,6 +121,9 @@ impl Transaction {
         }
         let (page_count, lsn) = (self.get_page_count(), self.snapshot.lsn.next());
         let header = CommitHeader { previous_lsn: self.snapshot.lsn, lsn, page_count };
+        if self.is_deletion && page_count > self.snapshot.page_count {
+            self.lock.allow_growth(header)?;
+        }
         let candidates = self.list_candidate_pages();
         let (writer_epoch, pages) = match self.encode_small_commit(&candidates)? {
             None => (self.stream_commit(header, &candidates)?, candidates),

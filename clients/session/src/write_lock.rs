@@ -110,6 +110,7 @@ impl Holder {
                 is_epoch_reused: owned_epoch == Some(outcome.writer_epoch),
                 max_commit_bytes: outcome.max_commit_bytes,
                 max_streamed_commit_bytes: outcome.max_streamed_commit_bytes,
+                max_size_bytes: outcome.max_size_bytes,
             });
             let changes =
                 reply.changes.ok_or(Error::Internal("a reservation reply lacks changes"))?;
@@ -160,6 +161,7 @@ struct Reservation {
     is_epoch_reused: bool,
     max_commit_bytes: u64,
     max_streamed_commit_bytes: u64,
+    max_size_bytes: Option<u64>,
     /// `None` once the reservation has ended.
     renewal: Option<BackgroundTask>,
 }
@@ -271,6 +273,32 @@ impl WriteLock {
         }
         Ok(byte_count > MAX_BUFFERED_COMMIT_BYTES
             || byte_count + record_count * INDEX_BYTES_PER_RECORD > max_commit_bytes)
+    }
+
+    pub fn has_size_limit(&self) -> bool {
+        self.0.max_size_bytes.is_some()
+    }
+
+    /// Precedes the commit of a deletion that grows the database. Within the size limit, it sends no request.
+    pub fn allow_growth(&self, header: CommitHeader) -> Result<()> {
+        let (CommitHeader { previous_lsn, page_count, .. }, database) =
+            (header, self.get_database());
+        let page_size = database.get_page_size() as u64;
+        if self.0.max_size_bytes.is_none_or(|limit| page_count <= limit / page_size) {
+            return Ok(());
+        }
+        let remote = database.remote.clone();
+        let request = async move { remote.allow_growth(previous_lsn, page_count).await };
+        match database.get_runtime().spawn_task(request)?.wait_for_result()? {
+            Err(cause) if cause.code == ErrorCode::TooLarge => {
+                Err(Error::CommitRefusedAsTooLarge(cause))
+            }
+            // The commit reports a lost lock, and a server that does not know the request.
+            Err(ApiError { code: ErrorCode::LsnConflict | ErrorCode::InvalidArgument, .. }) => {
+                Ok(())
+            }
+            result => Ok(result?),
+        }
     }
 
     /// Runs `send` in the runtime and `supply_records` on this thread. Returns the epoch of the commit

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | C interface, with all `unsafe` calls into SQLite | `interface`, `virtual_file` |
 //! | One connection | `open_request`, `connection_state`, `sql_text` |
-//! | One file | `database_file`, `write_prediction`, `prefetch`, `header`, `schema_hash`, `btree` |
+//! | One file | `database_file`, `write_prediction`, `deletion_detector`, `prefetch`, `header`, `schema_hash`, `btree` |
 //! | Local files | `journal`, `vacuum_output` |
 //! | Tests | `failpoint` |
 //!
@@ -13,6 +13,7 @@
 mod btree;
 mod connection_state;
 mod database_file;
+mod deletion_detector;
 mod error;
 mod failpoint;
 mod header;

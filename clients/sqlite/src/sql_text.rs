@@ -3,7 +3,7 @@
 use std::iter;
 
 /// Returns the words of `sql` outside its comments, literals and quoted names.
-fn iter_words(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn iter_words(mut sql: &[u8]) -> impl Iterator<Item = &[u8]> {
     let is_in_word =
         |byte: &u8| byte.is_ascii_alphanumeric() || matches!(byte, b'_' | b'$' | 128..);
     iter::from_fn(move || {

@@ -1,10 +1,13 @@
 //! The safe interface behind SQLite's `sqlite3_io_methods`.
 
-use std::ffi::c_int;
+use std::{ffi::c_int, rc::Rc};
 
 use pagestore_session::TemporaryFile;
 
-use crate::error::{Error, Result};
+use crate::{
+    deletion_detector::DeletionDetector,
+    error::{Error, Result},
+};
 
 pub enum PragmaResult {
     /// SQLite must execute the pragma.
@@ -51,6 +54,11 @@ pub trait VirtualFile {
     /// Follows `begin_read`. It is called again for each stronger lock.
     fn begin_write(&mut self) -> Result<()> {
         Ok(())
+    }
+
+    /// Returns what the journal of this file reports its writes to.
+    fn get_deletion_detector(&self) -> Option<Rc<DeletionDetector>> {
+        None
     }
 
     /// The first commit phase. A rollback that restores pages calls it too.

@@ -26,9 +26,9 @@ pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, L
 pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};
 pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{
-    DurabilityMark, ErasureProgress, HOLD_RESEND_PERIOD, LogStream, Manifest, Ownership, RateDebt,
-    RecoverableDeletion, ReservationToken, SUSPENSION_HOLD_ID, StoredRateDebts, StoredReservation,
-    VersionHold,
+    DurabilityMark, ErasureProgress, GrowthAllowance, HOLD_RESEND_PERIOD, LogStream, Manifest,
+    Ownership, RateDebt, RecoverableDeletion, ReservationToken, SUSPENSION_HOLD_ID,
+    StoredRateDebts, StoredReservation, VersionHold,
 };
 pub use recovery_bounds::{EPOCH_BLOCK_LENGTH, RecoveryBound, record_epoch_bound};
 pub use references::{BranchReferences, list_inherited_layers, list_purged_origins};

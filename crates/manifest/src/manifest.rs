@@ -112,6 +112,16 @@ pub struct StoredRateDebts {
     pub ingest: Option<RateDebt>,
 }
 
+/// Lets one commit grow a database beyond `max_size_bytes`, and bounds all later such commits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrowthAllowance {
+    pub previous_lsn: Lsn,
+    pub page_count: u64,
+    /// It never rises while the limit is `max_size_bytes`.
+    pub max_page_count: u64,
+    pub max_size_bytes: u64,
+}
+
 /// The database token with which a reservation ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReservationToken {
@@ -193,6 +203,9 @@ pub struct Manifest {
     /// It is not stored below format level 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rate_debts: Option<Box<StoredRateDebts>>,
+    /// It is not stored below format level 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub growth_allowance: Option<Box<GrowthAllowance>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -246,6 +259,7 @@ impl Manifest {
             erasure_progress: None,
             reservation: None,
             rate_debts: None,
+            growth_allowance: None,
         }
     }
 

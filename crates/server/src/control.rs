@@ -417,6 +417,11 @@ async fn execute_request(
             let attachment = get_attachment().await?;
             encode_result(Box::pin(attachment.listings.count_changed_pages(&lsns)).await)
         }
+        ServerRequest::AllowGrowth { previous_lsn, page_count } => {
+            let (attachment, _permit) = get_writable_attachment().await?;
+            let allowance = attachment.settings.allow_growth(previous_lsn, page_count);
+            encode_result(Box::pin(allowance).await)
+        }
         ServerRequest::ReserveCommit(request) => {
             let (attachment, _permit) = get_writable_attachment().await?;
             let reservation = server.reservations.reserve_commit(&attachment, request, principal);

@@ -173,4 +173,7 @@ pub struct ReservationOutcome {
     pub max_commit_bytes: u64,
     /// The same limit for a streamed commit.
     pub max_streamed_commit_bytes: u64,
+    /// The database's size limit. Only a server that knows `allow_growth` sends it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_size_bytes: Option<u64>,
 }

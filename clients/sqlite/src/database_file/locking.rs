@@ -207,6 +207,7 @@ impl DatabaseFile {
             Some(lock) => {
                 let mut pages = Transaction::begin(lock, self.get_reader()?.snapshot);
                 pages.truncate(pages.get_size() - self.padding_bytes);
+                self.deletion_detector.start_transaction(pages.has_size_limit());
                 Changes::Pages(pages)
             }
             None => Changes::NewFile(Default::default()),
@@ -336,7 +337,9 @@ impl DatabaseFile {
         let padding_bytes =
             if is_opaque { self.write_trailer().map_err(Error::require_rollback)? } else { 0 };
         check_failpoint()?;
+        let is_deletion = self.deletion_detector.has_only_deletions();
         let transaction = self.get_pages()?;
+        transaction.is_deletion = is_deletion;
         // After `SQLITE_BUSY`, an application may repeat `COMMIT`, which can never succeed.
         let is_repeated = transaction.is_commit_started();
         let result = transaction.commit();

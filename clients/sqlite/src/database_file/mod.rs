@@ -34,6 +34,7 @@ use pagestore_session::{
 use self::{creation::NewFile, rekey::RekeyState};
 use crate::{
     connection_state::{ConnectionState, ReadRegistration, WriteRegistration},
+    deletion_detector::DeletionDetector,
     error::{Error, Result, SessionError},
     failpoint::check_failpoint,
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
@@ -120,6 +121,7 @@ pub struct DatabaseFile {
     header: HeaderAdapter,
     rekey: Rc<RekeyState>,
     write_predictor: WritePredictor,
+    deletion_detector: Rc<DeletionDetector>,
     read_transaction: Option<(ReadRegistration, Option<SnapshotHold>)>,
     /// Each keeps the hold of a replaced token for a while.
     replaced_holds: Vec<BackgroundTask>,
@@ -351,6 +353,10 @@ impl VirtualFile for DatabaseFile {
             }
             _ => self.start_transaction(),
         }
+    }
+
+    fn get_deletion_detector(&self) -> Option<Rc<DeletionDetector>> {
+        Some(self.deletion_detector.clone())
     }
 
     fn prepare_commit(&mut self, super_journal_path: Option<&str>) -> Result<()> {

@@ -11,6 +11,7 @@ use pagestore_session::{Credentials, DatabaseHandle, DatabaseLocator, Process};
 use super::{DatabaseFile, opaque::has_opaque_schema};
 use crate::{
     connection_state::ConnectionState,
+    deletion_detector::DeletionDetector,
     error::{Error, Result},
     header::{self, DEFAULT_PAGE_SIZE},
     interface::Connection,
@@ -48,6 +49,7 @@ impl DatabaseFile {
             credential_version: connection_state.get_credential_version(),
             checked_exclusive_pragma_count: connection_state.get_exclusive_pragma_count(),
             python_exception: None,
+            deletion_detector: DeletionDetector::new(connection).into(),
             scheduled_rollback_count: connection_state.count_scheduled_rollbacks(),
             connection_state,
             is_main,

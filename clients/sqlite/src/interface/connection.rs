@@ -205,6 +205,22 @@ impl Connection {
         })
     }
 
+    /// Returns the text of each statement that can write and has run, with its address and its number of runs.
+    pub fn list_used_writes(&self) -> impl Iterator<Item = (&[u8], (usize, c_int))> {
+        let api = self.host.api;
+        // SAFETY: each statement belongs to this connection.
+        self.list_statements().filter_map(move |statement| unsafe {
+            let run_count = api.stmt_status()(statement, ffi::SQLITE_STMTSTATUS_RUN, 0);
+            (run_count > 0 && api.stmt_readonly()(statement) == 0)
+                .then(|| (self.get_sql(statement), (statement.addr(), run_count)))
+        })
+    }
+
+    pub fn get_last_insert_rowid(self) -> i64 {
+        // SAFETY: the connection is open.
+        unsafe { self.host.api.last_insert_rowid()(self.pointer) }
+    }
+
     pub(super) fn prepare_statement(self, sql: &CStr) -> OwnedStatement {
         let (api, mut pointer) = (self.host.api, ptr::null_mut());
         // SAFETY: `sql` is NUL-terminated.

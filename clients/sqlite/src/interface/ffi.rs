@@ -181,6 +181,7 @@ declare_routines! {
     58 => fn free(*mut c_void);
     60 => fn get_autocommit(*mut Sqlite) -> c_int;
     64 => fn interrupt(*mut Sqlite);
+    65 => fn last_insert_rowid(*mut Sqlite) -> i64;
     67 => fn libversion_number() -> c_int;
     69 => fn mprintf(*const c_char, ...) -> *mut c_char;
     70 => fn open(*const c_char, *mut *mut Sqlite) -> c_int;
@@ -221,6 +222,7 @@ declare_routines! {
     192 => fn auto_extension(EntryPoint) -> c_int;
     215 => fn expanded_sql(*mut Statement) -> *mut c_char;
     245 => fn uri_key(*const c_char, c_int) -> *const c_char;
+    251 => fn database_file_object(*const c_char) -> *mut File;
     252 => fn txn_state(*mut Sqlite, *const c_char) -> c_int;
     264 => fn db_name(*mut Sqlite, c_int) -> *const c_char;
     266 => fn is_interrupted(*mut Sqlite) -> c_int;

@@ -20,6 +20,7 @@ mod requests;
 mod resets;
 mod restores;
 mod routes;
+mod size_limit;
 mod stock;
 mod support;
 mod versions;

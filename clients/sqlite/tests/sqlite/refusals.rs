@@ -82,43 +82,6 @@ fn a_statement_that_a_revoked_token_fails_can_be_repeated_with_a_new_token() {
     assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM items"), 2);
 }
 
-/// Such a deletion first adds pages, and the server cannot tell it from an insertion.
-#[test]
-#[should_panic(expected = "the deletion above max_size_bytes has failed")]
-fn a_database_above_its_size_limit_deletes_from_an_fts5_table() {
-    let cluster = TestCluster::start(1);
-    let connection = cluster.open_connection("search", "");
-    let setup = "CREATE VIRTUAL TABLE messages USING fts5(body);
-        WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 5000)
-        INSERT INTO messages SELECT hex(randomblob(40)) FROM ids; VACUUM";
-    connection.execute_batch(setup).unwrap();
-    let update = LimitsUpdate { max_size_bytes: Some(Some(4096)), ..LimitsUpdate::default() };
-    cluster.runtime.block_on(cluster.open_database("search").update_limits(update)).unwrap();
-    let deletion = connection.execute_batch("DELETE FROM messages WHERE rowid % 10 = 0");
-    deletion.expect("the deletion above max_size_bytes has failed");
-}
-
-#[test]
-fn a_database_above_its_size_limit_is_restored_from_a_smaller_local_copy() {
-    let cluster = TestCluster::start(1);
-    let mut connection = cluster.open_connection("search", "");
-    let setup = "CREATE VIRTUAL TABLE messages USING fts5(body);
-        WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 5000)
-        INSERT INTO messages SELECT hex(randomblob(40)) FROM ids; VACUUM";
-    connection.execute_batch(setup).unwrap();
-    let update = LimitsUpdate { max_size_bytes: Some(Some(4096)), ..LimitsUpdate::default() };
-    cluster.runtime.block_on(cluster.open_database("search").update_limits(update)).unwrap();
-    let path = cluster.directory.path().join("copy.db");
-    connection.execute("VACUUM INTO ?", [path.to_str()]).unwrap();
-    let copy = Connection::open(path).unwrap();
-    let deletion = "DELETE FROM messages WHERE rowid % 10 = 0;
-        INSERT INTO messages(messages) VALUES ('optimize'); VACUUM";
-    copy.execute_batch(deletion).unwrap();
-    connection.busy_timeout(Duration::from_secs(120)).unwrap();
-    rusqlite::backup::Backup::new(&copy, &mut connection).unwrap().step(-1).unwrap();
-    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM messages"), 4500);
-}
-
 #[test]
 fn wal_and_exclusive_locking_are_declined() {
     let cluster = TestCluster::start(1);

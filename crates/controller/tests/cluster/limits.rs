@@ -57,6 +57,48 @@ async fn size_limit_refuses_only_growth_and_survives_a_failover() {
     resize_database(&database, 5).await.unwrap();
 }
 
+/// Commits `page_count` pages with an allowance. Returns the code of a refused allowance.
+async fn grow_database(database: &Database, page_count: u64) -> Option<ErrorCode> {
+    let lsn = database.get_status().await.unwrap().durable_lsn;
+    let code = get_error_code(database.allow_growth(lsn, page_count).await);
+    assert_eq!(resize_database(database, page_count).await.is_ok(), code.is_none());
+    code
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_allowance_admits_one_commit_and_its_bound_survives_a_failover() {
+    let mut cluster = Cluster::start(2).await;
+    let database = cluster.create_counter("a", 0).await.database;
+    resize_database(&database, 10).await.unwrap();
+    let set_limit = async |page_count: u64| {
+        let max_size_bytes = Some(Some(page_count * 512));
+        database.update_limits(LimitsUpdate { max_size_bytes, ..Default::default() }).await.unwrap()
+    };
+    set_limit(4).await;
+    assert_eq!(grow_database(&database, 21).await, Some(ErrorCode::TooLarge));
+    assert_eq!(
+        get_error_code(database.allow_growth(Lsn(99), 15).await),
+        Some(ErrorCode::LsnConflict)
+    );
+    database.allow_growth(database.get_status().await.unwrap().durable_lsn, 15).await.unwrap();
+    cluster.kill_server(0).await;
+    for (page_count, is_allowed) in [(14, false), (15, true), (14, true), (15, false)] {
+        assert_eq!(resize_database(&database, page_count).await.is_ok(), is_allowed);
+    }
+    assert_eq!(grow_database(&database, 20).await, None);
+    assert_eq!(grow_database(&database, 21).await, Some(ErrorCode::TooLarge));
+
+    // The bound falls with the size, down to twice the limit.
+    resize_database(&database, 1).await.unwrap();
+    assert_eq!(grow_database(&database, 8).await, None);
+    assert_eq!(grow_database(&database, 9).await, Some(ErrorCode::TooLarge));
+
+    // A new limit starts a new bound, even if it is the former one.
+    set_limit(8).await;
+    set_limit(4).await;
+    assert_eq!(grow_database(&database, 16).await, None);
+}
+
 #[tokio::test(start_paused = true)]
 async fn rate_limits_hold_a_database_to_its_rates_and_delay_no_other() {
     let cluster = Cluster::start(1).await;

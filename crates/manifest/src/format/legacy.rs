@@ -130,6 +130,7 @@ impl LegacyFormat for Manifest {
             erasure_progress: _,
             reservation: _,
             rate_debts: _,
+            growth_allowance: _,
             format_level: _,
             inherited_logs: _,
         } = self.clone();

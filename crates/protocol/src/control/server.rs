@@ -181,6 +181,12 @@ pub enum ServerRequest {
     },
     /// Result: [`ReservationReply`].
     ReserveCommit(ReservationRequest),
+    /// Lets the commit after the durable LSN `previous_lsn`, which deletes data, have `page_count` pages
+    /// although they exceed `max_size_bytes`.
+    AllowGrowth {
+        previous_lsn: Lsn,
+        page_count: u64,
+    },
     /// Gives this server the reservation of a database that is about to move to it.
     AdoptReservation {
         holder_id: u64,
@@ -346,6 +352,7 @@ impl ServerRequest {
             Self::CountChangedPages { .. } => "count_changed_pages",
             Self::ListWrittenPages { .. } => "list_written_pages",
             Self::ReserveCommit { .. } => "reserve_commit",
+            Self::AllowGrowth { .. } => "allow_growth",
             Self::AdoptReservation { .. } => "adopt_reservation",
             Self::AnnounceRewind { .. } => "announce_rewind",
             Self::GetSigningKeyId => "get_signing_key_id",
@@ -361,6 +368,7 @@ impl ServerRequest {
             | Self::HoldVersion { .. }
             | Self::ListWrittenPages { .. } => Permission::Database(database_id, Access::Read),
             Self::ReserveCommit { .. }
+            | Self::AllowGrowth { .. }
             | Self::OpenWriter { .. }
             | Self::BeginStream { .. }
             | Self::FinishStream { .. } => Permission::Database(database_id, Access::Write),

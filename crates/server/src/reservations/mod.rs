@@ -216,7 +216,7 @@ impl Reservations {
         if is_granted {
             *reserved_lsn.lock() = changes.lsn;
         }
-        let outcome = self.create_outcome(is_granted, &changes);
+        let outcome = self.create_outcome(attachment, is_granted, &changes);
         Ok(ReservationReply { outcome, opened_epoch, changes: transaction.map(|_| changes) })
     }
 
@@ -252,19 +252,25 @@ impl Reservations {
             )));
         }
         Ok(Some(ReservationReply {
-            outcome: self.create_outcome(false, &changes),
+            outcome: self.create_outcome(attachment, false, &changes),
             opened_epoch: Some(epoch),
             changes: Some(ChangeSet { min_page_count: 0, pages: None, records: None, ..changes }),
         }))
     }
 
-    fn create_outcome(&self, is_granted: bool, changes: &ChangeSet) -> ReservationOutcome {
+    fn create_outcome(
+        &self,
+        attachment: &Attachment,
+        is_granted: bool,
+        changes: &ChangeSet,
+    ) -> ReservationOutcome {
         ReservationOutcome {
             is_granted,
             durable_lsn: changes.lsn,
             writer_epoch: changes.writer_epoch,
             max_commit_bytes: self.max_commit_bytes,
             max_streamed_commit_bytes: self.max_streamed_commit_bytes,
+            max_size_bytes: attachment.limits.get_limits().max_size_bytes,
         }
     }
 

@@ -143,7 +143,7 @@ impl CommitStreams {
                 if let Some(stream) = admission.stream.as_ref().filter(is_repeated) {
                     return stream.get_state();
                 }
-                self.limits.check_size_limit(admission.last_page_count, header.page_count)?;
+                self.limits.check_size_limit(admission.last_page_count, header)?;
                 self.limits.check_ingest_rate()?;
                 admission.end_stream();
                 admission.end_resent_stream();
@@ -320,7 +320,7 @@ impl CommitStreams {
             {
                 return Err(create_superseded_error());
             }
-            self.limits.check_size_limit(admission.last_page_count, commit.page_count)?;
+            self.limits.check_size_limit(admission.last_page_count, stream.header)?;
             admission.is_paused = true;
             admission.digests.record_digest(stream.header.previous_lsn, hasher.compute_digest());
         }

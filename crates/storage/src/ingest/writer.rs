@@ -243,7 +243,7 @@ impl CommitWriter {
             drop(admission);
             return self.resends.start_resend_check(check, commit, digest, may_be_stored);
         }
-        self.limits.check_size_limit(admission.last_page_count, commit.page_count)?;
+        self.limits.check_size_limit(admission.last_page_count, commit.get_header())?;
         self.limits.check_ingest_rate()?;
         let charge = match self.backpressure.find_throttling_cause(&admission, byte_count) {
             Some(cause) => Err(cause.to_string()),

@@ -6,8 +6,8 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_layer_store::LayerStore;
-use pagestore_manifest::{RateDebt, StoredRateDebts};
-use pagestore_types::{ApiError, DatabaseLimits, Timestamp};
+use pagestore_manifest::{GrowthAllowance, RateDebt, StoredRateDebts};
+use pagestore_types::{ApiError, CommitHeader, DatabaseLimits, Lsn, Timestamp};
 use parking_lot::Mutex;
 
 use super::manifest_update::ManifestWriter;
@@ -19,6 +19,8 @@ use crate::{
     view::DatabaseView,
 };
 
+/// The index of FTS5 can double before a deletion has freed any of it.
+const MAX_GROWTH_FACTOR: u64 = 2;
 /// The debts get a manifest write once the wait that they cause differs by this much from the stored one.
 /// Requests within the burst never cause one.
 const MAX_UNSAVED_WAIT_S: f64 = 3.0;
@@ -108,12 +110,25 @@ impl LimitEnforcer {
         self.store.process.environment.get_cluster_time().earliest
     }
 
-    /// Refuses a commit that grows the database from `last_page_count` to `page_count` pages, if those exceed `max_size_bytes`.
-    pub(crate) fn check_size_limit(&self, last_page_count: u64, page_count: u64) -> Result<()> {
+    /// Refuses a commit that grows the database from `last_page_count` pages beyond `max_size_bytes`, unless it has an allowance.
+    pub(crate) fn check_size_limit(
+        &self,
+        last_page_count: u64,
+        header: CommitHeader,
+    ) -> Result<()> {
+        let CommitHeader { previous_lsn, page_count, .. } = header;
         let page_size = u64::from(self.store.page_size);
+        let has_allowance = |max_size_bytes| {
+            let allowance = &self.manifest.peek_committed().stored.manifest.growth_allowance;
+            allowance.as_ref().is_some_and(|it| {
+                (it.previous_lsn, it.page_count, it.max_size_bytes)
+                    == (previous_lsn, page_count, max_size_bytes)
+            })
+        };
         match self.get_limits().max_size_bytes {
             Some(max_size_bytes)
-                if page_count > (max_size_bytes / page_size).max(last_page_count) =>
+                if page_count > (max_size_bytes / page_size).max(last_page_count)
+                    && !has_allowance(max_size_bytes) =>
             {
                 Err(ApiError::too_large(format!(
                     "page_count {page_count} at page_size {page_size} exceeds the database's limit \
@@ -122,6 +137,46 @@ impl LimitEnforcer {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns the allowance that the next commit needs for `page_count` pages, or else `current`.
+    pub(crate) fn compute_allowance(
+        &self,
+        current: Option<GrowthAllowance>,
+        previous_lsn: Lsn,
+        page_count: u64,
+    ) -> Result<Option<GrowthAllowance>> {
+        let Some(max_size_bytes) = self.get_limits().max_size_bytes else { return Ok(current) };
+        let last_commit = self.view.get_durable_state().commit;
+        if previous_lsn != last_commit.lsn {
+            return Err(ApiError::lsn_conflict(format!(
+                "previous_lsn {previous_lsn} is not the durable LSN {}",
+                last_commit.lsn
+            )));
+        }
+        let limit_page_count = max_size_bytes / u64::from(self.store.page_size);
+        let allowed_page_count = limit_page_count.max(last_commit.page_count);
+        if page_count <= allowed_page_count {
+            return Ok(current);
+        }
+        // Unless the bound is stored, each attach would double it.
+        let is_stored = self.store.get_format_level().is_finalized();
+        let base_page_count = if is_stored { allowed_page_count } else { limit_page_count };
+        // Only a higher limit can have let the database outgrow an earlier bound.
+        let earlier_bound = current
+            .filter(|it| it.max_size_bytes == max_size_bytes)
+            .map(|it| it.max_page_count)
+            .filter(|&bound| bound >= last_commit.page_count);
+        let max_page_count = base_page_count
+            .saturating_mul(MAX_GROWTH_FACTOR)
+            .min(earlier_bound.unwrap_or(u64::MAX));
+        if page_count > max_page_count {
+            return Err(ApiError::too_large(format!(
+                "page_count {page_count} exceeds the {max_page_count} pages that a deletion may use \
+                 beyond the database's limit max_size_bytes {max_size_bytes}"
+            )));
+        }
+        Ok(Some(GrowthAllowance { previous_lsn, page_count, max_page_count, max_size_bytes }))
     }
 
     pub(crate) fn check_ingest_rate(&self) -> Result<(), RateExcess> {

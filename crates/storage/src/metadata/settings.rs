@@ -35,6 +35,8 @@ pub struct Settings {
     manifest: Arc<ManifestWriter>,
     limits: Arc<LimitEnforcer>,
     update_queue: UpdateQueue,
+    /// A tenant's requests must not delay those of an operator.
+    allowance_queue: UpdateQueue,
 }
 
 impl Settings {
@@ -50,6 +52,7 @@ impl Settings {
             manifest: manifest.clone(),
             limits: limits.clone(),
             update_queue: UpdateQueue::default(),
+            allowance_queue: UpdateQueue::default(),
         })
     }
 
@@ -63,7 +66,29 @@ impl Settings {
         change: impl FnOnce(&mut DatabaseSettings) + Send + 'static,
     ) -> Result<()> {
         let queue = &self.update_queue;
-        self.change_manifest_settings(queue, move |manifest| change(&mut manifest.settings)).await
+        self.change_manifest_settings(queue, move |manifest| {
+            change(&mut manifest.settings);
+            let max_size_bytes = manifest.settings.limits.max_size_bytes;
+            (manifest.growth_allowance)
+                .take_if(|it| max_size_bytes.is_some_and(|limit| limit != it.max_size_bytes));
+        })
+        .await
+    }
+
+    /// Lets the commit after `previous_lsn` have `page_count` pages although they exceed the size limit.
+    pub async fn allow_growth(self: &Arc<Self>, previous_lsn: Lsn, page_count: u64) -> Result<()> {
+        let permit = self.allowance_queue.0.clone().acquire_owned();
+        // The task outlives a cancelled request, so it takes the permit over.
+        let permit = self.view.wait_while_active(permit, Duration::MAX).await?;
+        let limits = self.limits.clone();
+        self.update_settings(move |manifest| {
+            drop(permit);
+            let current = manifest.growth_allowance.as_deref().copied();
+            let allowance = limits.compute_allowance(current, previous_lsn, page_count)?;
+            manifest.growth_allowance = allowance.map(Box::new);
+            Ok(())
+        })
+        .await
     }
 
     pub(crate) async fn change_manifest_settings(

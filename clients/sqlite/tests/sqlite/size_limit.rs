@@ -1,0 +1,115 @@
+//! Deletions that add pages to a database above its size limit.
+
+use std::time::Duration;
+
+use pagestore_client::{Access, LimitsUpdate};
+use rusqlite::{Connection, ffi::SQLITE_FULL};
+
+use crate::support::*;
+
+const FTS5_SCHEMA: &str = "CREATE VIRTUAL TABLE messages USING fts5(body)";
+const TRIGGER_SCHEMA: &str = "CREATE TABLE messages(body); CREATE TABLE audit(body);
+    CREATE TRIGGER copy AFTER DELETE ON messages BEGIN INSERT INTO audit VALUES (old.body); END";
+const DELETE: &str = "DELETE FROM messages WHERE rowid % 10 = 0";
+const INSERT: &str = "INSERT INTO messages VALUES (hex(randomblob(50000)))";
+
+/// Returns a tenant's connection to a database with 5,000 rows, no free page, and a limit of one page.
+fn create_full_database(cluster: &TestCluster, name: &str, schema: &str) -> Connection {
+    let rows = "WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 5000)
+        INSERT INTO messages SELECT hex(randomblob(40)) FROM ids; VACUUM";
+    cluster.open_connection(name, "").execute_batch(&format!("{schema}; {rows}")).unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(4096)), ..LimitsUpdate::default() };
+    cluster.runtime.block_on(cluster.open_database(name).update_limits(update)).unwrap();
+    let connection = cluster.open_connection_with_access(name, Access::Write, "");
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    connection
+}
+
+fn count_pages(connection: &Connection) -> i64 {
+    query_value(connection, "PRAGMA page_count")
+}
+
+#[test]
+fn a_database_above_its_size_limit_deletes_from_an_fts5_table_and_with_a_trigger() {
+    let cluster = TestCluster::start(1);
+    let templates = ["SQL", "BEGIN; SQL; COMMIT", "BEGIN IMMEDIATE; SAVEPOINT a; SQL; COMMIT"];
+    for (kind, schema) in [("search", FTS5_SCHEMA), ("audited", TRIGGER_SCHEMA)] {
+        for (index, template) in templates.iter().enumerate() {
+            let connection = create_full_database(&cluster, &format!("{kind}-{index}"), schema);
+            let initial_count = count_pages(&connection);
+            connection.execute_batch(&template.replace("SQL", DELETE)).expect(template);
+            assert!(count_pages(&connection) > initial_count, "{schema}");
+            assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM messages"), 4500);
+            assert_failure(&connection, &template.replace("SQL", INSERT), SQLITE_FULL);
+        }
+    }
+}
+
+#[test]
+fn a_database_above_its_size_limit_frees_the_index_of_deleted_rows() {
+    let cluster = TestCluster::start(1);
+    let connection = create_full_database(&cluster, "search", FTS5_SCHEMA);
+    let initial_count = count_pages(&connection);
+    let sql = format!("{DELETE}; INSERT INTO messages(messages) VALUES ('optimize'); VACUUM");
+    connection.execute_batch(&sql).unwrap();
+    assert!(count_pages(&connection) < initial_count);
+    assert_integrity(&connection);
+}
+
+#[test]
+fn a_transaction_that_also_inserts_does_not_exceed_the_size_limit() {
+    let cluster = TestCluster::start(1);
+    for (name, schema) in [("search", FTS5_SCHEMA), ("audited", TRIGGER_SCHEMA)] {
+        let connection = create_full_database(&cluster, name, schema);
+        let delete_first = "DELETE FROM messages WHERE rowid = 1";
+        for sql in [format!("{delete_first}; {INSERT}"), format!("{INSERT}; {DELETE}")] {
+            assert_failure(&connection, &format!("BEGIN; {sql}; COMMIT"), SQLITE_FULL);
+        }
+        // After this deletion, the insertion changes only pages that the journal has already.
+        connection.execute_batch(&format!("BEGIN; {DELETE}")).unwrap();
+        connection.prepare_cached(INSERT).unwrap().execute([]).unwrap();
+        assert_failure(&connection, "COMMIT", SQLITE_FULL);
+        if schema == TRIGGER_SCHEMA {
+            assert_failure(&connection, &format!("BEGIN; {DELETE}; {INSERT}; END"), SQLITE_FULL);
+        }
+        connection.execute_batch(DELETE).unwrap();
+    }
+}
+
+#[test]
+fn deletions_at_most_double_a_database_above_its_size_limit() {
+    let cluster = TestCluster::start(1);
+    let schema = TRIGGER_SCHEMA.replace("old.body", "zeroblob(100000)");
+    let connection = create_full_database(&cluster, "audited", &schema);
+    let initial_count = count_pages(&connection);
+    let delete = "DELETE FROM messages WHERE rowid = (SELECT max(rowid) FROM messages)";
+    for _ in 0..initial_count / 25 {
+        connection.execute_batch(delete).unwrap();
+    }
+    assert_failure(&connection, &format!("{delete}; {delete}"), SQLITE_FULL);
+    assert_last_error(&connection, "that a deletion may use");
+    assert!(count_pages(&connection) <= 2 * initial_count);
+    connection.execute_batch("DELETE FROM audit").unwrap();
+    connection.execute_batch(delete).unwrap();
+}
+
+#[test]
+fn a_database_above_its_size_limit_is_restored_from_a_smaller_local_copy() {
+    let cluster = TestCluster::start(1);
+    let mut connection = cluster.open_connection("search", "");
+    let setup = "CREATE VIRTUAL TABLE messages USING fts5(body);
+        WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 5000)
+        INSERT INTO messages SELECT hex(randomblob(40)) FROM ids; VACUUM";
+    connection.execute_batch(setup).unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(4096)), ..LimitsUpdate::default() };
+    cluster.runtime.block_on(cluster.open_database("search").update_limits(update)).unwrap();
+    let path = cluster.directory.path().join("copy.db");
+    connection.execute("VACUUM INTO ?", [path.to_str()]).unwrap();
+    let copy = Connection::open(path).unwrap();
+    let deletion = "DELETE FROM messages WHERE rowid % 10 = 0;
+        INSERT INTO messages(messages) VALUES ('optimize'); VACUUM";
+    copy.execute_batch(deletion).unwrap();
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    rusqlite::backup::Backup::new(&copy, &mut connection).unwrap().step(-1).unwrap();
+    assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM messages"), 4500);
+}
