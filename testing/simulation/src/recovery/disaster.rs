@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pagestore_bucket::LOG_PREFIX;
-use pagestore_manifest::{Manifest, get_layer_prefix, get_manifest_key};
+use pagestore_manifest::{Manifest, ObjectName, get_layer_prefix, get_manifest_key};
 use pagestore_types::{DatabaseId, envelope::StoredFormat};
 
 use crate::{context::Context, model::Knowledge, workload::Workload};
@@ -57,6 +57,22 @@ pub(super) enum Buckets {
     All,
     Main,
     Logs,
+}
+
+/// Returns the flushed LSN of an older manifest, if the other damage is the removal of a layer with later
+/// commits. Once the log is trimmed, no object may then show that those have existed.
+pub(super) fn find_rollback(
+    context: &Context,
+    id: DatabaseId,
+    damaged_keys: &BTreeSet<String>,
+) -> Option<u64> {
+    let manifest = read_stored_manifest(context, id)?;
+    let is_later_layer = |key: &String| {
+        context.store.get_object(key).is_none()
+            && ObjectName::parse(key).is_some_and(|name| name.generation >= manifest.generation)
+    };
+    (damaged_keys.contains(&get_manifest_key(id)) && damaged_keys.iter().any(is_later_layer))
+        .then_some(manifest.flushed.lsn.0)
 }
 
 /// Damages one or two objects that the database `id` may depend on. Returns their keys.

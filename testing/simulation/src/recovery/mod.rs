@@ -7,7 +7,9 @@ mod disaster;
 
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
-use disaster::{Buckets, StoreCopy, copy_objects, damage_objects, read_stored_manifest};
+use disaster::{
+    Buckets, StoreCopy, copy_objects, damage_objects, find_rollback, read_stored_manifest,
+};
 use pagestore_bucket::MemoryFaults;
 use pagestore_platform::Environment;
 use pagestore_recovery::{ClusterRecovery, Finding, Outcome};
@@ -109,11 +111,13 @@ pub(crate) async fn run_disaster(
         }
     }
     cluster.stop_roles(context, STOPPED_ROLES).await;
-    let mut damaged_keys = BTreeSet::new();
+    let (mut damaged_keys, mut rollback) = (BTreeSet::new(), None);
     if let Some(survivor) = random.choose_element(&survivors)
         && (buckets.is_none() || is_recovery_late && random.generate_bool(0.3))
     {
-        damaged_keys = damage_objects(context, survivor.database.info.id, &copy.objects);
+        let id = survivor.database.info.id;
+        damaged_keys = damage_objects(context, id, &copy.objects);
+        rollback = find_rollback(context, id, &damaged_keys).map(|lsn| (id, lsn));
     }
 
     let findings = run_recovery(context).await?;
@@ -142,6 +146,9 @@ pub(crate) async fn run_disaster(
         }
         if is_undetectable {
             survivor.expected_lsn = survivor.min_lsn;
+        }
+        if let Some((_, lsn)) = rollback.filter(|&(damaged_id, _)| Some(damaged_id) == id) {
+            survivor.expected_lsn = survivor.expected_lsn.min(lsn);
         }
         if damaged_keys.iter().any(|key| key.starts_with("databases/")) {
             survivor.min_lsn = 0;
