@@ -153,23 +153,54 @@ impl Bucket {
 
     /// Returns whether every store accepts one write of `byte_count` bytes. The objects are deleted.
     pub async fn probe_free_space(&self, environment: &Environment, byte_count: usize) -> bool {
+        let key = generate_space_probe_key(environment);
+        let is_accepted = self.put_space_probe(&key, byte_count).await;
+        self.clone().delete_space_probe(key).await;
+        is_accepted
+    }
+
+    /// Returns whether every store accepts a write of `byte_count` bytes, a read and a listing of the keys
+    /// of databases. The returned future deletes the objects.
+    pub async fn probe_access(
+        &self,
+        environment: &Environment,
+        byte_count: usize,
+    ) -> (bool, impl Future<Output = ()> + use<>) {
+        let key = generate_space_probe_key(environment);
+        let prefix = key.trim_end_matches(|character| character != '/');
+        let reads = self.split_into_stores().map(|(_, store)| async {
+            let store = store.without_retries();
+            tokio::try_join!(biased; store.get(&key), store.list(prefix)).is_ok()
+        });
+        let (is_writable, reads) =
+            tokio::join!(biased; self.put_space_probe(&key, byte_count), join_all(reads));
+        (is_writable && !reads.contains(&false), self.clone().delete_space_probe(key))
+    }
+
+    async fn put_space_probe(&self, key: &str, byte_count: usize) -> bool {
         // A store that compresses would need no space for zeros.
         let mut chunk = vec![0; byte_count.min(MAX_RANDOM_BYTES)];
         rand::fill(&mut chunk[..]);
         let (chunk, offsets) = (Bytes::from(chunk), (0..byte_count).step_by(MAX_RANDOM_BYTES));
         let content =
             &Vec::from_iter(offsets.map(|it| chunk.slice(..chunk.len().min(byte_count - it))));
-        // A gateway can have a rule for the keys of layers.
-        let key =
-            &format!("{}layers{KEY_SUFFIX}", generate_prefix(SPACE_PROBE_PREFIX, environment));
-        let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..self.retry_policy };
         let probes = self.split_into_stores().map(|(_, store)| async move {
-            let result =
-                store.clone().with_retry_policy(single_attempt).put(key, content.clone()).await;
-            _ = store.delete(std::slice::from_ref(key)).await;
-            result.is_ok()
+            store.without_retries().put(key, content.clone()).await.is_ok()
         });
         !join_all(probes).await.contains(&false)
+    }
+
+    async fn delete_space_probe(self, key: String) {
+        let keys = &[key];
+        join_all(
+            self.split_into_stores().map(|(_, store)| async move { store.delete(keys).await }),
+        )
+        .await;
+    }
+
+    fn without_retries(self) -> Self {
+        let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..self.retry_policy };
+        self.with_retry_policy(single_attempt)
     }
 
     /// Deletes what [`Self::probe_free_space`] has left after a late write, a failed deletion or a crash. A
@@ -217,6 +248,11 @@ fn get_time_s(environment: &Environment) -> u64 {
     now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
+/// A gateway can have a rule for the keys of layers.
+fn generate_space_probe_key(environment: &Environment) -> String {
+    format!("{}layers{KEY_SUFFIX}", generate_prefix(SPACE_PROBE_PREFIX, environment))
+}
+
 fn generate_prefix(parent_prefix: &str, environment: &Environment) -> String {
     format!("{parent_prefix}{}-{:016x}/", get_time_s(environment), environment.generate_u64())
 }
@@ -240,8 +276,7 @@ pub async fn probe_store(store: &Bucket, environment: &Environment) -> Result<()
 }
 
 async fn is_available(store: &Bucket, environment: &Environment) -> bool {
-    let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..store.retry_policy };
-    let store = store.clone().with_retry_policy(single_attempt);
+    let store = store.clone().without_retries();
     let key = format!("{}available{KEY_SUFFIX}", generate_prefix(PROBE_PREFIX, environment));
     let mut success_count = 0;
     while success_count < AVAILABILITY_CHECK_COUNT

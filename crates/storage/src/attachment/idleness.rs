@@ -23,6 +23,8 @@ const SHARED_LAYER_DELAY_FACTOR: u32 = 8;
 pub(crate) enum PendingWork {
     None,
     Requests,
+    /// The deletion of unused objects, which a later sweep repeats. It lasts while the store fails deletes.
+    Cleanup,
     Maintenance,
     StreamedCommit,
 }
@@ -61,10 +63,12 @@ impl Attachment {
     pub(crate) fn get_pending_work(&self) -> PendingWork {
         if self.queue.has_open_stream() {
             PendingWork::StreamedCommit
+        } else if self.maintenance.has_work_besides_cleanup() {
+            PendingWork::Maintenance
         } else if self.maintenance.has_job()
             || !self.store.scope.get_gate().list_holders().is_empty()
         {
-            PendingWork::Maintenance
+            PendingWork::Cleanup
         } else if self.queue.has_queued_entries()
             || self.store.activity.has_request()
             || self.view.has_waiters()

@@ -51,7 +51,7 @@ const MAX_AGE_DIVISOR: u64 = 10;
 const IDLE_SCAN_COUNT: u32 = 16;
 /// Spreads out the releases of databases that became idle together.
 const IDLE_RELEASE_INTERVAL: Duration = Duration::from_millis(2);
-const MAX_STORE_WRITE_AGE: Duration = Duration::from_secs(1);
+const MAX_STORE_PROBE_AGE: Duration = Duration::from_secs(1);
 /// About the size of a small manifest.
 const PROBE_BYTES: usize = 1024;
 const MAX_CONCURRENT_RESUMPTIONS: usize = 32;
@@ -156,6 +156,7 @@ impl StorageEngine {
         for (free_bytes, max_work, victim_age) in [
             (reserve_bytes, PendingWork::None, short_age),
             (compute_bytes(waiter_count), PendingWork::Requests, REQUEST_AGE_FACTOR * short_age),
+            (compute_bytes(request_count), PendingWork::Cleanup, REQUEST_AGE_FACTOR * min_age),
             (
                 compute_bytes(request_count),
                 PendingWork::Maintenance,
@@ -198,7 +199,7 @@ impl StorageEngine {
         }
         let permit =
             self.evictions.acquire(Consumer::new(WorkClass::Commit, attachment.get_id()), 1).await;
-        let is_confirmed = self.confirm_store_is_writable().await && is_victim();
+        let is_confirmed = self.confirm_store_access(attachment.get_id()).await && is_victim();
         if is_confirmed {
             self.start_eviction(attachment.clone(), permit);
         }
@@ -206,24 +207,23 @@ impl StorageEngine {
     }
 
     /// Only a pending write of the log reveals an outage by itself. So an eviction, which would make the
-    /// database unavailable in one, needs a recent write that the store has accepted.
-    async fn confirm_store_is_writable(&self) -> bool {
-        if self.store_write_time.lock().is_none_or(|time| time.elapsed() >= MAX_STORE_WRITE_AGE) {
-            let (bucket, start_time) =
-                (self.files.get_bucket(Priority::Foreground), Instant::now());
-            let probe = bucket.probe_free_space(&self.files.process.environment, PROBE_BYTES);
-            if !Box::pin(probe).await {
+    /// database unavailable in one, needs a recent probe of each kind of request that an attach sends.
+    async fn confirm_store_access(&self, victim_id: DatabaseId) -> bool {
+        if self.store_probe_time.lock().is_none_or(|time| time.elapsed() >= MAX_STORE_PROBE_AGE) {
+            let (bucket, process) =
+                (self.files.get_bucket(Priority::Foreground), &self.files.process);
+            let (is_accessible, deletion) =
+                Box::pin(bucket.probe_access(&process.environment, PROBE_BYTES)).await;
+            if !is_accessible {
+                deletion.await;
                 sleep(EVICTION_INTERVAL).await;
                 return false;
             }
-            self.record_store_write(start_time);
+            *self.store_probe_time.lock() = Some(Instant::now());
+            let spawner = process.create_spawner(Priority::Foreground, victim_id);
+            _ = self.scope.spawn(spawner, "probe deletion", deletion);
         }
         !self.files.memory.has_store_outage()
-    }
-
-    fn record_store_write(&self, time: Instant) {
-        let mut write_time = self.store_write_time.lock();
-        *write_time = Some(time).max(*write_time);
     }
 
     /// Does nothing if another operation on the database is in progress.
@@ -248,9 +248,6 @@ impl StorageEngine {
         let spawner = self.files.process.create_spawner(Priority::Foreground, database_id);
         _ = self.scope.spawn(spawner, "eviction", async move {
             let _permit = permit;
-            if attachment.wait_for_release().await.is_ok() {
-                engine.record_store_write(Instant::now());
-            }
             let outcome = attachment.wait_for_shutdown().await;
             engine.remove_stopped_attachment(database_id);
             engine

@@ -177,8 +177,8 @@ pub struct StorageEngine {
     attach_signal: Notify,
     /// The attaches for deferred maintenance that are in progress.
     resumption_count: AtomicU64,
-    /// When the store last accepted the release of an eviction, or the probe that precedes one.
-    store_write_time: Mutex<Option<Instant>>,
+    /// When the store last passed the probe that precedes an eviction.
+    store_probe_time: Mutex<Option<Instant>>,
     redirects: Redirects,
     follower_planner: Arc<FollowerPlanner>,
     /// Set once the process is about to exit.
@@ -236,7 +236,7 @@ impl StorageEngine {
             pending_recoveries: Mutex::default(),
             attach_signal: Notify::new(),
             resumption_count: AtomicU64::new(0),
-            store_write_time: Mutex::default(),
+            store_probe_time: Mutex::default(),
             redirects: Redirects::default(),
             restart_warm_up_deadline: OnceLock::new(),
             scope: TaskScope::new(Gate::new()),

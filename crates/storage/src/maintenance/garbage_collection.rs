@@ -14,6 +14,8 @@ use crate::{
     metadata::manifest_update::ManifestWriter, view::DatabaseView,
 };
 
+pub(super) const DELETION_REQUEST: &str = "delete objects";
+
 /// Removes the unused files and objects of one database.
 pub(super) struct GarbageCollector {
     store: Arc<LayerStore>,
@@ -81,7 +83,7 @@ impl GarbageCollector {
         keys.extend(versions.iter().map(|&version| get_copy_key(self.store.database_id, version)));
         if !keys.is_empty() {
             let (bucket, _guard) =
-                self.store.enter_bucket(Priority::Compaction, "delete objects")?;
+                self.store.enter_bucket(Priority::Compaction, DELETION_REQUEST)?;
             bucket.delete(&keys).await?;
         }
         let mut objects = self.store.objects.lock();

@@ -24,7 +24,7 @@ use pagestore_types::{ApiError, ErrorCode, Lsn};
 use super::{
     compaction::Compactor,
     erasure::Eraser,
-    garbage_collection::GarbageCollector,
+    garbage_collection::{DELETION_REQUEST, GarbageCollector},
     upgrade::{has_version_1_layer, rewrite_version_1_layers},
 };
 use crate::{
@@ -39,6 +39,7 @@ use crate::{
     view::DatabaseView,
 };
 
+const CLEANUP_TASK: &str = "cleanup";
 const EVICTION_CONCURRENCY: usize = 16;
 
 #[derive(Clone, Copy)]
@@ -51,7 +52,7 @@ impl Job {
     fn get_name(self) -> &'static str {
         match self {
             Self::Compaction => COMPACTION_TASK,
-            Self::Cleanup => "cleanup",
+            Self::Cleanup => CLEANUP_TASK,
         }
     }
 }
@@ -417,6 +418,13 @@ impl Maintenance {
     /// Returns whether a job is requested or running, or has been cancelled by the shutdown.
     pub(crate) fn has_job(&self) -> bool {
         self.jobs.iter().any(JobState::is_pending)
+    }
+
+    /// Returns whether a job or task other than the deletion of unused objects is pending.
+    pub(crate) fn has_work_besides_cleanup(&self) -> bool {
+        let holders = self.store.scope.get_gate().list_holders();
+        self.get_job(Job::Compaction).is_pending()
+            || holders.iter().any(|(name, _)| ![CLEANUP_TASK, DELETION_REQUEST].contains(name))
     }
 
     /// Returns the last erasure period whose erasure has ended, and the LSN that it has reached.

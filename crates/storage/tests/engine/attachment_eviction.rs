@@ -330,20 +330,39 @@ async fn nothing_is_evicted_in_an_outage_that_no_write_has_revealed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn nothing_is_evicted_while_the_store_refuses_only_writes() {
+async fn nothing_is_evicted_while_the_store_refuses_one_kind_of_request_that_an_attach_needs() {
     let idle_config =
         StorageConfig { database_idle_timeout: Some(Duration::from_secs(5)), ..create_config(16) };
+    let faults = [RequestKind::Put, RequestKind::Get, RequestKind::List].map(|kind| {
+        [Interception::Fail, Interception::Stall, Interception::Reject].map(|it| (kind, it))
+    });
     for config in [idle_config, create_config(1)] {
-        for interception in [Interception::Fail, Interception::Stall, Interception::Reject] {
+        for &(kind, interception) in faults.as_flattened() {
             let (cluster, a, _, database) = start_cluster(config.clone()).await;
             sleep(Duration::from_secs(2)).await;
-            let outage = cluster.intercept(&a, RequestKind::Put, "databases/", interception);
+            let outage = cluster.intercept(&a, kind, "databases/", interception);
             wait_for_background_work().await;
-            assert!(database.attachment.is_active(), "evicted under {interception:?}");
+            assert!(database.attachment.is_active(), "evicted under {interception:?} of {kind:?}");
             drop(outage);
             wait_for_eviction(&cluster, &a, &database).await;
             assert_eq!(cluster.store.list_keys("databases/probes/"), [""; 0]);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletes_that_fail_or_stall_delay_no_attach() {
+    for interception in [Interception::Fail, Interception::Stall] {
+        let (cluster, a, _, _database) = start_cluster(create_config(16)).await;
+        let mut ids = Vec::new();
+        for _ in 0..64 {
+            ids.push(cluster.create_database(&a).await.id);
+        }
+        wait_for_background_work().await;
+        let _fault = cluster.intercept(&a, RequestKind::Delete, "databases/", interception);
+        let attaches = ids.into_iter().map(|id| a.engine.attach(id, AttachMode::OnDemand));
+        let result = timeout(Duration::from_secs(30), futures::future::join_all(attaches)).await;
+        assert!(result.is_ok(), "the attaches take 30 s under {interception:?}");
     }
 }
 
