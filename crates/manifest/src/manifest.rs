@@ -206,6 +206,10 @@ pub struct Manifest {
     /// It is not stored below format level 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub growth_allowance: Option<Box<GrowthAllowance>>,
+    /// From a release to another server until the next attach: the time after which the source has
+    /// stored no further hold. It is not stored below format level 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub handover_time: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -260,6 +264,7 @@ impl Manifest {
             reservation: None,
             rate_debts: None,
             growth_allowance: None,
+            handover_time: None,
         }
     }
 

@@ -131,6 +131,7 @@ impl LegacyFormat for Manifest {
             reservation: _,
             rate_debts: _,
             growth_allowance: _,
+            handover_time: _,
             format_level: _,
             inherited_logs: _,
         } = self.clone();

@@ -357,8 +357,12 @@ impl Attachment {
             manifest.writer_epochs.clone_from(&frozen.writer_epochs);
             self.queue.store_digests(&mut manifest);
             self.pending_holds.store_pending_holds(&mut manifest);
+            let is_move = current.manifest.ownership.get_server().map(|it| &it.id)
+                != successor.as_ref().map(|it| &it.id);
+            manifest.handover_time = (is_move && manifest.retention_s.is_some())
+                .then(|| self.services.expiry_clock.get_time());
             manifest.rate_debts = self.limits.export_debts();
-            manifest.reservation = successor.as_ref().and_then(|successor| {
+            manifest.reservation = successor.as_ref().and_then(|_| {
                 let keeper = self
                     .services
                     .reservations
@@ -368,11 +372,7 @@ impl Attachment {
                     database_id: self.get_id(),
                     start_time: self.get_start_time(),
                     final_lsn: manifest.flushed.lsn,
-                    is_move: current
-                        .manifest
-                        .ownership
-                        .get_server()
-                        .is_some_and(|it| it.id != successor.id),
+                    is_move,
                 };
                 keeper.export_reservation(attachment).map(Box::new)
             });

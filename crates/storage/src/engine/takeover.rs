@@ -330,6 +330,7 @@ impl Takeover {
 
         let mut manifest = previous.clone();
         (manifest.generation, manifest.reservation) = (store.generation, None);
+        manifest.handover_time = None;
         manifest.ownership =
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
@@ -431,7 +432,8 @@ impl Takeover {
                 } else if !previous.may_have_followers
                     && !self.early_holds.lock().has_holds(database_id)
                 {
-                    let expiry_time = self.attachments.expiry_clock.get_time();
+                    let expiry_time = (self.attachments.expiry_clock.get_time())
+                        .min(previous.handover_time.unwrap_or(now));
                     view.update_map(|map| expire_whole_files(&mut manifest, map, expiry_time));
                 }
                 for layer in new_layers {
@@ -465,6 +467,9 @@ impl Takeover {
             attachment.pending_holds.start_hold_resend_period();
         }
         attachment.pending_holds.load_resend_period();
+        if let Some(handover_time) = previous.handover_time {
+            attachment.pending_holds.delay_expiry_after_move(handover_time);
+        }
         attachment.manifest.start_generation_copy();
         Ok(attachment)
     }

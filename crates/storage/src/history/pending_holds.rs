@@ -28,6 +28,8 @@ use crate::{
     view::read::create_expired_error,
 };
 
+/// It exceeds a client's delay between attempts in a move of ordinary length.
+const MIN_EXPIRY_DELAY: Duration = Duration::from_secs(1);
 /// The limit for database tokens. The admin token has as many again, which they cannot take.
 const MAX_VERSION_HOLD_COUNT: usize = 64;
 const MAX_VERSION_HOLD_DURATION: Duration = Duration::from_secs(24 * 3600);
@@ -144,6 +146,13 @@ pub(crate) fn merge_holds(hold: VersionHold, other: VersionHold) -> VersionHold 
     VersionHold { lsn: hold.lsn.min(other.lsn), expiration_time, ..hold }
 }
 
+/// The source of a move refuses the holds that arrive after it has written its release. So the destination
+/// expires history by the time of that release until their clients have had time to reach it.
+struct ExpiryDelay {
+    handover_time: Timestamp,
+    end_time: Instant,
+}
+
 /// The holds of one database that the manifest may lack.
 pub(crate) struct PendingHolds {
     store: Arc<LayerStore>,
@@ -154,6 +163,7 @@ pub(crate) struct PendingHolds {
     resend_end_time: OnceLock<Timestamp>,
     /// By this time, the hold that continues the previous attachment's suspension has ended.
     stored_deadline: OnceLock<Instant>,
+    expiry_delay: OnceLock<ExpiryDelay>,
 }
 
 impl PendingHolds {
@@ -166,6 +176,7 @@ impl PendingHolds {
             resend_deadline: OnceLock::new(),
             resend_end_time: OnceLock::new(),
             stored_deadline: OnceLock::new(),
+            expiry_delay: OnceLock::new(),
         })
     }
 
@@ -306,9 +317,10 @@ impl PendingHolds {
         }
     }
 
-    /// Continues the suspension in the next attachment.
+    /// Continues the suspension or the delay in the next attachment.
     fn store_resend_period(&self, manifest: &mut Manifest, now: Timestamp) {
-        let deadline = self.resend_deadline.get();
+        let deadline =
+            self.resend_deadline.get().max(self.expiry_delay.get().map(|it| &it.end_time));
         if let Some(duration) = deadline.and_then(|end| end.checked_duration_since(Instant::now()))
         {
             manifest.suspend_expiry(now.saturating_add(duration));
@@ -320,6 +332,21 @@ impl PendingHolds {
         self.resend_deadline.get_or_init(|| Instant::now() + HOLD_RESEND_PERIOD);
         let now = self.store.process.environment.get_cluster_time().earliest;
         self.resend_end_time.get_or_init(|| now.saturating_add(HOLD_RESEND_PERIOD));
+    }
+
+    /// A client's delay between attempts grows with the duration of their failure, so this one does too.
+    pub(crate) fn delay_expiry_after_move(&self, handover_time: Timestamp) {
+        let now = self.store.process.environment.get_cluster_time().latest;
+        let gap = Duration::from_micros(now.0.saturating_sub(handover_time.0));
+        let end_time = Instant::now() + (gap + MIN_EXPIRY_DELAY).min(HOLD_RESEND_PERIOD);
+        _ = self.expiry_delay.set(ExpiryDelay { handover_time, end_time });
+    }
+
+    /// Returns the time by which the retention expires history.
+    pub(crate) fn get_expiry_time(&self) -> Timestamp {
+        let now = self.expiry_clock.get_time();
+        let delay = self.expiry_delay.get().filter(|delay| Instant::now() < delay.end_time);
+        delay.map_or(now, |delay| delay.handover_time.min(now))
     }
 
     /// Records the end of a suspension that the manifest has.
@@ -336,9 +363,11 @@ impl PendingHolds {
         }
     }
 
-    /// Returns the end of either suspension, if that is ahead and the database has a retention.
+    /// Returns the end of the last suspension or delay, if that is ahead and the database has a retention.
     pub(crate) fn get_suspension_end(&self) -> Option<Instant> {
-        let &deadline = self.resend_deadline.get().max(self.stored_deadline.get())?;
+        let delay_end = self.expiry_delay.get().map(|delay| &delay.end_time);
+        let &deadline =
+            self.resend_deadline.get().max(self.stored_deadline.get()).max(delay_end)?;
         let has_retention = self.manifest.peek_committed().stored.manifest.retention_s.is_some();
         (has_retention && Instant::now() < deadline).then_some(deadline)
     }

@@ -256,7 +256,7 @@ impl Retention {
 
     /// Returns whether a whole file has expired since the last collection.
     pub(crate) fn has_expired_file(&self) -> bool {
-        let now = self.expiry_clock.get_time();
+        let now = self.pending_holds.get_expiry_time();
         let manifest = &self.manifest.peek_committed().stored.manifest;
         self.view
             .peek_map()
@@ -304,7 +304,7 @@ impl Retention {
                 .await?;
         }
         let (committed, map) = (self.manifest.load_committed(), self.view.load_map()?);
-        let now = self.expiry_clock.get_time();
+        let now = self.pending_holds.get_expiry_time();
         let latest = store.process.environment.get_cluster_time().latest;
         let limits = get_retention_limits(&committed.stored.manifest, now);
         let Some((cutoff_time, held_lsn)) = limits else { return Ok(()) };

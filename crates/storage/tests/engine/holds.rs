@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagestore_bucket::{Interception, RequestKind};
 use pagestore_storage::{StorageConfig, TokenValidity};
 use pagestore_types::{ApiError, ErrorCode, Lsn, Timestamp};
 use tokio::time::{sleep, timeout};
@@ -247,6 +248,40 @@ async fn a_hold_that_has_ended_during_a_move_can_be_renewed_after_the_attach() {
         let oldest_lsn = cluster.read_manifest(&database).await.oldest_lsn;
         assert_eq!(oldest_lsn.0, if is_renewed { 1 } else { 3 });
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_that_the_source_of_a_slow_move_has_refused_can_be_resent_to_the_destination() {
+    for (is_resent, is_moved_again) in [(true, false), (true, true), (false, false), (false, true)]
+    {
+        let (cluster, a, b, mut database) = start_with_history().await;
+        // The hold arrives after the manifest of the release was sent, and the retention then passes.
+        let stall = cluster.intercept(&a, RequestKind::Put, "/manifest", Interception::Stall);
+        let release = a.start_release(&database, &b);
+        sleep(3 * SECOND).await;
+        drop(stall);
+        release.await.unwrap().unwrap();
+        sleep(3 * SECOND).await;
+        database.attach(&b).await;
+        sleep(3 * SECOND).await;
+        if is_moved_again {
+            database.move_between(&b, &a).await;
+            sleep(3 * SECOND).await;
+        }
+        if is_resent {
+            let retention = &database.attachment.retention;
+            retention.hold_version(1, Lsn(1), HOLD_DURATION, None).await.unwrap();
+        }
+        assert_eq!(compute_oldest_lsn(&database).await, if is_resent { 1 } else { 3 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_after_a_quick_move_waits_for_about_a_second() {
+    let (_cluster, a, b, mut database) = start_with_history().await;
+    sleep(5 * SECOND).await;
+    database.move_between(&a, &b).await;
+    assert_eq!(timeout(2 * SECOND, compute_oldest_lsn(&database)).await, Ok(3));
 }
 
 #[tokio::test(start_paused = true)]
