@@ -40,8 +40,12 @@ pub async fn run_demo(cluster: &LocalCluster) -> Result<()> {
 
     for (name, operations) in [("reads", &report.reads), ("commits", &report.commits)] {
         let latency = &operations.latency_ms;
-        let [p50, p99] = [latency.p50, latency.p99].map(Option::unwrap_or_default);
-        print_progress(&format!("{:>8} {name:<8} p50 {p50:.2} ms, p99 {p99:.2} ms", latency.count));
+        let [p50, p99, max] =
+            [latency.p50, latency.p99, latency.max].map(Option::unwrap_or_default);
+        print_progress(&format!(
+            "{:>8} {name:<8} p50 {p50:.2} ms, p99 {p99:.2} ms, max {max:.2} ms",
+            latency.count
+        ));
     }
     print_progress(&format!(
         "Demo passed: {} pages verified; no wrong page, no lost commit and no unexpected error.\n",

@@ -8,6 +8,7 @@ use rustix::pty::{self, OpenptFlags};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
+use crate::stall_probe::StallProbe;
 use crate::support::{
     TestCluster, create_command, create_counter_page, encode_base64, expect_failure,
     expect_success, wait_until,
@@ -237,7 +238,9 @@ async fn ci_workload_passes() {
     let directory = tempfile::tempdir().unwrap();
     let mut command = create_command("bench --report report.json --data-dir .");
     command.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/ci.toml"));
+    let stall_probe = StallProbe::start(directory.path());
     let output = command.current_dir(&directory).output().await.unwrap();
+    let limit_ms = stall_probe.compute_latency_limit_ms();
     println!(
         "{}{}",
         String::from_utf8_lossy(&output.stdout),
@@ -250,13 +253,13 @@ async fn ci_workload_passes() {
     assert!(
         report["thresholds"].as_array().unwrap().iter().all(|threshold| threshold["holds"] == true)
     );
-    // The workload's own timeout only ends a hang. A request may exceed 30 s only in proportion to the
-    // longest stall of the runner's probes, which do not involve the cluster.
-    let get_max_ms = |summary: &Value| summary["max"].as_f64().unwrap();
-    let stall_ms = get_max_ms(&report["send_lag_ms"]).max(get_max_ms(&report["bare_exchange_ms"]));
-    for operation in ["reads", "commits"] {
-        let latency_ms = get_max_ms(&report[operation]["latency_ms"]);
-        assert!(latency_ms <= 30_000.0 + 10.0 * stall_ms, "{operation} took {latency_ms} ms");
+    // The workload's own limits only end a hang.
+    let latencies = ["reads", "commits"].map(|name| (name, &report[name]["latency_ms"]));
+    assert_eq!(report["events"][0]["name"], "moves");
+    for (name, summary) in [latencies[0], latencies[1], ("moves", &report["events"][0]["pause_ms"])]
+    {
+        let latency_ms = summary["max"].as_f64().unwrap();
+        assert!(latency_ms <= limit_ms, "{name} took {latency_ms} ms; the limit is {limit_ms} ms");
     }
     // Without the right to create cgroups the limits are not enforced, which is not a pass.
     assert_eq!(output.status.success(), report["deviations"] == json!([]));

@@ -3,7 +3,7 @@
 use std::{
     fs,
     os::{fd::OwnedFd, unix::fs::PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
     process::Stdio,
 };
 
@@ -18,6 +18,7 @@ use tokio::{
     process::{Child, Command},
 };
 
+use crate::stall_probe::StallProbe;
 use crate::support::{Api, create_command, expect_failure, expect_success, wait_until};
 
 struct DevCluster {
@@ -26,6 +27,7 @@ struct DevCluster {
     /// A descriptor of each node's process, since its id can be reused within seconds.
     node_processes: Vec<OwnedFd>,
     api: Api,
+    error_path: PathBuf,
     /// What the launcher printed until it reported that the cluster is running.
     output: String,
 }
@@ -51,12 +53,13 @@ impl DevCluster {
             |pid| pidfd_open(Pid::from_raw(pid).unwrap(), PidfdFlags::empty()).unwrap();
         let node_processes =
             description.nodes.iter().map(|node| open_process(node.pid as i32)).collect();
-        Self { launcher, description, node_processes, api, output }
+        Self { launcher, description, node_processes, api, error_path, output }
     }
 
     async fn stop(mut self, signal: Signal) {
         send_signal(self.launcher.id().unwrap(), signal);
-        assert!(self.launcher.wait().await.unwrap().success());
+        let status = self.launcher.wait().await.unwrap();
+        assert!(status.success(), "{status}: {}", fs::read_to_string(&self.error_path).unwrap());
         assert!(!self.node_processes.iter().any(is_running));
     }
 }
@@ -166,8 +169,14 @@ async fn secrets_are_only_in_private_files() {
 #[tokio::test]
 async fn demo_passes_and_leaves_a_database_to_explore() {
     let directory = tempfile::tempdir().unwrap();
+    let stall_probe = StallProbe::start(directory.path());
     let cluster = DevCluster::start(directory.path(), "--demo").await;
+    let limit_ms = stall_probe.compute_latency_limit_ms();
     assert!(cluster.output.contains("Demo passed"), "{}", cluster.output);
+    let parse_maximum = |line: &str| line.split_once(", max ")?.1.strip_suffix(" ms")?.parse().ok();
+    let latencies_ms: Vec<f64> = cluster.output.lines().filter_map(parse_maximum).collect();
+    assert_eq!(latencies_ms.len(), 2, "{}", cluster.output);
+    assert!(latencies_ms.iter().all(|&it| it <= limit_ms), "{limit_ms} ms: {}", cluster.output);
     let output =
         expect_success(create_command("db read demo 0 --lsn 2").current_dir(&directory)).await;
     assert!(output.stdout.starts_with(b"Version 2"));

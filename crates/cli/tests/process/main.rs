@@ -15,6 +15,7 @@ mod http_api;
 mod operator_options;
 mod power_loss;
 mod recovery;
+mod stall_probe;
 mod status_page;
 mod store_identity;
 mod streamed_commits;

@@ -270,18 +270,59 @@ async fn supervisor_pauses_all_threads_while_the_guard_is_stalled() {
     assert_eq!(node.stop_process(Signal::TERM).await, Some(128 + libc::SIGTERM));
 }
 
+/// Returns the guard's id and the command's of an instance that has been replaced while its machine was
+/// suspended, and that cannot reach the cluster. The kernel has scheduled neither watchdog since. The command
+/// answers a line in `requests` with the content that it has read at its start.
+async fn replace_suspended_instance(
+    first: &mut ComputeNode<'_>,
+    second: &ComputeNode<'_>,
+) -> [Pid; 2] {
+    let script = "rm -f requests; mkfifo requests; exec 3<> requests; echo old > mount/file; content=$(cat mount/file)
+        echo $PPID $$ > ids; echo started; while read line <&3; do echo answer: $content; done";
+    let arguments = format!("data {}", first.create_token_option("data").await);
+    first.spawn_process(hide_loop_devices(first.create_command(&arguments, script)));
+    first.wait_for_output("started").await;
+    let text = fs::read_to_string(first.directory.path().join("ids")).unwrap();
+    let mut ids = text.split_whitespace().map(|it| Pid::from_raw(it.parse().unwrap()).unwrap());
+    let [guard_id, command_id] = [ids.next().unwrap(), ids.next().unwrap()];
+    first.send_signal(Signal::STOP);
+    kill_process(guard_id, Signal::STOP).unwrap();
+    first.revoke_token("data").await;
+    second.run_script("data", "echo new > mount/file").await;
+    [guard_id, command_id]
+}
+
 #[tokio::test]
-#[ignore = "needs root, /dev/fuse and Python"]
-#[should_panic = "the fenced daemon is running"]
-async fn fenced_instance_does_not_run_after_its_machine_resumes() {
+#[ignore = "needs root and /dev/fuse"]
+#[should_panic = "the fenced command has answered"]
+async fn fenced_instance_gives_no_answer_after_its_machine_resumes() {
     let cluster = start_cluster().await;
     let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
-    let processes = start_daemon(&mut first).await;
-    // This is the state after a suspension, until the kernel schedules one of these two processes.
-    first.send_signal(Signal::STOP);
-    kill_process(processes.guard_id, Signal::STOP).unwrap();
-    second.run_script("data", "true").await;
-    assert!(!processes.is_daemon_running(), "the fenced daemon is running");
+    let [_, command_id] = replace_suspended_instance(&mut first, &second).await;
+    fs::write(first.directory.path().join("requests"), "\n").unwrap();
+    wait_until("the command is paused", async || {
+        assert!(!first.read_log().contains("answer: old"), "the fenced command has answered");
+        matches!(read_process_state(command_id), Some('t' | 'T')).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn either_watchdog_pauses_a_fenced_instance_after_its_machine_resumes() {
+    let cluster = start_cluster().await;
+    let (mut first, second) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    for is_guard_resumed in [false, true] {
+        let [guard_id, command_id] = replace_suspended_instance(&mut first, &second).await;
+        let watchdog_id = if is_guard_resumed { guard_id } else { first.get_process_id() };
+        kill_process(watchdog_id, Signal::CONT).unwrap();
+        let is_paused = async || (read_process_state(command_id) == Some('t')).then_some(());
+        wait_until("the command is paused", is_paused).await;
+        fs::write(first.directory.path().join("requests"), "\n").unwrap();
+        first.create_token_option("data").await;
+        assert_eq!(first.stop_process(Signal::CONT).await, Some(1));
+        assert!(!first.read_log().contains("answer:"), "the fenced command has answered");
+    }
 }
 
 #[tokio::test]

@@ -255,3 +255,23 @@ async fn copy_uses_neither_the_wal_archive_nor_the_replication_slot_of_its_origi
     branch.stop_and_verify_checksums().await;
     assert_eq!(Server::start(&cluster, "branch").await.run_query("SHOW archive_mode").await, "on");
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "the copy has changed the location"]
+async fn copy_that_replays_a_dropped_tablespace_does_not_change_its_location() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "initdb --data-checksums --wal-segsize 1 --no-locale mount/data; mkdir local; \
+                  echo checkpoint_timeout = 1d >> mount/data/postgresql.conf";
+    node.run_script("data --user postgres", script).await;
+    let original = Server::start(&cluster, "data").await;
+    let location = node.directory.path().join("local");
+    let creation = format!("CREATE TABLESPACE space LOCATION '{}'", location.display());
+    original.run_query(&creation).await;
+    original.run_query("DROP TABLESPACE space").await;
+    cluster.run_command("db branch data branch").await;
+    original.run_query(&creation).await;
+    Server::start(&cluster, "branch").await.stop_and_verify_checksums().await;
+    assert_eq!(fs::read_dir(location).unwrap().count(), 1, "the copy has changed the location");
+}

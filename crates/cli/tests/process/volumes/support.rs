@@ -127,9 +127,13 @@ impl<'a> ComputeNode<'a> {
         format!("--token-file {}", path.display())
     }
 
+    pub async fn revoke_token(&self, name: &str) {
+        self.cluster.run_command(&format!("db revoke-tokens {name}")).await;
+    }
+
     /// Like a partition, this keeps the instance from committing and from noticing a successor.
     pub async fn cut_off_instance(&mut self, name: &str) {
-        self.cluster.run_command(&format!("db revoke-tokens {name}")).await;
+        self.revoke_token(name).await;
         self.wait_for_output("unauthenticated").await;
     }
 
