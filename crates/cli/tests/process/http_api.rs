@@ -4,7 +4,9 @@ use pagestore_local_cluster::{Role, Signal};
 use pagestore_types::ErrorCode;
 use serde_json::{Value, json};
 
-use crate::support::{Api, PAGE_SIZE, TestCluster, create_increment, encode_base64, wait_until};
+use crate::support::{
+    Api, PAGE_SIZE, TestCluster, create_counter_page, create_increment, encode_base64, wait_until,
+};
 
 const COMMIT: &str = "POST /v1/databases/a/commits";
 
@@ -252,21 +254,34 @@ async fn listing_is_paged_and_drain_empties_a_server() {
 #[tokio::test]
 async fn object_store_outage_is_a_retryable_error_and_loses_nothing() {
     let cluster = TestCluster::start(1).await;
-    cluster.create_database("a", "server-0").await;
+    let id = cluster.create_database("a", "server-0").await["id"].take();
     cluster.increment_counter("a", 1).await;
     let object_server = cluster.processes.get_node(Role::ObjectServer, 0);
-    let commit = create_increment(cluster.get_writer_epoch("a").await, 2);
-    object_server.send_signal(Signal::STOP).unwrap();
-    let (reply, ()) = tokio::join!(cluster.send(COMMIT, &commit), async {
-        cluster.assert_counter("a", 1).await;
-        let explanation = cluster.create_command("db show a").output().await.unwrap();
-        let text = String::from_utf8(explanation.stdout).unwrap();
-        assert!(text.contains("commits through LSN 2 wait for the object store"), "{text}");
-    });
-    reply.expect_error(ErrorCode::Unavailable);
-    object_server.send_signal(Signal::CONT).unwrap();
-    cluster.increment_counter("a", 2).await;
-    cluster.assert_counter("a", 2).await;
+    let mut lsn = 1;
+    // The controller resolves names only for the 2 s of its lease, which a stalled machine can miss.
+    wait_until("both requests have arrived within the controller's lease", async || {
+        lsn += 1;
+        let commit = create_increment(cluster.get_writer_epoch("a").await, lsn);
+        object_server.send_signal(Signal::STOP).unwrap();
+        let (reply, (page, text)) = tokio::join!(cluster.send(COMMIT, &commit), async {
+            let page = cluster.send("GET /v1/databases/a/pages/0?lsn=1", &Value::Null).await;
+            let mut command =
+                cluster.create_command(&format!("db show a --id {}", id.as_str().unwrap()));
+            (page, String::from_utf8(command.output().await.unwrap().stdout).unwrap())
+        });
+        reply.expect_error(ErrorCode::Unavailable);
+        object_server.send_signal(Signal::CONT).unwrap();
+        cluster.increment_counter("a", lsn).await;
+        cluster.assert_counter("a", lsn).await;
+        if page.status != 200 {
+            println!("{}", page.expect_error(ErrorCode::Unavailable));
+            return None;
+        }
+        assert_eq!(page.body, create_counter_page(1));
+        println!("{text}");
+        text.contains(&format!("commits through LSN {lsn} wait for the object store")).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
