@@ -9,8 +9,8 @@ Eight tests failed in one CI run in which processes stalled for up to 24 s.
 | `concurrent_first_statements_all_succeed` | A first open tries the controller once, for 2 s. | The helper repeats an open after a handshake timeout. |
 | `a_read_transaction_keeps_its_snapshot…` | The hold arrived after the retention of 2 s. | The test waits for the stored hold. A unit test on a paused clock checks when it is due. |
 | `fixture_written_by_this_build_is_readable` | A stalled server was failed over, so there were three logs instead of two. | That cluster has a `failure_timeout` of 10 minutes. |
-| `demo_passes…` | Commits took 35 s, above the workload's timeout. | The demo checks answers, and allows 300 s. |
-| `ci_workload_passes` | A read took 30.03 s, of which the generator had stalled for 24 s. | The workload allows 300 s. The test allows 30 s, plus ten times the longest stall of the runner's own probes. |
+| `demo_passes…` | Commits took 35 s, above the workload's timeout. | The demo checks answers, and allows 300 s. Its test has the limit of the next row. |
+| `ci_workload_passes` | A read took 30.03 s, of which the generator had stalled for 24 s. | The workload allows 300 s. The test allows 30 s, plus the time for which a probe's sleeps and syncs have stalled. That replaced ten times the longest stall, by which 3 s had excused 60 s. |
 
 SQLite's write lock expires after 3 s of real time, so a test that holds one can still fail if its process stalls for that long.
 

@@ -1,12 +1,16 @@
 //! How administration commands find the cluster.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, ensure};
 use pagestore_bucket::BucketConfig;
 use pagestore_client::{Client, ClientConfig};
 use pagestore_local_cluster::{ClusterDescription, Role, Secrets};
-use pagestore_types::Secret;
+use pagestore_protocol::{CONNECT_TIMEOUT, is_silence_error};
+use pagestore_types::{ErrorCode, Secret};
 
 pub const DEFAULT_DATA_DIRECTORY: &str = "pagestore-data";
 pub const DEFAULT_PORT: u16 = 6400;
@@ -37,9 +41,19 @@ impl ConnectionOptions {
     pub async fn connect(&self) -> Result<Client> {
         let config = ClientConfig { request_timeout: self.timeout, ..self.resolve_config()? };
         let urls = config.controller_urls.join(",");
-        Client::connect(config)
-            .await
-            .with_context(|| format!("cannot use the controller at {urls}"))
+        let start_time = Instant::now();
+        loop {
+            let attempt_time = Instant::now();
+            let result = Client::connect(config.clone()).await;
+            // A refusal comes sooner. Without an answer, either machine may only be stalled.
+            let has_timed_out = result.as_ref().is_err_and(|error| {
+                error.code == ErrorCode::Unavailable
+                    && (attempt_time.elapsed() >= CONNECT_TIMEOUT || is_silence_error(error))
+            });
+            if !has_timed_out || start_time.elapsed() >= self.timeout {
+                return result.with_context(|| format!("cannot use the controller at {urls}"));
+            }
+        }
     }
 
     /// Returns the object storage of the `pagestore dev` cluster that these options select, if any.

@@ -27,7 +27,7 @@ mod token;
 
 pub use access::{Access, DatabaseGrant, MAX_TOKEN_GENERATION, Permission, Principal, Tenant};
 pub use calls::{CallHeader, CallKey, CompletedCalls, compute_call_digest};
-pub use connection::{Connection, PendingResponse, is_silence_error};
+pub use connection::{CONNECT_TIMEOUT, Connection, PendingResponse, is_silence_error};
 pub use controller_link::{CallFailure, ClusterIdentity, ControllerLink};
 pub use detection::{DetectedProtocol, detect_protocol};
 pub use endpoint::{Connector, Endpoint, ExchangedToken};

@@ -5,6 +5,10 @@ use std::{fs, process::Stdio};
 use pagestore_local_cluster::Role;
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
 
 use crate::support::{TestCluster, create_command, expect_failure, expect_success, wait_until};
 
@@ -121,4 +125,30 @@ async fn node_commands_refuse_an_id_that_a_server_and_a_log_server_share() {
     controller.start().await.unwrap();
     controller.wait_until_healthy().await.unwrap();
     expect_refusals().await;
+}
+
+#[tokio::test]
+async fn command_repeats_a_handshake_that_has_timed_out_until_its_timeout() {
+    let cluster = TestCluster::start(1).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let controller_address = cluster.processes.get_node(Role::Controller, 0).get_address();
+    let proxy = tokio::spawn(async move {
+        let _unanswered_connection = listener.accept().await.unwrap();
+        loop {
+            let (mut client, _) = listener.accept().await.unwrap();
+            let mut controller = TcpStream::connect(&controller_address).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut client, &mut controller).await });
+        }
+    });
+    expect_success(&mut cluster.create_command(&format!("db list --timeout 2m --url {url}"))).await;
+    proxy.abort();
+
+    let silent_listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", silent_listener.local_addr().unwrap());
+    let mut command = cluster.create_command(&format!("db list --timeout 3s --url {url}"));
+    expect_failure(&mut command, "cannot use the controller").await;
+    // No process can listen on port 0.
+    let mut command = cluster.create_command("db list --timeout 1h --url http://127.0.0.1:0");
+    expect_failure(&mut command, "refused").await;
 }

@@ -35,7 +35,7 @@ use crate::{
 };
 
 /// Bounds the TCP, TLS and protocol handshakes together. It outlasts one SYN retransmission.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 struct State {
     requests: RequestTable,
