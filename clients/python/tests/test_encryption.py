@@ -1,5 +1,6 @@
 """SQLCipher and SQLite3 Multiple Ciphers, which also encrypt the header of a database."""
 
+import ctypes
 import itertools
 import math
 import random
@@ -64,6 +65,24 @@ def generate_script(generator):
     )
 
 
+@pytest.fixture
+def seed_ciphertext():
+    """Seed the IVs. By chance, SQLCipher takes the ciphertext of a restored page for its header."""
+    library, generator = ctypes.CDLL(sqlcipher3._sqlite3.__file__), random.Random(1)
+
+    @ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_void_p, ctypes.c_int)
+    def fill_buffer(buffer, length):
+        ctypes.memmove(buffer, generator.randbytes(length), length)
+        return 1
+
+    # This is OpenSSL's `RAND_METHOD`, whose second function generates the bytes.
+    method = (ctypes.c_void_p * 6)(None, ctypes.cast(fill_buffer, ctypes.c_void_p))
+    library.RAND_set_rand_method(method)
+    yield
+    library.RAND_set_rand_method(None)
+
+
+@pytest.mark.usefixtures("seed_ciphertext")
 @pytest.mark.parametrize("stored_page_size", [None, 512, 16384])
 @pytest.mark.parametrize(
     "settings",
@@ -83,22 +102,13 @@ def test_sqlcipher_gives_the_results_of_a_local_file(
         client.create_database(name, page_size=stored_page_size)
     path, generator = tmp_path / "local.db", random.Random(1)
 
-    def open_connection(index):
-        location, parameters = [(name, "vfs=pagestore"), (path, "")][index]
-        return open_sqlcipher(location, f"{settings}; PRAGMA cache_size = 2", parameters=parameters)
-
-    connections, has_reopened = [open_connection(0), open_connection(1)], False
+    connections = [
+        open_sqlcipher(location, f"{settings}; PRAGMA cache_size = 2", parameters=parameters)
+        for location, parameters in [(name, "vfs=pagestore"), (path, "")]
+    ]
     for script in [CREATE_ITEMS, *(generate_script(generator) for _ in range(60))]:
-        for index, connection in enumerate(connections):
-            try:
-                connection.executescript(script)
-            except sqlcipher3.DatabaseError as error:
-                # SQLCipher does this in one of some thousand runs, also without the extension.
-                if has_reopened or script != "VACUUM" or "malformed" not in str(error):
-                    raise
-                connection.close()
-                connections[index], has_reopened = open_connection(index), True
-                connections[index].executescript(script)
+        for connection in connections:
+            connection.executescript(script)
         with closing(open_sqlcipher(name, settings)) as reader:
             assert fetch_rows(reader) == fetch_rows(connections[1])
             assert fetch_rows(reader, "PRAGMA integrity_check") == [("ok",)]

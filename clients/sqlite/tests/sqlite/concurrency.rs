@@ -152,9 +152,13 @@ fn a_commit_that_timed_out_is_not_confused_with_the_next_one() {
     object_server.send_signal(Signal::CONT).unwrap();
 
     // The first commit can become durable during an attempt, which is then fenced.
-    (0..60)
-        .find(|_| connection.execute_batch("UPDATE counter SET value = value + 100").is_ok())
-        .expect("no attempt succeeded");
+    let try_update = || match connection.execute_batch("UPDATE counter SET value = value + 100") {
+        Err(error) if error.sqlite_error_code() == Some(rusqlite::ErrorCode::DatabaseBusy) => {
+            Ok(false)
+        }
+        result => result.map(|()| true),
+    };
+    (0..60).find(|_| ignore_timeout(try_update) == Some(true)).expect("no attempt succeeded");
     let value = get_counter(&cluster.open_isolated_connection(&name, ""));
     assert!(value >= 100, "value is {value}");
     let read_counter = |_| {
