@@ -37,7 +37,11 @@ for (const [prototype, name] of [[statementPrototype, "run"], [statementPrototyp
     const connection = this.database ?? this, sql = this.source ?? values[0];
     if (connection.depth && !connection.inTransaction) throw new Database.SqliteError("the transaction is rolled back", "SQLITE_ABORT");
     if ((connection.isTracked ? /^\s*BEGIN\b/i : /(^|;|\n)\s*(BEGIN|SAVEPOINT)\b/i).test(sql)) admitStatements(connection);
-    try { return method.apply(this, values); } finally {
+    try { return method.apply(this, values); } catch (error) {
+      // After a failed commit in RELEASE, SQLite stays in an empty transaction.
+      if (/^SQLITE_(IOERR|FULL)/.test(error.code) && /\bRELEASE\b/i.test(sql) && connection.inTransaction) connection.exec("ROLLBACK");
+      throw error;
+    } finally {
       if (/(^\s*END|(^|;)\s*(COMMIT|ROLLBACK))(\s+TRANSACTION)?[\s;]*$/i.test(sql)) admitStatements(connection);
     }
   };

@@ -86,9 +86,10 @@ def _query_pragma(connection: sqlite3.Connection, pragma: str) -> str | None:
     return description[0][0] if description else None
 
 
-def _get_rollback_state(connection: sqlite3.Connection) -> int:
-    """Return 1 if an error has ended a transaction, and 2 if the VFS has refused a lock since."""
-    return int(_query_pragma(connection, "pagestore_rollback_state") or 0)
+def _get_rollback_state(connection: sqlite3.Connection) -> int | None:
+    """Return 1 if an error may have ended a transaction, and 2 if the VFS is certain of that."""
+    state = _query_pragma(connection, "pagestore_rollback_state")
+    return None if state is None else int(state)
 
 
 def _forget_rollback(connection: Any) -> None:
@@ -360,7 +361,13 @@ class Connection(sqlite3.Connection):
 
     def _detect_rollback(self) -> None:
         """Learn of a rollback in a call that bypasses this class, such as a plain cursor's."""
-        if self._rollback_cause is None and _get_rollback_state(self):
+        if self._rollback_cause is not None:
+            return
+        state = _get_rollback_state(self)
+        if state is None:
+            # An interrupt lasts while a query is unfinished, and hides the state. This raises it.
+            sqlite3.Cursor(self).execute(" ").close()
+        elif state:
             # A later statement that needs no lock may have begun another transaction.
             super().rollback()
             self._rollback_cause = _UNSEEN_ERROR

@@ -328,3 +328,50 @@ def test_a_violated_constraint_of_an_rtree_aborts_no_other_query(
                 fetch_rows(connection, f"SELECT '{failure}'")
                 assert len(list(rows)) == 3
             assert fetch_rows(connection, attached_query) == expected_rows
+
+
+def deny_schema_reset(_, name, *__):
+    return sqlite3.SQLITE_DENY if name == "writable_schema" else sqlite3.SQLITE_OK
+
+
+@pytest.mark.parametrize(
+    ("open_connection", "authorizer"),
+    [
+        (open_plain, None),
+        (open_plain, deny_schema_reset),
+        (open_apsw, None),
+        (open_multiple_ciphers, None),
+    ],
+)
+@pytest.mark.parametrize("has_cursor", [False, True])
+@pytest.mark.parametrize(
+    "insert", ["INSERT INTO texts5 VALUES ('new')", "INSERT INTO areas VALUES (0, 1, 2, 3)"]
+)
+def test_a_virtual_table_keeps_no_state_of_a_failed_read(
+    client, name, tmp_path, open_connection, authorizer, has_cursor, insert
+):
+    databases = Databases(client, name, tmp_path, open_connection, 4096)
+    # FTS5 has its totals in that row.
+    queries = ["SELECT * FROM texts5_data WHERE id = 1", "SELECT * FROM areas WHERE id = 0"]
+    with databases.connect(databases.local_uri, [insert]) as local:
+        expected_results = run_transaction(local, queries)
+    for count in itertools.count(1):
+        client.create_branch(name, f"{name}-{count}")
+        uri = databases.create_uri(f"{name}-{count}")
+        with databases.connect(uri, ["PRAGMA busy_timeout = 120000"]) as connection:
+            if authorizer:
+                connection.set_authorizer(authorizer)
+            cursor = connection.execute("SELECT id FROM items" if has_cursor else "SELECT 1")
+            databases.arm_failpoint(count)
+            for attempt in range(5):
+                with suppress(*ERRORS):
+                    connection.execute(insert)
+                    break
+                databases.arm_failpoint(0)
+                if attempt == 2:
+                    cursor.close()
+        remaining_count = databases.arm_failpoint(0)
+        with databases.connect(uri) as reader:
+            assert run_transaction(reader, queries) == expected_results, count
+        if remaining_count > 0:
+            break

@@ -196,3 +196,27 @@ def test_the_commit_raises_after_a_savepoint_with_the_error_is_discarded(connect
     with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
         connection.commit()
     assert list_items(connection) == []
+
+
+def test_a_repeated_release_does_not_report_a_failed_commit_as_stored(client, name, connection):
+    connection.rollback()
+    connection.execute("SAVEPOINT work")
+    connection.execute("INSERT INTO items VALUES ('first')")
+    client.open_database(name).open_writer()
+    for _ in range(4):
+        with pytest.raises(sqlite3.OperationalError):
+            connection.execute("RELEASE work")
+    connection.rollback()
+    assert list_items(connection) == []
+
+
+def test_a_commit_raises_if_an_interrupt_hides_the_rollback(connection):
+    cursor = connection.execute("VALUES (1), (2), (3)")
+    with pytest.raises(sqlite3.OperationalError):
+        fail_plain_cursor(connection)
+    connection.interrupt()
+    with pytest.raises(sqlite3.OperationalError):
+        connection.commit()
+    cursor.close()
+    with pytest.raises(sqlite3.OperationalError, match="a nested statement has failed"):
+        connection.close()

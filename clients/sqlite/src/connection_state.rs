@@ -58,7 +58,8 @@ enum RollbackState {
     None,
     Failed {
         message: String,
-        has_refused_lock: bool,
+        /// Whether a lock has been refused since, or the error has certainly ended the transaction.
+        is_certain: bool,
     },
 }
 
@@ -191,17 +192,18 @@ impl ConnectionState {
         self.inner.lock().rollback_state = RollbackState::None;
     }
 
-    pub fn record_rollback(&self, cause: &Error) {
+    /// `is_hidden` tells that SQLite still reports a transaction.
+    pub fn record_rollback(&self, cause: &Error, is_hidden: bool) {
         let state = &mut self.inner.lock().rollback_state;
         if matches!(state, RollbackState::None) {
-            *state = RollbackState::Failed { message: cause.to_string(), has_refused_lock: false };
+            *state = RollbackState::Failed { message: cause.to_string(), is_certain: is_hidden };
         }
     }
 
-    /// Returns 1 after a recorded rollback, 2 if a lock has been refused since, and otherwise 0.
+    /// Returns 1 after a recorded rollback, 2 if it is certain, and otherwise 0.
     pub fn get_rollback_state(&self) -> u8 {
         match self.inner.lock().rollback_state {
-            RollbackState::Failed { has_refused_lock, .. } => 1 + u8::from(has_refused_lock),
+            RollbackState::Failed { is_certain, .. } => 1 + u8::from(is_certain),
             _ => 0,
         }
     }
@@ -209,8 +211,8 @@ impl ConnectionState {
     /// Is called for each lock. The statements that follow a rollback would commit without the earlier ones.
     pub fn check_rollback(&self) -> Result<()> {
         match &mut self.inner.lock().rollback_state {
-            RollbackState::Failed { message, has_refused_lock } => {
-                *has_refused_lock = true;
+            RollbackState::Failed { message, is_certain } => {
+                *is_certain = true;
                 Err(Error::UnacknowledgedRollback(message.clone()))
             }
             _ => Ok(()),

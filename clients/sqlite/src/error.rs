@@ -14,6 +14,14 @@ pub enum Error {
     /// Its result code makes `sqlite3_step` prepare and run the statement again.
     #[error("another connection has created the database since this statement began")]
     ConcurrentCreation,
+    /// Its result code has the same effect.
+    #[error("the schema has been discarded after a failure of a virtual table")]
+    SchemaReset,
+    #[error(
+        "a virtual table has failed, and cannot be connected again without the pragma \
+         writable_schema; end all statements and the transaction, or open a new connection"
+    )]
+    FailedVirtualTable,
     /// Its result code makes `sqlite3_blob_open` end the transaction, and start another.
     #[error("a failed statement has left its read transaction open")]
     BlobOnLeakedLock,
@@ -188,7 +196,9 @@ impl Error {
             | Self::FailedNestedStatement { result_code, .. } => *result_code,
             Self::FailedRtreeConnection(_) => ffi::SQLITE_IOERR_NOMEM,
             Self::SkippedStatistics(_) => ffi::SQLITE_ERROR,
-            Self::ConcurrentCreation | Self::BlobOnLeakedLock => ffi::SQLITE_SCHEMA,
+            Self::ConcurrentCreation | Self::SchemaReset | Self::BlobOnLeakedLock => {
+                ffi::SQLITE_SCHEMA
+            }
             Self::ReadOnLeakedLock => ffi::SQLITE_IOERR_UNLOCK,
             Self::RefusedToken(_) => ffi::SQLITE_PERM,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
@@ -219,6 +229,7 @@ impl Error {
         matches!(
             self,
             Self::ConcurrentCreation
+                | Self::SchemaReset
                 | Self::BlobOnLeakedLock
                 | Self::Session(
                     SessionError::Locked | SessionError::StaleSnapshot | SessionError::Interrupted

@@ -42,6 +42,11 @@ fn add_to_schema_cookie(header: &mut [u8], difference: u32) {
     header[SCHEMA_COOKIE_OFFSET..][..4].copy_from_slice(&cookie.to_be_bytes());
 }
 
+/// It is random because SQLite may have parsed an earlier cookie, to which a fixed step could return.
+fn generate_cookie_step() -> u32 {
+    (1 + RandomState::new().hash_one(()) % MAX_SCHEMA_COOKIE_STEP) as u32
+}
+
 /// Returns the page size if it is readable, as SQLite3 Multiple Ciphers leaves it.
 pub fn find_plaintext_page_size(header: &[u8]) -> Option<u64> {
     has_format_fields(header).then(|| get_page_size(header))
@@ -148,12 +153,17 @@ impl HeaderAdapter {
             || repeats_empty_cookie
             || may_repeat_cookie
         {
-            // Stored cookies are arbitrary, so the step applies to the visible cookie. It is random
-            // because SQLite may have parsed an earlier one, to which a fixed step could return.
-            let step = 1 + RandomState::new().hash_one(()) % MAX_SCHEMA_COOKIE_STEP;
+            // Stored cookies are arbitrary, so the step applies to the visible cookie.
             let visible_cookie = previous_cookie.wrapping_add(self.cookie_offset);
-            self.cookie_offset = visible_cookie.wrapping_add(step as u32).wrapping_sub(cookie);
+            self.cookie_offset =
+                visible_cookie.wrapping_add(generate_cookie_step()).wrapping_sub(cookie);
         }
+    }
+
+    /// Makes the transaction that is starting load the schema again. The header must not be opaque.
+    pub fn invalidate_schema(&mut self) {
+        self.cookie_offset = self.cookie_offset.wrapping_add(generate_cookie_step());
+        self.is_page_cache_stale = true;
     }
 
     pub fn record_opaque_version(&mut self, snapshot: Snapshot) {

@@ -2,6 +2,9 @@
 //!
 //! Invariant: if SQLite or a driver can discard such an error, the connection keeps it, and its next
 //! transaction fails with it.
+//!
+//! Invariant: no write uses a virtual table that was connected during a failed nested statement. FTS5 keeps
+//! the totals that it could not read as zeros, and an R-tree can stay without its statements.
 
 use std::ffi::c_int;
 
@@ -33,9 +36,13 @@ impl DatabaseFile {
         }
         self.expire_prepared_pragmas();
         if can_cause_rollback(result_code) && !connection.is_autocommit() {
-            self.connection_state.record_rollback(&error);
+            self.connection_state.record_rollback(&error, false);
+        } else if can_cause_rollback(result_code) && connection.is_releasing_savepoint() {
+            // SQLite then returns to the savepoint's transaction, without its changes.
+            self.connection_state.record_rollback(&error, true);
         }
         if connection.is_connecting_rtree() {
+            self.has_failed_virtual_table = true;
             return Error::FailedRtreeConnection(Box::new(error));
         }
         if matches!(error, Error::UnacknowledgedRollback(_)) {
@@ -64,6 +71,7 @@ impl DatabaseFile {
             return error;
         }
         let nesting = connection.detect_nesting();
+        self.has_failed_virtual_table |= nesting != Nesting::None && connection.is_module_active();
         let is_transaction_lost = nesting != Nesting::None && connection.has_transaction_to_lose();
         if is_transaction_lost {
             let failure = Error::FailedNestedStatement { result_code, message };
@@ -82,6 +90,24 @@ impl DatabaseFile {
             connection.interrupt_statements();
         }
         error
+    }
+
+    /// Is called for each lock. A new schema disconnects the virtual tables.
+    pub(super) fn discard_failed_virtual_tables(&mut self, is_write: bool) -> Result<()> {
+        if !self.has_failed_virtual_table {
+            return Ok(());
+        }
+        if !is_write && !self.header.was_opaque {
+            self.header.invalidate_schema();
+            self.has_failed_virtual_table = false;
+            return Ok(());
+        }
+        self.has_failed_virtual_table = !self.connection.reset_schemas();
+        match self.has_failed_virtual_table {
+            false => Err(Error::SchemaReset),
+            true if is_write => Err(Error::FailedVirtualTable),
+            true => Ok(()),
+        }
     }
 
     /// Is called for a `SHARED` lock.

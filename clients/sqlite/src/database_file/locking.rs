@@ -200,6 +200,7 @@ impl DatabaseFile {
         self.expire_prepared_pragmas();
         self.connection_state.check_rollback()?;
         self.report_earlier_failure()?;
+        self.discard_failed_virtual_tables(true)?;
         self.check_write_key()?;
         let (_name_lock, write_lock) = self.acquire_locks()?;
         self.has_unknown_commit = false;

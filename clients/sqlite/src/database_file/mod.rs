@@ -132,6 +132,8 @@ pub struct DatabaseFile {
     scheduled_rollback_count: u64,
     /// The result code and message of a blob's failed commit, which Python must raise after the rollback.
     python_exception: Option<(c_int, String)>,
+    /// Whether a statement of a virtual table has failed since the schema was last discarded.
+    has_failed_virtual_table: bool,
 }
 
 impl DatabaseFile {
@@ -323,7 +325,8 @@ impl VirtualFile for DatabaseFile {
             self.connection_state.inspect_local_files(self.connection);
             self.write_state = WriteState::Predictable;
         }
-        let result = self.select_snapshot();
+        let result =
+            self.select_snapshot().and_then(|()| self.discard_failed_virtual_tables(false));
         // After `VACUUM` or a restore, SQLite reads the schema even for `SELECT pagestore_lsn()`.
         let lsn = self.reader.as_ref().map(|reader| reader.snapshot.lsn);
         self.commit_lsn.take_if(|it| Some(*it) != lsn && !self.connection.is_loading_schema());

@@ -49,6 +49,7 @@ impl DatabaseFile {
             credential_version: connection_state.get_credential_version(),
             checked_exclusive_pragma_count: connection_state.get_exclusive_pragma_count(),
             python_exception: None,
+            has_failed_virtual_table: false,
             deletion_detector: DeletionDetector::new(connection).into(),
             scheduled_rollback_count: connection_state.count_scheduled_rollbacks(),
             connection_state,

@@ -74,6 +74,29 @@ fn the_commit_lsn_covers_a_write_that_changes_no_page() {
     }
 }
 
+/// Returns the commit LSN after `script` has run beside a query of the version at LSN 1.
+fn get_commit_lsn_after_script(script: &str) -> i64 {
+    let cluster = TestCluster::start(1);
+    let [first, second] = [(); 2].map(|()| cluster.open_connection("items", ""));
+    first.execute_batch("CREATE TABLE items AS SELECT 0 AS value").unwrap();
+    second.query_row(SELECT, [], |_| second.execute_batch(script)).unwrap();
+    query_value(&second, "SELECT pagestore_commit_lsn()")
+}
+
+#[test]
+fn a_pragma_makes_the_commit_lsn_cover_a_script_beside_a_query() {
+    let script = "CREATE TABLE IF NOT EXISTS items(value); PRAGMA pagestore_commit_lsn = schema";
+    assert_eq!(get_commit_lsn_after_script(script), 1);
+}
+
+/// A known issue: the VFS gets only the calls of the query.
+#[test]
+#[should_panic(expected = "the commit LSN lacks the table")]
+fn the_commit_lsn_covers_a_script_beside_a_query() {
+    let lsn = get_commit_lsn_after_script("CREATE TABLE IF NOT EXISTS items(value)");
+    assert_eq!(lsn, 1, "the commit LSN lacks the table");
+}
+
 #[test]
 fn the_commit_lsn_covers_a_schema_statement_that_has_nothing_to_do() {
     let cluster = TestCluster::start(1);

@@ -126,7 +126,7 @@ fn a_violated_constraint_beside_a_query_without_a_table_releases_the_snapshot() 
     }
 }
 
-/// A limit of SQLite: an expiry would abort the query if its view did read a table.
+/// A known issue: an expiry would abort the query if its view did read a table.
 #[test]
 #[should_panic(expected = "the query has the old version")]
 fn a_violated_constraint_beside_a_query_of_a_view_without_a_table_releases_the_snapshot() {
@@ -193,7 +193,7 @@ fn read_after_failure_of_temporary_rtree([connection, writer]: [Connection; 2]) 
     query_value(&connection, SELECT)
 }
 
-/// A limit of SQLite: the VFS gets no call if its database is only read.
+/// A known issue: the VFS gets no call if its database is only read.
 #[test]
 #[should_panic(expected = "the query has the old version")]
 fn a_violated_constraint_of_a_temporary_rtree_releases_the_snapshot() {

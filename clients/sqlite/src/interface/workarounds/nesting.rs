@@ -57,6 +57,26 @@ impl Connection {
             || self.list_running_statements().any(|(sql, _)| is_module_query(sql))
     }
 
+    /// Returns whether a query or a blob handle is running that may be a virtual table's.
+    pub fn is_module_active(self) -> bool {
+        self.list_running_statements().any(|(sql, _)| sql.is_empty() || is_module_query(sql))
+    }
+
+    /// Discards all schemas, unless the authorizer denies that, or the current lock is not that of a statement
+    /// of the application. SQLite must then prepare that statement again.
+    pub fn reset_schemas(self) -> bool {
+        if self.is_preparing_statement()
+            || self.detect_nesting() == Nesting::Certain
+            || self.list_statements_by_row(false).all(|(sql, _)| sql.is_empty())
+        {
+            return false;
+        }
+        // An authorizer can also ignore a pragma, which leaves its query without a column.
+        self.query_text("PRAGMA writable_schema").is_some()
+            && self.prepare_statement(c"PRAGMA writable_schema = RESET").result_code
+                == ffi::SQLITE_OK
+    }
+
     /// Like [`Self::list_running_statements`], with those whose last step has or has not returned a row.
     fn list_statements_by_row(&self, has_row: bool) -> impl Iterator<Item = (&[u8], bool)> {
         let api = self.host.api;

@@ -137,6 +137,10 @@ impl Connection {
         has_caller(unsafe { self.host.api.finalize() } as usize)
     }
 
+    pub fn is_releasing_savepoint(self) -> bool {
+        self.list_running_statements().any(|(sql, _)| starts_with_keyword(sql, "release"))
+    }
+
     pub fn is_running_schema_statement(self) -> bool {
         self.list_running_statements().any(|(sql, _)| is_schema_statement(sql))
     }

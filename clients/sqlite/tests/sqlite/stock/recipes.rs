@@ -154,6 +154,19 @@ fn node_stores_nothing_of_a_transaction_that_catches_a_read_error() {
 #[test]
 #[cfg(debug_assertions)]
 #[ignore = "requires Node.js and better-sqlite3"]
+fn node_does_not_repeat_the_release_of_a_failed_commit() {
+    let cluster = TestCluster::start(1);
+    let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()
+        + "database.exec('SAVEPOINT a; DELETE FROM notes; PRAGMA pagestore_failpoint = 1');
+           for (const _ of [1, 2]) try { database.exec('RELEASE a'); } catch (error) { console.log(error.code); }";
+    let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
+    let expected_output = "1 notes\nSQLITE_IOERR_WRITE\nSQLITE_ERROR\n";
+    assert_eq!(String::from_utf8_lossy(&output.stdout), expected_output);
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[ignore = "requires Node.js and better-sqlite3"]
 fn node_stores_nothing_between_begin_and_commit_after_a_read_error() {
     let cluster = TestCluster::start(1);
     let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()

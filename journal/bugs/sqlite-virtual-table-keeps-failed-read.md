@@ -1,0 +1,17 @@
+# A virtual table kept the result of a failed read
+
+Found by the tester of the connectors, a model, with a random search.
+
+**Symptoms.** After one read timeout, the connection's next write stored the totals of an empty FTS5 table, so ranks were wrong for everyone. With SQLite 3.40, an R-tree with auxiliary columns acknowledged and dropped all later inserts.
+
+**Causes.** FTS5 marks its totals as loaded even after an error, when the rollback has already reset that mark. The R-tree of 3.40 discards even `SQLITE_NOMEM` of its statistics query, on which [the earlier fix](sqlite-discarded-errors-of-nested-statements.md) relied.
+The test of injected failures only read after an error, and never wrote again.
+
+**Fix.** After a failure in a module's query or blob handle, the schema is discarded, which disconnects all virtual tables. The next `SHARED` lock changes the schema cookie that SQLite sees.
+If the header is encrypted, or a query has kept the lock, the VFS runs `PRAGMA writable_schema = RESET` and has the statement prepared again. If an authorizer denies that, the write is refused.
+
+**Cost.** One load of the schema after such a failure.
+
+**Not covered.** A connection with `immutable=1` takes no locks, so with SQLite 3.40 its R-tree stays without lookups by id, as on a local file.
+
+**Test.** `test_a_virtual_table_keeps_no_state_of_a_failed_read`.
