@@ -345,3 +345,25 @@ def test_connect_raises_a_failed_commit_of_its_factory_function(client, name, co
 
     with pytest.raises(sqlite3.OperationalError, match="another writer has taken over"):
         pagestore.sqlite.connect(name, factory=create_connection)
+
+
+@pytest.mark.parametrize("end", ["close", "reference", "execute", "executemany"])
+def test_a_plain_connection_raises_the_failed_commit_of_a_reset_once(client, name, connection, end):
+    writer = sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True, isolation_level=None)
+    writer.create_function("fence", 0, lambda: client.open_database(name).open_writer().epoch)
+    insert, cursors = "INSERT INTO items VALUES (1), (fence()) RETURNING value", [writer.cursor()]
+
+    def run_statements():
+        if end == "executemany":
+            cursors[0].executemany(insert, [(), ()])
+        cursors[0].execute(insert)
+        if end == "execute":
+            cursors[0].execute("SELECT * FROM items")
+        elif end == "close":
+            cursors[0].close()
+        cursors.clear()
+
+    with pytest.raises(sqlite3.OperationalError):
+        run_statements()
+    writer.close()
+    assert connection.execute("SELECT value FROM items").fetchall() == [(b"old",)]

@@ -11,7 +11,7 @@ use std::ffi::c_int;
 use super::{DatabaseFile, WriteState};
 use crate::{
     error::{Error, Result},
-    interface::{Nesting, can_cause_rollback, ffi},
+    interface::{Nesting, can_cause_rollback, cancel_exception, ffi},
     virtual_file::Operation,
 };
 
@@ -55,12 +55,9 @@ impl DatabaseFile {
             && connection.may_be_committing_in_reset(operation != Operation::Commit)
         {
             let failure = Error::FailedCommitInReset { result_code, message: message.clone() };
-            // `pagestore.sqlite.Connection` tracks rollbacks, and asks for the failure itself.
-            if (operation == Operation::Commit || connection.is_closing_blob())
-                && !self.connection_state.is_tracking_rollbacks()
-                && connection.has_only_writable_blob()
-                && connection.is_called_by_python_module()
-            {
+            let is_ignored = connection.is_ending_statement()
+                || (operation == Operation::Commit && connection.has_only_writable_blob());
+            if is_ignored && self.is_plain_python_connection() {
                 let is_busy = result_code & 0xff == ffi::SQLITE_BUSY;
                 let result_code = if is_busy { ffi::SQLITE_IOERR_LOCK } else { result_code };
                 self.python_exception.get_or_insert((result_code, failure.to_string()));
@@ -124,6 +121,18 @@ impl DatabaseFile {
 
     pub(super) fn report_earlier_failure(&self) -> Result<()> {
         let result = self.connection_state.take_unreported_failure();
+        // One call of a cursor can reset a statement and start the next. It must raise only once.
+        if matches!(result, Err(Error::FailedCommitInReset { .. }))
+            && self.is_plain_python_connection()
+        {
+            cancel_exception();
+        }
         result.map_err(|error| Error::EarlierFailure(Box::new(error)))
+    }
+
+    /// `pagestore.sqlite.Connection` tracks rollbacks, and asks for a failure itself.
+    fn is_plain_python_connection(&self) -> bool {
+        !self.connection_state.is_tracking_rollbacks()
+            && self.connection.is_called_by_python_module()
     }
 }

@@ -130,7 +130,7 @@ pub struct DatabaseFile {
     databases_to_clear: Vec<NewDatabase>,
     /// The connection's count of scheduled rollbacks at the last lock.
     scheduled_rollback_count: u64,
-    /// The result code and message of a blob's failed commit, which Python must raise after the rollback.
+    /// The result code and message of a failed commit in a reset, which Python must raise after the rollback.
     python_exception: Option<(c_int, String)>,
     /// Whether a statement of a virtual table has failed since the schema was last discarded.
     has_failed_virtual_table: bool,

@@ -13,5 +13,5 @@ pub use connection::Connection;
 pub use host::get_last_error;
 pub use workarounds::{
     LocalFileObserver, Nesting, NewDatabase, OtherDatabase, ScheduledRollback, can_cause_rollback,
-    raise_after_call,
+    cancel_exception, raise_after_call,
 };

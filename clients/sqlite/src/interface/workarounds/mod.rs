@@ -19,4 +19,4 @@ pub use leaked_transaction::ScheduledRollback;
 pub use local_files::LocalFileObserver;
 pub use nesting::{Nesting, can_cause_rollback};
 pub use other_databases::{NewDatabase, OtherDatabase};
-pub use python::raise_after_call;
+pub use python::{cancel_exception, raise_after_call};

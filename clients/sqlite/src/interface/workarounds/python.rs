@@ -1,4 +1,4 @@
-//! Raises the failed commit of a blob in Python, whose `sqlite3` module ignores the result of
+//! Raises a failed commit in Python, whose `sqlite3` module ignores the result of `sqlite3_reset`,
 //! `sqlite3_blob_close` and of `sqlite3_close`. It uses only CPython's stable ABI.
 
 use std::{
@@ -47,7 +47,16 @@ impl Connection {
 }
 
 /// Makes this thread raise `sqlite3.OperationalError` as soon as the current call has returned to Python.
-pub fn raise_after_call(result_code: c_int, message: &str) -> Option<()> {
+pub fn raise_after_call(result_code: c_int, message: &str) {
+    replace_exception(Some((result_code, message)));
+}
+
+/// Withdraws that exception, unless it has been raised.
+pub fn cancel_exception() {
+    replace_exception(None);
+}
+
+fn replace_exception(failure: Option<(c_int, &str)>) -> Option<()> {
     // SAFETY: each function has its documented type. All but the first two run with the interpreter lock.
     unsafe {
         let get_thread_state: unsafe extern "C" fn() -> Object =
@@ -72,8 +81,14 @@ pub fn raise_after_call(result_code: c_int, message: &str) -> Option<()> {
         if get_thread_state().is_null() {
             return None;
         }
-        let (message, lock) = (create_c_string(message), acquire_lock());
-        // A blob can be dropped while an exception is propagating.
+        let lock = acquire_lock();
+        let Some((result_code, message)) = failure else {
+            set_exception(get_thread_id(), ptr::null_mut());
+            release_lock(lock);
+            return Some(());
+        };
+        let message = create_c_string(message);
+        // A blob or a cursor can be dropped while an exception is propagating.
         let [mut kind, mut value, mut traceback] = [ptr::null_mut(); 3];
         fetch_error(&mut kind, &mut value, &mut traceback);
         let (message_key, code_key) = (c"message".as_ptr(), c"code".as_ptr());

@@ -131,10 +131,12 @@ impl Connection {
         has_caller(unsafe { self.host.api.blob_open() } as usize)
     }
 
-    /// Unlike a read or write of a blob handle, its close finalizes a statement.
-    pub fn is_closing_blob(self) -> bool {
-        // SAFETY: every supported version has the routine.
-        has_caller(unsafe { self.host.api.finalize() } as usize)
+    /// Returns whether `sqlite3_reset` or `sqlite3_finalize` is running. The close of a blob handle calls the latter.
+    pub fn is_ending_statement(self) -> bool {
+        // SAFETY: every supported version has the routines.
+        unsafe { [self.host.api.reset() as usize, self.host.api.finalize() as usize] }
+            .into_iter()
+            .any(has_caller)
     }
 
     pub fn is_releasing_savepoint(self) -> bool {
