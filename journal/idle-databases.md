@@ -60,7 +60,7 @@ Release on a timeout would have saved little here: 28,000 idle attachments cost 
 ## Repeated reads of manifests
 
 **The changes of this section and the next were built and tested, but are not in 0.4.0.** They came too late for an independent review, and two of them decide what is deleted.
-Their tests are in the tree as expected failures.
+They were built again afterwards: see [the chain](bugs/tombstone-chain-delays-purges.md), [the listing](bugs/usage-listing-is-quadratic.md) and [the copies](bugs/idle-branches-copy-their-parent.md).
 
 | Problem | Change | Result in simulated time | Rejected |
 |---|---|---|---|

@@ -1,8 +1,8 @@
 //! The requests that delete and purge databases, and list those that can be undeleted.
 
-use std::{collections::BTreeSet, iter::successors};
+use std::sync::Arc;
 
-use pagestore_manifest::{BranchReferences, Manifest, purge_objects};
+use pagestore_manifest::Manifest;
 use pagestore_protocol::Fence;
 use pagestore_protocol::control::{
     DatabaseSelector, DeletedDatabase, DeletedDatabaseList, DeletionMode, DeletionResult,
@@ -61,7 +61,7 @@ impl Leader {
         drop(state);
         let remaining_branches = match purge_time {
             Some(_) => Vec::new(),
-            None if !is_purge && self.is_undeleted(id).await? => {
+            None if !is_purge && self.term.is_undeleted(id).await? => {
                 return Err(ApiError::database_not_found(format!(
                     "database id {id} was deleted, and has been undeleted with another id"
                 )));
@@ -145,46 +145,12 @@ impl Leader {
         Ok(())
     }
 
-    /// Returns whether the deleted database `id` continues under an id that has not been purged.
-    async fn is_undeleted(&self, id: DatabaseId) -> Result<bool, ApiError> {
-        let tombstone = self.term.read_manifest(id).await?;
-        let references = self.term.load_branch_references(&tombstone).await?;
-        // Unlike a branch, it has the parent of the deleted database.
-        let parent_id = tombstone.branch_point.map(|point| point.parent_id);
-        Ok(references.descendant_ids.iter().any(|id| references.parent_ids[id] == parent_id))
-    }
-
-    /// Returns the databases, direct branches or not, that may have data of a purged one.
-    async fn find_descendants(
-        &self,
-        tombstone: Manifest,
-    ) -> Result<BTreeSet<DatabaseId>, ApiError> {
-        // The branches from before an undelete have the data too.
-        let own_parent_id = tombstone.branch_point.map(|point| point.parent_id);
-        let (mut own_ids, mut first) = (BTreeSet::from([tombstone.database_id]), tombstone);
-        while let Some(former_id) = first.get_former_id() {
-            own_ids.insert(former_id);
-            first = self.term.read_manifest(former_id).await?;
-        }
-        let BranchReferences { mut descendant_ids, parent_ids, .. } =
-            self.term.load_branch_references(&first).await?;
-        // After a restore, the first id is that of the layers which the whole family shares.
-        let get_parent = |id: &DatabaseId| *parent_ids.get(id)?;
-        let iter_ancestors = |id| successors(id, get_parent).take(parent_ids.len() + 1);
-        let ancestor_ids = BTreeSet::from_iter(iter_ancestors(own_parent_id));
-        let is_unknown = |id| !parent_ids.contains_key(&id) && !ancestor_ids.contains(&id);
-        let may_descend = |id: &DatabaseId| {
-            iter_ancestors(get_parent(id)).any(|id| own_ids.contains(&id) || is_unknown(id))
-        };
-        descendant_ids.retain(|id| own_ids.len() == 1 || may_descend(id));
-        Ok(descendant_ids)
-    }
-
     /// Deletes the layers that no branch lists, also those under the ids from before an undelete or restore.
     async fn delete_layers(&self, mut tombstone: Manifest) -> Result<(), ApiError> {
         loop {
-            let references = self.term.load_branch_references(&tombstone).await?;
-            purge_objects(&self.bucket, tombstone.database_id, &references).await?;
+            if !self.term.are_all_layers_shared(tombstone.database_id).await {
+                self.term.purge_unreferenced_objects(Arc::new(tombstone.clone())).await?;
+            }
             let is_purged = |id: &DatabaseId| {
                 let state = self.catalog.get_state();
                 !state.databases.contains_key(id) && state.deleted.get_record(*id).is_none()
@@ -210,7 +176,7 @@ impl Leader {
             let message = format!("database id {id} is purged, but {problem}: {}", error.message);
             ApiError { message, ..error }
         };
-        let search = self.find_descendants(tombstone.clone()).await;
+        let search = self.term.find_descendants(tombstone.clone()).await;
         let problem = "the branches that have its data are unknown";
         ids.extend(search.map_err(|error| add_context(problem, error))?);
         // Only a third-party store can get versioning, and it never loses that.

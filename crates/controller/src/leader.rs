@@ -32,6 +32,7 @@ use crate::{
     routes::Routes,
     servers::ServerAdministration,
     term::{Term, spawn_task},
+    usage::UnfinishedListings,
 };
 
 pub(crate) struct Leader {
@@ -46,6 +47,7 @@ pub(crate) struct Leader {
     pub routes: Arc<Routes>,
     pub servers: ServerAdministration,
     pub listing_snapshots: ListingSnapshots,
+    pub usage_listings: UnfinishedListings,
     pub change_sequencer: Arc<ChangeSequencer>,
     pub name_locks: KeyedLocks<DatabaseName>,
     /// By the digest of the call.
@@ -85,6 +87,7 @@ impl Leader {
                 .then(|| Rebalancer::new(term.clone(), fleet.clone(), reconciler.clone())),
             witnesses: WitnessRegistry::default(),
             listing_snapshots: ListingSnapshots::default(),
+            usage_listings: UnfinishedListings::default(),
             change_sequencer: ChangeSequencer::new(term.environment.generate_u64()),
             name_locks: KeyedLocks::default(),
             call_locks: KeyedLocks::default(),

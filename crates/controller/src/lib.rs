@@ -26,6 +26,7 @@ mod config;
 mod databases;
 mod default_limits;
 mod deletions;
+mod descendants;
 mod finalization;
 mod fleet;
 mod idempotency;

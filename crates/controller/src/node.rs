@@ -299,6 +299,9 @@ impl Node {
             metrics: self.metrics.clone(),
             catalog: Arc::new(catalog),
             maintenance: Arc::default(),
+            tombstones: Arc::default(),
+            known_parents: Arc::default(),
+            shared_layers: Arc::default(),
         };
         Leader::new(term, &self.config, self.authenticator.clone())
     }

@@ -271,8 +271,8 @@ impl Node {
                 encode_result(leader.servers.update_defaults(update, fence).await)
             }
             ListUsage { cursor, limit } => {
-                let databases = leader.list_databases(cursor, limit, true, None)?;
-                encode_result(Ok(collect_usage(&leader.term, &leader.fleet, databases).await))
+                let databases = leader.list_databases(cursor.clone(), limit, true, None)?;
+                encode_result(Ok(collect_usage(leader, cursor.as_ref(), databases).await))
             }
             FinalizeCluster => {
                 let finalization = Finalization {

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use pagestore_bucket::Bucket;
 use pagestore_commit_log::{LogRecovery, LogState};
 use pagestore_manifest::{
-    BranchReferences, CasOutcome, Manifest, ManifestError, get_manifest_key,
+    BranchReferences, CasOutcome, Manifest, ManifestError, TombstoneCache, get_manifest_key,
     read_existing_manifest, replace_manifest,
 };
 use pagestore_platform::Environment;
@@ -17,6 +17,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     catalog::{Catalog, CatalogState},
+    cleanup::SharedLayers,
+    descendants::KnownParents,
     maintenance_schedule::MaintenanceSchedule,
     metrics::Metrics,
 };
@@ -24,7 +26,7 @@ use crate::{
 const LEASE_TIMEOUT: Duration = Duration::from_millis(250);
 const TASK_RESTART_DELAY: Duration = Duration::from_secs(1);
 
-/// Handles to the catalog, object storage and the schedule of maintenance.
+/// Handles to the catalog, object storage, the schedule of maintenance, and what is known about branches.
 #[derive(Clone)]
 pub(crate) struct Term {
     pub environment: Environment,
@@ -33,6 +35,9 @@ pub(crate) struct Term {
     pub metrics: Arc<Metrics>,
     pub catalog: Arc<Catalog>,
     pub maintenance: Arc<Mutex<MaintenanceSchedule>>,
+    pub tombstones: Arc<TombstoneCache>,
+    pub known_parents: Arc<Mutex<KnownParents>>,
+    pub shared_layers: Arc<Mutex<SharedLayers>>,
 }
 
 impl Term {
@@ -48,13 +53,12 @@ impl Term {
         Ok(read_existing_manifest(&self.bucket, id).await?.manifest)
     }
 
-    /// Like [`BranchReferences::load`], but the catalog also tells a lost manifest without a copy, such as
-    /// the tombstone of a purge, from a pending creation.
-    pub async fn load_branch_references(
+    /// Converts the `result` of a search of descendants. The catalog tells a lost manifest without a copy,
+    /// such as the tombstone of a purge, from a pending creation.
+    pub async fn classify_search_error<T>(
         &self,
-        manifest: &Manifest,
-    ) -> Result<BranchReferences, ApiError> {
-        let result = BranchReferences::load(&self.bucket, manifest).await;
+        result: Result<T, ManifestError>,
+    ) -> Result<T, ApiError> {
         if let Err(ManifestError::PendingBranch { id }) = result
             && !self.catalog.get_state().busy_databases.contains(&id)
         {
@@ -65,7 +69,10 @@ impl Term {
     }
 
     pub async fn find_branch_damage(&self, id: DatabaseId) -> Result<Option<String>, ApiError> {
-        match self.load_branch_references(&self.read_manifest(id).await?).await {
+        // A cached tombstone would hide the damage of its object.
+        let (manifest, cache) = (self.read_manifest(id).await?, TombstoneCache::default());
+        let result = BranchReferences::load(&self.bucket, &cache, &manifest).await;
+        match self.classify_search_error(result).await {
             Err(error) if error.code == ErrorCode::DataCorrupt => Ok(Some(error.message)),
             _ => Ok(None),
         }
@@ -83,6 +90,7 @@ impl Term {
                 replace_manifest(&self.bucket, &stored, tombstone).await?;
             stored = next;
         }
+        self.tombstones.insert_tombstone(&stored.manifest);
         ensure_purged(&stored.manifest).map(|()| stored.manifest)
     }
 

@@ -55,6 +55,9 @@ pub struct LayerMap<L> {
     pub oldest_lsn: Lsn,
     /// The LSN at which the database was branched from its parent, or 0.
     pub branch_lsn: Lsn,
+    /// The inherited deltas that an erasure has examined. One that has at most one record for each
+    /// page is paired with the range of those pages.
+    pub examined_deltas: OrdMap<LayerId, Option<RangeInclusive<u64>>>,
     /// Garbage collection has examined the files that end at or below this LSN.
     pub collected_lsn: Lsn,
     /// No file that had a shrink above this LSN has been removed.
@@ -84,6 +87,7 @@ pub struct LayerMap<L> {
 impl<L> Clone for LayerMap<L> {
     fn clone(&self) -> Self {
         Self {
+            examined_deltas: self.examined_deltas.clone(),
             memory_layers: self.memory_layers.clone(),
             recent_deltas: self.recent_deltas.clone(),
             partitions: self.partitions.clone(),
@@ -103,6 +107,7 @@ impl<L: LayerHandle> LayerMap<L> {
             page_size,
             oldest_lsn,
             branch_lsn: Lsn::ZERO,
+            examined_deltas: OrdMap::new(),
             collected_lsn: Lsn::ZERO,
             removed_shrink_lsn: oldest_lsn,
             flushed,
@@ -225,6 +230,7 @@ impl<L: LayerHandle> LayerMap<L> {
             }
             self.provisional_layers.retain(|other| !Arc::ptr_eq(other, &layer));
         }
+        self.examined_deltas.remove(&descriptor.name.id);
         self.stored_bytes -= descriptor.byte_count;
         self.version_1_file_count -= usize::from(is_version_1(descriptor));
         Some(layer)

@@ -132,7 +132,7 @@ impl<L: LayerHandle> LayerMap<L> {
     ///
     /// Garbage is tolerated up to a quarter of the retained files plus a sixteenth of the image, so
     /// that a small change does not rewrite a partition. No delta that ends at or below
-    /// `erasure_lsn` is tolerated.
+    /// `erasure_lsn` is tolerated, except inherited ones that overwrite nothing.
     pub fn plan_retention_images(
         &self,
         erasure_lsn: Lsn,
@@ -214,7 +214,8 @@ impl<L: LayerHandle> LayerMap<L> {
             let oldest_delta = expired
                 .iter()
                 .map(|&layer| layer.get_descriptor())
-                .rfind(|delta| delta.stored_page_count > 0);
+                .rfind(|delta| delta.stored_page_count > 0)
+                .filter(|_| !self.can_keep_sharing(&pages, image, &expired));
             expired.extend(image);
             let has_dropped_pages = self.iter_expired_shrink_layers().any(|shrink_layer| {
                 expired.iter().any(|layer| Self::is_hidden_by_shrink(layer, shrink_layer))

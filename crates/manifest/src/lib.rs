@@ -13,6 +13,7 @@ mod manifest;
 mod recovery_bounds;
 mod references;
 mod store;
+mod tombstone_cache;
 
 pub use branch::{
     MAX_BRANCH_COUNT, MIN_UNDELETE_HOLD_S, NewDatabase, compute_epoch_bound, generate_first_epoch,
@@ -31,12 +32,16 @@ pub use manifest::{
     StoredRateDebts, StoredReservation, VersionHold,
 };
 pub use recovery_bounds::{EPOCH_BLOCK_LENGTH, RecoveryBound, record_epoch_bound};
-pub use references::{BranchReferences, list_inherited_layers, list_purged_origins};
+pub use references::{
+    BranchReferences, list_inherited_layers, list_purged_origins, purge_unreferenced_objects,
+    visit_descendants,
+};
 pub use store::{
     CasOutcome, ManifestError, StoredManifest, create_derived_manifest, create_manifest,
-    ensure_not_abandoned, list_database_ids, purge_objects, read_existing_manifest, read_manifest,
+    ensure_not_abandoned, list_database_ids, read_existing_manifest, read_manifest,
     replace_manifest, write_tombstone,
 };
+pub use tombstone_cache::TombstoneCache;
 
 /// The longest time for which the source of a move serves reads after it has begun to release.
 pub const MAX_READ_PERIOD: std::time::Duration = std::time::Duration::from_secs(3);

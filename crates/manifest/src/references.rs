@@ -12,6 +12,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -24,9 +25,9 @@ use pagestore_types::{DatabaseId, envelope::FormatError};
 use tokio::time::sleep;
 
 use crate::{
-    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, StoredManifest,
-    copy::find_latest_copy_version, get_manifest_key, list_database_ids, may_precede_restore,
-    read_latest_copy, read_manifest,
+    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, StoredManifest, TombstoneCache,
+    copy::find_latest_copy_version, get_layer_prefix, get_manifest_key, list_database_ids,
+    may_precede_restore, read_latest_copy, read_manifest,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -39,61 +40,101 @@ const REPETITION_DELAY_PER_REQUEST: Duration = Duration::from_millis(50);
 pub struct BranchReferences {
     /// The layers that the database has written and a descendant lists.
     pub layer_ids: BTreeSet<LayerId>,
-    /// The descendants that have not been purged.
-    pub descendant_ids: BTreeSet<DatabaseId>,
     /// Some descendants that together list all of `layer_ids`. While they do, no search finds fewer.
     pub holder_ids: BTreeSet<DatabaseId>,
     /// The direct branches that have been purged, as have all their descendants.
     pub purged_branch_ids: BTreeSet<DatabaseId>,
-    /// The parent of every descendant that is a branch. A restore gives it another origin.
-    pub parent_ids: BTreeMap<DatabaseId, Option<DatabaseId>>,
     /// The least time until the next search, which bounds the request rate.
     pub repetition_delay: Duration,
 }
 
 impl BranchReferences {
-    pub async fn load(bucket: &Bucket, manifest: &Manifest) -> Result<Self, ManifestError> {
+    pub async fn load(
+        bucket: &Bucket,
+        cache: &TombstoneCache,
+        manifest: &Manifest,
+    ) -> Result<Self, ManifestError> {
         let mut references =
             Self { purged_branch_ids: manifest.branch_ids.clone(), ..Self::default() };
-        // Each database is paired with the direct branch from which it descends.
-        let mut unread: Vec<_> = manifest.branch_ids.iter().map(|&id| (id, id)).collect();
-        // A tombstone that replaces a lost manifest also names databases that only may be its branches.
-        let mut visited = BTreeSet::from_iter(unread.iter().copied());
-        let mut reads = FuturesUnordered::new();
-        loop {
-            while reads.len() < MAX_CONCURRENT_READS
-                && let Some((branch_id, id)) = unread.pop()
-            {
-                reads.push(async move { (branch_id, read_descendant(bucket, id).await) });
-            }
-            let Some((branch_id, result)) = reads.next().await else { return Ok(references) };
-            let (descendant, catalog) = result?;
+        let add_references = |branch_id, descendant: &Manifest, catalog: &LayerCatalog| {
             let id = descendant.database_id;
-            references.parent_ids.insert(id, descendant.branch_point.map(|point| point.parent_id));
-            let branches = descendant.branch_ids.iter().map(|&id| (branch_id, id));
-            unread.extend(branches.filter(|&branch| visited.insert(branch)));
             // The id of a purged branch without descendants is removed, so no search reads it again.
             if id != branch_id || !descendant.is_purged() || !descendant.branch_ids.is_empty() {
                 references.repetition_delay +=
                     REPETITION_DELAY_PER_REQUEST * (1 + descendant.layer_lists.len() as u32);
             }
             if !descendant.is_purged() {
-                references.descendant_ids.insert(id);
                 references.purged_branch_ids.remove(&branch_id);
             }
-            let layers = (catalog.iter_layers(&descendant))
+            let layers = (catalog.iter_layers(descendant))
                 .filter(|layer| layer.get_database_id(id) == manifest.database_id);
             let known_count = references.layer_ids.len();
             references.layer_ids.extend(layers.map(|layer| layer.name.id));
             if references.layer_ids.len() > known_count {
                 references.holder_ids.insert(id);
             }
-        }
+        };
+        visit_descendants(bucket, cache, manifest, |_| true, add_references).await?;
+        Ok(references)
     }
 
     pub fn contains_key(&self, key: &str) -> bool {
         ObjectName::parse(key).is_some_and(|name| self.layer_ids.contains(&name.id))
     }
+}
+
+/// Passes each descendant of `manifest` to `visit`, parents first, with the direct branch from which it
+/// descends. It omits the databases that `is_selected` rejects, and their descendants.
+pub async fn visit_descendants(
+    bucket: &Bucket,
+    cache: &TombstoneCache,
+    manifest: &Manifest,
+    is_selected: impl Fn(DatabaseId) -> bool,
+    mut visit: impl FnMut(DatabaseId, &Manifest, &LayerCatalog),
+) -> Result<(), ManifestError> {
+    let read_through_cache = |branch_id, id| async move {
+        if let Some(tombstone) = cache.get_tombstone(id) {
+            return Ok((branch_id, tombstone, LayerCatalog::default()));
+        }
+        let (descendant, catalog) = read_descendant(bucket, id).await?;
+        cache.insert_tombstone(&descendant);
+        Ok::<_, ManifestError>((branch_id, Arc::new(descendant), catalog))
+    };
+    let mut unread: Vec<_> = manifest.branch_ids.iter().map(|&id| (id, id)).collect();
+    // A tombstone that replaces a lost manifest also names databases that only may be its branches.
+    let mut visited = BTreeSet::from_iter(unread.iter().copied());
+    let mut reads = FuturesUnordered::new();
+    loop {
+        while reads.len() < MAX_CONCURRENT_READS
+            && let Some((branch_id, id)) = unread.pop()
+        {
+            reads.extend(is_selected(id).then(|| read_through_cache(branch_id, id)));
+        }
+        let Some((branch_id, descendant, catalog)) = reads.try_next().await? else { return Ok(()) };
+        let branches = descendant.branch_ids.iter().map(|&id| (branch_id, id));
+        unread.extend(branches.filter(|&branch| visited.insert(branch)));
+        visit(branch_id, &descendant, &catalog);
+    }
+}
+
+/// Removes every object of a purged database, except its `tombstone` and the layers that its descendants list.
+/// Returns those references. It reads no descendant if there is no object.
+pub async fn purge_unreferenced_objects(
+    bucket: &Bucket,
+    cache: &TombstoneCache,
+    tombstone: &Manifest,
+) -> Result<BranchReferences, ManifestError> {
+    let objects = bucket.list(&get_layer_prefix(tombstone.database_id)).await?;
+    if objects.is_empty() {
+        return Ok(BranchReferences::default());
+    }
+    let references = BranchReferences::load(bucket, cache, tombstone).await?;
+    let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
+    keys.retain(|key| !references.contains_key(key));
+    if !keys.is_empty() {
+        bucket.delete(&keys).await?;
+    }
+    Ok(references)
 }
 
 /// Returns the layers that the databases `ids` have inherited, by origin. It omits unreadable manifests
@@ -120,14 +161,20 @@ pub async fn list_inherited_layers(
 /// They keep their layers only for their descendants.
 pub async fn list_purged_origins(
     bucket: &Bucket,
+    cache: &TombstoneCache,
     manifest: &Manifest,
-) -> Result<Vec<Manifest>, ManifestError> {
-    let (mut tombstones, mut origin_id) = (Vec::<Manifest>::new(), manifest.origin_id);
-    while let Some(id) = origin_id.filter(|&id| tombstones.iter().all(|it| it.database_id != id))
-        && let Some(stored) = read_manifest(bucket, id).await?.filter(|it| it.manifest.is_purged())
-    {
-        origin_id = stored.manifest.origin_id;
-        tombstones.push(stored.manifest);
+) -> Result<Vec<Arc<Manifest>>, ManifestError> {
+    let (mut tombstones, mut visited_ids) = (Vec::new(), BTreeSet::new());
+    let mut origin_id = manifest.origin_id;
+    while let Some(id) = origin_id.filter(|&id| visited_ids.insert(id)) {
+        let origin = match cache.get_tombstone(id) {
+            Some(tombstone) => Some(tombstone),
+            None => read_manifest(bucket, id).await?.map(|stored| Arc::new(stored.manifest)),
+        };
+        let Some(tombstone) = origin.filter(|it| it.is_purged()) else { break };
+        cache.insert_tombstone(&tombstone);
+        origin_id = tombstone.origin_id;
+        tombstones.push(tombstone);
     }
     Ok(tombstones)
 }

@@ -8,9 +8,9 @@ use pagestore_types::{
 };
 
 use crate::{
-    BranchReferences, Manifest, Ownership,
+    Manifest, Ownership,
     copy::{find_latest_copy_version, store_copy},
-    get_layer_prefix, get_manifest_key, read_manifest_copy,
+    get_manifest_key, read_manifest_copy,
     references::find_branch_ids,
 };
 
@@ -251,22 +251,6 @@ where
             CasOutcome::Conflict(stored) => current = Some(stored),
         }
     }
-}
-
-/// Removes every object of a purged database, except its tombstone and the layers in `references`.
-/// Returns the object count.
-pub async fn purge_objects(
-    bucket: &Bucket,
-    database_id: DatabaseId,
-    references: &BranchReferences,
-) -> Result<usize, BucketError> {
-    let objects = bucket.list(&get_layer_prefix(database_id)).await?;
-    let mut keys: Vec<_> = objects.into_iter().map(|object| object.key).collect();
-    keys.retain(|key| !references.contains_key(key));
-    if !keys.is_empty() {
-        bucket.delete(&keys).await?;
-    }
-    Ok(keys.len())
 }
 
 /// Returns, in ascending order, the ids of all databases that have an object, deleted ones included.

@@ -13,5 +13,5 @@ mod shared_layers;
 pub(crate) use self::{
     former_logs::erase_former_logs, imports::ImportCleaner, logs::LogCleaner,
     origins::purge_finished_origins, orphans::OrphanScanner, purges::Purger,
-    retention::RetentionScanner,
+    retention::RetentionScanner, shared_layers::SharedLayers,
 };

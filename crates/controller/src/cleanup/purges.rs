@@ -16,19 +16,19 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
-use pagestore_manifest::{
-    Manifest, get_layer_prefix, list_inherited_layers, list_purged_origins, purge_objects,
+use futures::{
+    StreamExt,
+    stream::{self, FuturesUnordered},
 };
+use pagestore_manifest::{Manifest, get_layer_prefix, list_inherited_layers, list_purged_origins};
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, DatabaseId, ErrorCode};
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-
-use super::{
-    manifest_copies::{remove_replaced_copies, store_missing_copies},
-    shared_layers::SharedLayers,
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
+
+use super::manifest_copies::{remove_replaced_copies, store_missing_copies};
 use crate::{
     budget::{StoreBudget, WorkKind},
     catalog::{Change, ServerRecord},
@@ -43,7 +43,7 @@ const REFERENCE_SEARCH_CONCURRENCY: usize = 16;
 const SERVER_PURGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The second pass removes uploads that were in flight. A shutdown takes at most 30 s, and an erasure 45 s.
 const SECOND_PURGE_DELAY: Duration = Duration::from_secs(40);
-/// A purge that has found damage succeeds only after a repair, and each attempt can delay a round.
+/// A purge that has found damage succeeds only after a repair.
 const DAMAGE_RETRY_DELAY: Duration = Duration::from_secs(30);
 
 const DATABASE_PREFIX: &str = "databases/";
@@ -59,12 +59,11 @@ pub(crate) struct Purger {
     term: Term,
     fleet: Arc<Fleet>,
     budget: Arc<StoreBudget>,
-    shared_layers: Mutex<SharedLayers>,
 }
 
 impl Purger {
     pub fn new(term: Term, fleet: Arc<Fleet>, budget: Arc<StoreBudget>) -> Arc<Self> {
-        Arc::new(Self { term, fleet, budget, shared_layers: Mutex::default() })
+        Arc::new(Self { term, fleet, budget })
     }
 
     /// Schedules the purge of each deleted database whose grace period has ended.
@@ -96,18 +95,19 @@ impl Purger {
     pub async fn run_reference_searches(self: Arc<Self>) {
         loop {
             sleep(PURGE_INTERVAL).await;
-            let (mut tombstones, descendant_ids) = self.shared_layers.lock().start_due_searches();
+            let (mut tombstones, descendant_ids) =
+                self.term.shared_layers.lock().start_due_searches();
             // One pass over the known holders usually shows that all their ancestors' layers are needed.
             let layer_ids = list_inherited_layers(&self.term.bucket, descendant_ids).await;
             tombstones.retain(|tombstone| {
                 let id = tombstone.database_id;
                 layer_ids.get(&id).map_or(0, BTreeSet::len)
-                    < self.shared_layers.lock().count_layers(id)
+                    < self.term.shared_layers.lock().count_layers(id)
             });
             let search = async |tombstone: Arc<Manifest>| {
                 let id = tombstone.database_id;
                 self.budget.acquire_permits(WorkKind::Cleanup, 1).await;
-                if let Err(error) = self.purge_unreferenced_objects(tombstone).await {
+                if let Err(error) = self.term.purge_unreferenced_objects(tombstone).await {
                     tracing::warn!(%id, %error, "cannot remove the shared layers of a purged database");
                 }
             };
@@ -117,64 +117,79 @@ impl Purger {
         }
     }
 
-    async fn purge_unreferenced_objects(&self, tombstone: Arc<Manifest>) -> Result<(), ApiError> {
-        let references = self.term.load_branch_references(&tombstone).await?;
-        purge_objects(&self.term.bucket, tombstone.database_id, &references).await?;
-        self.shared_layers.lock().record_purge(tombstone, references);
-        Ok(())
-    }
-
-    /// Purges every database in `pending_purges` twice, `SECOND_PURGE_DELAY` apart.
+    /// Purges every database in `pending_purges` twice, `SECOND_PURGE_DELAY` apart. A purge continues
+    /// beyond its round, so a slow one delays no other.
     pub async fn run_purges(self: Arc<Self>) {
-        let catalog = &self.term.catalog;
-        let mut due_times = BTreeMap::<DatabaseId, Instant>::new();
-        let mut once_purged_ids = BTreeSet::new();
-        let mut round_start_time = Instant::now();
-        loop {
-            sleep_until(round_start_time + PURGE_INTERVAL).await;
-            round_start_time = Instant::now();
-            let is_due =
-                |id: &DatabaseId| due_times.get(id).is_none_or(|&time| time <= round_start_time);
-            let due_ids: BTreeSet<_> = (catalog.get_state().pending_purges.iter().copied())
-                .filter(is_due)
-                .take(MAX_PURGE_COUNT_PER_ROUND)
-                .collect();
-            let purged_ids = &once_purged_ids.clone();
-            let purge = async |id| {
-                let result = self.purge_database(id).await;
-                if result.is_ok()
-                    && !purged_ids.contains(&id)
-                    && let Err(error) = self.purge_unknown_origins(id).await
-                {
-                    tracing::warn!(%id, %error, "cannot remove the layers of a purged ancestor");
-                }
-                (id, result)
-            };
-            let mut results =
-                stream::iter(due_ids.clone()).map(purge).buffer_unordered(PURGE_CONCURRENCY);
-            let mut finished_ids = Vec::new();
-            while let Some((id, result)) = results.next().await {
-                if let Err(error) = result {
-                    tracing::warn!(%id, %error, "cannot purge a deleted database");
-                    if error.code == ErrorCode::DataCorrupt {
-                        due_times.insert(id, Instant::now() + DAMAGE_RETRY_DELAY);
-                    }
-                } else if once_purged_ids.insert(id) {
-                    due_times.insert(id, Instant::now() + SECOND_PURGE_DELAY);
-                } else {
-                    once_purged_ids.remove(&id);
-                    due_times.remove(&id);
-                    finished_ids.push(id);
-                }
+        let (purger, catalog) = (&*self, &self.term.catalog);
+        // A purge has no due time while it runs, and until the catalog has recorded its end.
+        let mut due_times = BTreeMap::<DatabaseId, Option<Instant>>::new();
+        let (mut once_purged_ids, mut finished_ids) = (BTreeSet::new(), Vec::new());
+        let permits = &Semaphore::new(PURGE_CONCURRENCY);
+        let run_purge = |id, is_first| async move {
+            let _permit = permits.acquire().await;
+            let result = purger.purge_database(id).await;
+            if result.is_ok()
+                && is_first
+                && let Err(error) = purger.purge_unknown_origins(id).await
+            {
+                tracing::warn!(%id, %error, "cannot remove the layers of a purged ancestor");
             }
-            self.shared_layers.lock().expedite_searches(&due_ids);
-            if !finished_ids.is_empty() {
-                let finish = catalog.transact(|transaction| {
-                    finished_ids.iter().for_each(|&id| transaction.push(Change::FinishPurge(id)));
-                    Ok(())
-                });
-                // After a refusal the purges remain pending and are repeated.
-                _ = finish.await;
+            (id, result)
+        };
+        let mut purges = FuturesUnordered::new();
+        loop {
+            let round_end_time = Instant::now() + PURGE_INTERVAL;
+            let unrecorded_ids = std::mem::take(&mut finished_ids);
+            let record_finished_purges = async {
+                if !unrecorded_ids.is_empty() {
+                    // After a refusal the purges remain pending and are repeated.
+                    _ = (catalog.transact(|transaction| {
+                        for &id in &unrecorded_ids {
+                            transaction.push(Change::FinishPurge(id));
+                        }
+                        Ok(())
+                    }))
+                    .await;
+                }
+            };
+            let mut ended_ids = BTreeSet::new();
+            let collect_results = async {
+                while let Ok(Some((id, result))) = timeout_at(round_end_time, purges.next()).await {
+                    let delay = match result {
+                        Result::<(), ApiError>::Err(error) => {
+                            tracing::warn!(%id, %error, "cannot purge a deleted database");
+                            let is_damaged = error.code == ErrorCode::DataCorrupt;
+                            Some(if is_damaged { DAMAGE_RETRY_DELAY } else { Duration::ZERO })
+                        }
+                        Ok(()) if once_purged_ids.insert(id) => Some(SECOND_PURGE_DELAY),
+                        Ok(()) => {
+                            once_purged_ids.remove(&id);
+                            finished_ids.push(id);
+                            None
+                        }
+                    };
+                    due_times.insert(id, delay.map(|delay| Instant::now() + delay));
+                    ended_ids.insert(id);
+                }
+                self.term.shared_layers.lock().expedite_searches(&ended_ids);
+                sleep_until(round_end_time).await;
+            };
+            tokio::join!(biased; record_finished_purges, collect_results);
+            for id in unrecorded_ids {
+                due_times.remove(&id);
+            }
+
+            let now = Instant::now();
+            let is_due = |id: &DatabaseId| {
+                due_times.get(id).is_none_or(|time| time.is_some_and(|time| time <= now))
+            };
+            let due_ids: Vec<_> = (catalog.get_state().pending_purges.iter().copied())
+                .filter(is_due)
+                .take(MAX_PURGE_COUNT_PER_ROUND - purges.len())
+                .collect();
+            for id in due_ids {
+                due_times.insert(id, None);
+                purges.push(run_purge(id, !once_purged_ids.contains(&id)));
             }
         }
     }
@@ -190,16 +205,18 @@ impl Purger {
                 return Ok(());
             }
         }
-        self.purge_unreferenced_objects(Arc::new(self.term.end_grace_period(id).await?)).await
+        self.term.purge_unreferenced_objects(Arc::new(self.term.end_grace_period(id).await?)).await
     }
 
     /// After a takeover, only the audit would find the purged ancestors whose layers `id` has listed.
     async fn purge_unknown_origins(&self, id: DatabaseId) -> Result<(), ApiError> {
         let tombstone = self.term.read_manifest(id).await?;
-        for origin in list_purged_origins(&self.term.bucket, &tombstone).await? {
-            if self.shared_layers.lock().count_layers(origin.database_id) == 0 {
+        for origin in
+            list_purged_origins(&self.term.bucket, &self.term.tombstones, &tombstone).await?
+        {
+            if self.term.shared_layers.lock().begin_search(&origin) {
                 self.budget.acquire_permits(WorkKind::Cleanup, 1).await;
-                self.purge_unreferenced_objects(Arc::new(origin)).await?;
+                self.term.purge_unreferenced_objects(origin).await?;
             }
         }
         Ok(())
@@ -256,7 +273,7 @@ impl Purger {
         drop(state);
         for ids in unknown_ids.chunk_by(DatabaseId::eq) {
             let (id, object_count) = (ids[0], ids.len());
-            if object_count <= self.shared_layers.lock().count_layers(id) {
+            if object_count <= self.term.shared_layers.lock().count_layers(id) {
                 continue;
             }
             if let Err(error) = self.check_tombstone(id).await {

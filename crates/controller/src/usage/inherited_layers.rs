@@ -18,6 +18,20 @@ struct Claim {
     byte_count: u64,
 }
 
+/// The result of the searches of descendants for the earlier pages of a listing.
+#[derive(Default)]
+pub(super) struct Families {
+    /// It lacks those of the origins, because each page reads the live origins of its layers itself.
+    claims: BTreeMap<(DatabaseId, LayerId), Claim>,
+    branch_ids: BTreeMap<DatabaseId, BTreeSet<DatabaseId>>,
+}
+
+impl Families {
+    pub fn count_claims(&self) -> usize {
+        self.claims.len()
+    }
+}
+
 struct Search<'a> {
     term: &'a Term,
     /// The lowest claim so far, by the database in the layer's key and the layer.
@@ -30,11 +44,22 @@ struct Search<'a> {
 pub(super) async fn sum_inherited_bytes(
     term: &Term,
     ids: &BTreeSet<DatabaseId>,
+    known_families: &mut Families,
 ) -> BTreeMap<DatabaseId, Result<u64, ApiError>> {
     let mut search = Search { term, claims: BTreeMap::new(), branch_ids: BTreeMap::new() };
     search.read_manifests(ids).await;
     // A parent usually still lists its layers, and then none of its other branches is read.
-    search.read_manifests(&search.list_claimed_origins(ids)).await;
+    let mut origin_ids = search.list_claimed_origins(ids);
+    let state = term.catalog.get_state();
+    origin_ids.retain(|id| {
+        state.databases.contains_key(id) || !known_families.branch_ids.contains_key(id)
+    });
+    drop(state);
+    search.read_manifests(&origin_ids).await;
+    let needs_descendants = search.iter_inherited_claims(ids).next().is_some();
+    if needs_descendants {
+        search.add_families(std::mem::take(known_families));
+    }
     let mut errors_by_origin = BTreeMap::new();
     let mut families = BTreeMap::from_iter(
         search.list_claimed_origins(ids).into_iter().map(|id| (id, BTreeSet::from([id]))),
@@ -64,10 +89,30 @@ pub(super) async fn sum_inherited_bytes(
             *byte_count += claim.byte_count;
         }
     }
+    if needs_descendants {
+        *known_families = search.into_families();
+    }
     sums
 }
 
 impl Search<'_> {
+    /// Adds nothing if a layer has been assigned to a database that is no longer live.
+    fn add_families(&mut self, Families { claims, branch_ids }: Families) {
+        let state = self.term.catalog.get_state();
+        if claims.values().all(|claim| state.databases.contains_key(&claim.database_id)) {
+            claims.into_iter().for_each(|(key, claim)| self.add_claim(key, claim));
+            for (id, ids) in branch_ids {
+                self.branch_ids.entry(id).or_insert(Ok(ids));
+            }
+        }
+    }
+
+    fn into_families(mut self) -> Families {
+        self.claims.retain(|&(origin_id, _), claim| claim.database_id != origin_id);
+        let branch_ids = self.branch_ids.into_iter().filter_map(|(id, ids)| Some((id, ids.ok()?)));
+        Families { claims: self.claims, branch_ids: branch_ids.collect() }
+    }
+
     /// Yields the inherited layers that count for one of `ids` so far, each with its origin.
     fn iter_inherited_claims(
         &self,
@@ -108,11 +153,12 @@ impl Search<'_> {
         for layer in catalog.iter_layers(manifest) {
             let is_inherited = !manifest.is_own_layer(layer);
             let claim = Claim { is_inherited, database_id, byte_count: layer.byte_count };
-            let lowest = self
-                .claims
-                .entry((layer.get_database_id(database_id), layer.name.id))
-                .or_insert(claim);
-            *lowest = claim.min(*lowest);
+            self.add_claim((layer.get_database_id(database_id), layer.name.id), claim);
         }
+    }
+
+    fn add_claim(&mut self, key: (DatabaseId, LayerId), claim: Claim) {
+        let lowest = self.claims.entry(key).or_insert(claim);
+        *lowest = claim.min(*lowest);
     }
 }

@@ -2,6 +2,7 @@
 //! that is not attached comes from its manifest, so a listing attaches nothing.
 
 mod inherited_layers;
+mod unfinished_listings;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,10 +13,11 @@ use futures::{StreamExt, future::join_all, stream};
 use inherited_layers::sum_inherited_bytes;
 use pagestore_manifest::{LayerCatalog, Manifest, read_existing_manifest};
 use pagestore_protocol::control::{DatabaseList, ServerRequest, UsageEntry, UsageList};
-use pagestore_types::{ApiError, DatabaseId, DatabaseUsage, OwnUsage, ServerId};
+use pagestore_types::{ApiError, DatabaseId, DatabaseName, DatabaseUsage, OwnUsage, ServerId};
 use tokio::time::timeout;
 
-use crate::{fleet::Fleet, term::Term};
+pub(crate) use self::unfinished_listings::UnfinishedListings;
+use crate::{fleet::Fleet, leader::Leader, term::Term};
 
 /// A server that takes longer than this is reported as unavailable, so that it does not hold up the rest.
 const SERVER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -24,7 +26,13 @@ const MAX_CONCURRENT_MANIFEST_READS: usize = 64;
 /// `Ok(None)` means that the server has no attachment of the database.
 type OwnerReport = Result<Option<OwnUsage>, ApiError>;
 
-pub(crate) async fn collect_usage(term: &Term, fleet: &Fleet, page: DatabaseList) -> UsageList {
+/// `page` is the page of the catalog that follows `cursor`.
+pub(crate) async fn collect_usage(
+    leader: &Leader,
+    cursor: Option<&DatabaseName>,
+    page: DatabaseList,
+) -> UsageList {
+    let (term, fleet) = (&leader.term, &*leader.fleet);
     let mut ids_by_server = BTreeMap::<ServerId, Vec<DatabaseId>>::new();
     for database in &page.databases {
         ids_by_server.entry(database.server.id.clone()).or_default().push(database.id);
@@ -49,7 +57,11 @@ pub(crate) async fn collect_usage(term: &Term, fleet: &Fleet, page: DatabaseList
     let branch_ids: BTreeSet<_> = (entries.iter())
         .filter_map(|(id, _, own, _)| own.filter(|own| !own.has_only_own_layers).and(Some(*id)))
         .collect();
-    let mut inherited_bytes = sum_inherited_bytes(term, &branch_ids).await;
+    let mut listing = leader.usage_listings.take_listing(cursor);
+    let mut inherited_bytes = sum_inherited_bytes(term, &branch_ids, &mut listing.families).await;
+    if let Some(next_cursor) = page.next_cursor.clone() {
+        leader.usage_listings.store_listing(next_cursor, listing);
+    }
     let databases = Vec::from_iter(entries.into_iter().map(|(id, name, own, error)| {
         let inherited = inherited_bytes.remove(&id).unwrap_or(Ok(0));
         let usage = own.map(|OwnUsage { usage, .. }| DatabaseUsage {

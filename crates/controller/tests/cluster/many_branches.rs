@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::join_all, stream};
-use pagestore_bucket::MemoryFaults;
-use pagestore_manifest::{MAX_BRANCH_COUNT, Manifest, get_manifest_key};
+use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
+use pagestore_manifest::{MAX_BRANCH_COUNT, Manifest, get_layer_prefix, get_manifest_key};
 use pagestore_types::{DatabaseId, ErrorCode, Lsn, envelope::StoredFormat};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     branches::{create_branch, list_layer_keys},
@@ -43,7 +43,7 @@ async fn a_burst_of_branches_shares_manifest_writes_and_spreads_over_the_servers
 }
 
 /// Returns the number of requests for manifests since the previous call.
-fn count_manifest_requests(cluster: &Cluster) -> usize {
+pub fn count_manifest_requests(cluster: &Cluster) -> usize {
     cluster.store.take_requests().iter().filter(|it| it.key.ends_with("/manifest")).count()
 }
 
@@ -68,9 +68,7 @@ async fn the_purge_of_a_branch_seldom_reads_its_siblings_and_the_last_one_frees_
     wait_until(async || list_layer_keys(&cluster).is_empty()).await;
 }
 
-/// A known issue: each search for references reads the whole chain of tombstones.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "manifest requests exceed 30 per cycle")]
 async fn repeated_replacements_by_a_branch_cause_linear_reads_and_do_not_slow_the_purge_of_the_root()
  {
     const CYCLE_COUNT: usize = 200;
@@ -102,6 +100,40 @@ async fn repeated_replacements_by_a_branch_cause_linear_reads_and_do_not_slow_th
     assert_eq!(database.read_page(0, Lsn(1)).await.unwrap()[0], 1);
     cluster.client.purge_database(database.get_id()).await.unwrap();
     wait_until(async || list_layer_keys(&cluster).is_empty()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_that_waits_for_a_manifest_delays_no_other_purge() {
+    let cluster = Cluster::start(1).await;
+    let slow = cluster.create_counter("slow", 0).await;
+    let branch_id = create_branches(&cluster, slow.id, 1).await[0];
+    let other = cluster.create_counter("other", 0).await;
+    other.database.flush().await.unwrap();
+    let filter = RequestFilter::new(RequestKind::Get, get_manifest_key(branch_id));
+    let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    _ = timeout(Duration::from_secs(2), cluster.client.purge_database(slow.id)).await;
+    cluster.client.purge_database(other.id).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(cluster.store.list_keys(&get_layer_prefix(other.id)), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_compaction_of_a_branch_reads_each_purged_ancestor_once() {
+    const ANCESTOR_COUNT: usize = 50;
+    let cluster = Cluster::start(1).await;
+    let mut database = cluster.create_counter("root", 0).await.database;
+    for cycle in 0..ANCESTOR_COUNT {
+        let id = database.get_id();
+        database = create_branch(&cluster, id, &format!("cycle-{cycle}"), None).await;
+        cluster.client.purge_database(id).await.unwrap();
+    }
+    sleep(Duration::from_secs(120)).await;
+    count_manifest_requests(&cluster);
+    database.compact().await.unwrap();
+    let request_count = count_manifest_requests(&cluster);
+    assert!(request_count < 2 * ANCESTOR_COUNT, "{request_count}");
+    let own_prefix = get_layer_prefix(database.get_id());
+    assert!(list_layer_keys(&cluster).iter().all(|key| key.starts_with(&own_prefix)));
 }
 
 /// A known issue: nothing tells a parent that a branch has dropped a shared layer.

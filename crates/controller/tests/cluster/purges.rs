@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_client::{DatabaseSelector, DeletionMode, DeletionResult};
-use pagestore_manifest::{BranchReferences, get_manifest_key};
+use pagestore_manifest::{BranchReferences, TombstoneCache, get_manifest_key};
 use pagestore_protocol::control::{DatabaseUpdate, ServerState};
 use pagestore_types::{ApiError, ErrorCode, Lsn};
 use tokio::time::sleep;
@@ -73,7 +73,7 @@ async fn a_retried_purge_of_a_renamed_database_fails() {
 #[tokio::test(start_paused = true)]
 async fn a_purge_names_an_indirect_branch_or_fails() {
     for is_damaged in [false, true] {
-        let cluster = Cluster::start(1).await;
+        let mut cluster = Cluster::start(1).await;
         let mut ids = vec![cluster.create_counter("orders", 0).await.id];
         for depth in 1..=60 {
             let name = format!("depth-{depth}");
@@ -88,6 +88,8 @@ async fn a_purge_names_an_indirect_branch_or_fails() {
                 cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(100)))
             }
         }
+        // The former term has cached the tombstones.
+        cluster.restart_controller().await;
         let result = cluster.client.purge_database(ids[0]).await;
         let expected = match is_damaged {
             true => Err(ErrorCode::DataCorrupt),
@@ -145,8 +147,9 @@ async fn a_pending_creation_of_a_descendant_only_delays_a_compaction() {
         wait_until(async || !cluster.get_manifest(parent.get_id()).await.branch_ids.is_empty())
             .await;
         let root_manifest = cluster.get_manifest(root.get_id()).await;
-        let (search, compaction) =
-            tokio::join!(BranchReferences::load(&cluster.bucket, &root_manifest), root.compact());
+        let cache = TombstoneCache::default();
+        let search = BranchReferences::load(&cluster.bucket, &cache, &root_manifest);
+        let (search, compaction) = tokio::join!(search, root.compact());
         assert_eq!(compaction, Ok(()));
         assert_eq!(ApiError::from(search.unwrap_err()).code, ErrorCode::Unavailable);
     };

@@ -92,7 +92,6 @@ async fn an_unreadable_manifest_is_an_error_only_for_the_databases_that_may_shar
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "manifest reads grow faster than the branch count")]
 async fn the_manifest_reads_of_a_listing_grow_linearly_with_the_branches_of_a_purged_parent() {
     let mut read_counts = Vec::new();
     for branch_count in [20, 80] {

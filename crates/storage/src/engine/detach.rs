@@ -7,8 +7,8 @@ use futures::future::join_all;
 use pagestore_commit_log::Coverage;
 use pagestore_layer_store::Priority;
 use pagestore_manifest::{
-    CasOutcome, FOLLOWER_LEASE_DURATION, Ownership, purge_objects, read_manifest, replace_manifest,
-    write_tombstone,
+    CasOutcome, FOLLOWER_LEASE_DURATION, Ownership, TombstoneCache, purge_unreferenced_objects,
+    read_manifest, replace_manifest, write_tombstone,
 };
 use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, DatabaseId, Generation, LogId, ServerAddress};
@@ -149,13 +149,14 @@ impl StorageEngine {
         let bucket = self.files.get_bucket(Priority::Compaction).clone();
         let purge = async move {
             let stored = read_manifest(&bucket, database_id).await?;
-            if !stored.is_some_and(|stored| {
-                stored.manifest.is_purged() && stored.manifest.branch_ids.is_empty()
-            }) {
+            let manifest = stored.map(|stored| stored.manifest);
+            let Some(tombstone) = manifest.filter(|it| it.is_purged() && it.branch_ids.is_empty())
+            else {
                 let message = format!("database {database_id} is not purged, or has branches");
                 return Err(ApiError::invalid_argument(message));
-            }
-            Ok(purge_objects(&bucket, database_id, &Default::default()).await.map(drop)?)
+            };
+            purge_unreferenced_objects(&bucket, &TombstoneCache::default(), &tombstone).await?;
+            Ok(())
         };
         self.run_task(Priority::Compaction, database_id, "purge", purge).await
     }

@@ -16,7 +16,8 @@ use std::{
 
 use pagestore_layer_store::{FLUSH_TASK, LayerStore, Priority};
 use pagestore_manifest::{
-    BranchReferences, MAX_BRANCH_COUNT, Manifest, NewDatabase, create_derived_manifest,
+    BranchReferences, MAX_BRANCH_COUNT, Manifest, NewDatabase, TombstoneCache,
+    create_derived_manifest,
 };
 use pagestore_types::{
     ApiError, CommitInfo, DatabaseId, ErrorCode, Lsn, ServerAddress, VersionQuery,
@@ -303,7 +304,8 @@ impl Branches {
         let references = {
             let (bucket, _guard) =
                 self.store.enter_bucket(Priority::Compaction, "read branches")?;
-            BranchReferences::load(bucket, &committed.stored.manifest).await?
+            BranchReferences::load(bucket, &TombstoneCache::default(), &committed.stored.manifest)
+                .await?
         };
         searches.set_delay(references.repetition_delay.max(min_delay));
         self.manifest

@@ -1,32 +1,44 @@
 //! Erases the expired data that shares a file with retained commits, or a partition with damage.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
-use pagestore_layer_store::FileMap;
-use pagestore_layers::{CompactionJob, LayerHandle};
+use pagestore_layer_store::{
+    BlockProvider, ChunkMerger, FileMap, Layer, LayerStore, Priority, ScanProvider,
+};
+use pagestore_layers::{BlockSource, CompactionJob, LayerHandle};
 use pagestore_manifest::LayerDescriptor;
 use pagestore_types::{ErrorCode, Lsn};
 
 use super::compaction::Compactor;
-use crate::{Result, context::DatabaseContext, view::DatabaseView};
+use crate::{Result, context::DatabaseContext, services::AttachmentServices, view::DatabaseView};
 
 /// Runs the steps of an erasure.
 pub(super) struct Eraser {
+    store: Arc<LayerStore>,
     view: Arc<DatabaseView>,
+    services: Arc<AttachmentServices>,
     compactor: Arc<Compactor>,
     /// No delta has commits on both sides of this LSN, and none will.
     split_lsn: AtomicU64,
+    /// All inherited deltas through this LSN have been examined.
+    examined_lsn: AtomicU64,
 }
 
 impl Eraser {
     pub(super) fn new(context: &DatabaseContext, compactor: &Arc<Compactor>) -> Self {
         Self {
+            store: context.store.clone(),
             view: context.view.clone(),
+            services: context.services.clone(),
             compactor: compactor.clone(),
             split_lsn: AtomicU64::new(0),
+            examined_lsn: AtomicU64::new(0),
         }
     }
 
@@ -46,6 +58,40 @@ impl Eraser {
             return Ok(false);
         }
         self.compactor.run_planned_jobs(|map| Box::new(map.plan_splits(lsn))).await
+    }
+
+    /// Finds the inherited deltas through `erasure_lsn` that overwrite nothing, so that they stay shared.
+    /// One step examines `target_layer_bytes` of them. Returns whether there was one.
+    pub(super) async fn examine_inherited_deltas(&self, erasure_lsn: Lsn) -> Result<bool> {
+        if erasure_lsn.0 <= self.examined_lsn.load(Relaxed) {
+            return Ok(false);
+        }
+        let map = self.view.load_map()?;
+        if !map.has_expired_history() {
+            return Ok(false);
+        }
+        let mut byte_count = 0;
+        let layers = (map.iter_unexamined_deltas(erasure_lsn).cloned()).take_while(|layer| {
+            let has_space = byte_count < self.store.config.compaction.target_layer_bytes;
+            byte_count += layer.descriptor.byte_count;
+            has_space
+        });
+        let layers = Vec::from_iter(layers);
+        drop(map);
+        if layers.is_empty() {
+            self.examined_lsn.store(erasure_lsn.0, Relaxed);
+            return Ok(false);
+        }
+        let consumer = self.store.get_consumer(Priority::Compaction);
+        let _permit = self.services.compactions.acquire(consumer, 1).await;
+        for layer in layers {
+            let pages = match Box::pin(find_singly_written_pages(&self.store, &layer)).await {
+                Err(error) if error.code == ErrorCode::DataCorrupt => None,
+                result => result?,
+            };
+            self.view.update_map(|map| _ = map.examined_deltas.insert(layer.get_id(), pages));
+        }
+        Ok(true)
     }
 
     /// Returns the map as if garbage collection had examined no file.
@@ -97,4 +143,27 @@ impl Eraser {
             _ => Ok(()),
         }
     }
+}
+
+/// Returns the range of the pages of `delta` if it has only one record for each. For a page that
+/// has only an image, it reads nothing but the index.
+async fn find_singly_written_pages(
+    store: &LayerStore,
+    delta: &Arc<Layer>,
+) -> Result<Option<RangeInclusive<u64>>> {
+    let mut provider = ScanProvider::new(store, Priority::Compaction);
+    let entries = provider.resolve(|source| source.list_index_entries(delta)).await?;
+    if !entries.is_sorted_by(|entry, next| entry.get_page() < next.get_page()) {
+        return Ok(None);
+    }
+    let pages = (entries.first().zip(entries.last()))
+        .map(|(first, last)| first.get_page()..=last.get_page());
+    drop(entries);
+    let mut merger = ChunkMerger::new(provider, std::slice::from_ref(delta));
+    while let Some(chunk) = merger.read_selected_chunk(|entry| !entry.is_final_image()).await? {
+        if chunk.iter_operations().nth(1).is_some() {
+            return Ok(None);
+        }
+    }
+    Ok(pages)
 }

@@ -17,7 +17,7 @@ use std::{
 use futures::{StreamExt, stream};
 use pagestore_layer_store::{COMPACTION_TASK, FileMap, Layer, LayerStore, Priority};
 use pagestore_layers::{CompactionPolicy, LayerHandle};
-use pagestore_manifest::{BranchReferences, list_purged_origins, purge_objects};
+use pagestore_manifest::{TombstoneCache, list_purged_origins, purge_unreferenced_objects};
 use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, ErrorCode, Lsn};
 
@@ -203,9 +203,9 @@ impl Maintenance {
     async fn purge_origin_layers(&self) -> Result<()> {
         let committed = self.manifest.load_committed();
         let (bucket, _guard) = self.store.enter_bucket(Priority::Compaction, "delete objects")?;
-        for tombstone in list_purged_origins(bucket, &committed.stored.manifest).await? {
-            let references = BranchReferences::load(bucket, &tombstone).await?;
-            purge_objects(bucket, tombstone.database_id, &references).await?;
+        let cache = TombstoneCache::default();
+        for tombstone in list_purged_origins(bucket, &cache, &committed.stored.manifest).await? {
+            purge_unreferenced_objects(bucket, &cache, &tombstone).await?;
         }
         Ok(())
     }
@@ -371,6 +371,16 @@ impl Maintenance {
                 self.view.update_map(|map| map.collected_lsn = Lsn::ZERO);
             }
             let erasure_lsn = Lsn(self.erasure_lsn.load(Ordering::Relaxed));
+            if is_compaction_enabled
+                && forced_lsn.is_none()
+                && self.eraser.examine_inherited_deltas(erasure_lsn).await?
+            {
+                // Only the erasure waits for the examination.
+                (self.compactor)
+                    .run_planned_jobs(|map| Box::new(self.select_policy(map).plan_jobs(map, None)))
+                    .await?;
+                continue;
+            }
             let erasure_lsn = erasure_lsn.max(forced_lsn.unwrap_or_default());
             prefers_erasure = !prefers_erasure && forced_lsn.is_none() && erasure_lsn > Lsn::ZERO;
             let jobs = self.compactor.run_planned_jobs(|map| {

@@ -1,13 +1,18 @@
 //! Which layers a branch shares, and when they are deleted.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
+use futures::future::join_all;
+use pagestore_manifest::LayerCatalog;
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
 use pagestore_types::{DatabaseId, ErrorCode, Lsn};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
+use crate::erasure::create_partitioned_config;
 use crate::support::{
-    Database, create_manual_config, create_small_config, start_cluster, wait_for_background_work,
+    Cluster, Database, Server, create_manual_config, create_small_config, start_cluster,
+    wait_for_background_work,
 };
 
 /// Makes `database` drop every layer that it has.
@@ -144,9 +149,7 @@ async fn check_sharing(parent_steps: &[Step], branch_lsn: u64, branch_steps: &[S
 
 const ALL_PAGES: Step = (4, &[0, 1, 2, 3], true);
 
-/// A known issue: an erasure does not know that a delta has no overwritten data.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the branch has copied its parent")]
 async fn a_branch_with_a_retention_keeps_sharing_the_files_without_overwritten_data() {
     let cases: [&[Step]; 2] = [&[ALL_PAGES], &[(2, &[0, 1], true), (4, &[2, 3], true)]];
     for steps in cases {
@@ -169,6 +172,95 @@ async fn a_branch_with_a_retention_replaces_the_files_with_overwritten_data() {
     for (name, parent_steps, branch_lsn, branch_steps) in cases {
         assert!(!check_sharing(parent_steps, branch_lsn, branch_steps).await, "{name}");
     }
+}
+
+/// Appends pages to `database`. A few commits instead overwrite or drop pages. Each record has a
+/// unique marker, which is added to `markers` with its page.
+async fn commit_marked_pages(
+    database: &mut Database,
+    random: &mut SmallRng,
+    page_count: &mut u64,
+    markers: &mut Vec<(u64, Vec<u8>)>,
+) {
+    let first_new_page = *page_count;
+    let pages = match random.random_range(0..12) {
+        0 if *page_count > 0 => vec![random.random_range(0..*page_count)],
+        1 => {
+            *page_count -= random.random_range(0..=(*page_count).min(8));
+            Vec::new()
+        }
+        _ => {
+            *page_count += random.random_range(1..30);
+            Vec::from_iter(first_new_page..*page_count)
+        }
+    };
+    let records = pages.into_iter().map(|page| {
+        let mut data = Vec::from_iter((0..512).map(|_| random.random::<u8>()));
+        markers.push((page, data[..16].to_vec()));
+        let operation = match random.random_bool(0.5) {
+            true => Operation::Image { data },
+            false => Operation::Write { offset: 0, data: data.drain(..400).collect() },
+        };
+        Record { page, operation }
+    });
+    let (lsn, records) = (database.history.get_last_lsn() + 1, records.collect());
+    database.commit(Commit { lsn, page_count: *page_count, records }).await;
+    if random.random_bool(0.7) {
+        database.attachment.flusher.flush().await.unwrap();
+    }
+}
+
+/// Returns how often the branch of a random history has kept an inherited delta in an erasure.
+async fn check_erasure_of_branch(cluster: &Cluster, [a, b]: [&Server; 2], seed: u64) -> usize {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let (mut parent, mut shared_delta_count) = (cluster.create_database(a).await, 0);
+    let (mut page_counts, mut markers) = (vec![0], Vec::new());
+    for _ in 0..12 {
+        let mut page_count = page_counts[page_counts.len() - 1];
+        commit_marked_pages(&mut parent, &mut random, &mut page_count, &mut markers).await;
+        page_counts.push(page_count);
+    }
+    let branch_lsn = random.random_range(9..=12);
+    let mut branch = parent.create_branch(branch_lsn, a).await.unwrap();
+    let mut page_count = page_counts[branch_lsn as usize];
+    branch.attachment.retention.set_retention(Some(10)).await.unwrap();
+    for round in 0..3 {
+        tokio::time::sleep(Duration::from_secs(900)).await;
+        let (lsn, mut visible_data) = (Lsn(branch.history.get_last_lsn()), Vec::new());
+        for page in 0..page_count {
+            visible_data.push(branch.attachment.view.read_page(page, lsn).await.unwrap());
+        }
+        let is_visible = |(page, marker): &&(u64, Vec<u8>)| {
+            visible_data.get(*page as usize).is_some_and(|data| data.starts_with(marker))
+        };
+        let erased_markers = HashSet::<&[u8]>::from_iter(
+            markers.iter().filter(|it| !is_visible(it)).map(|it| &it.1[..]),
+        );
+        let manifest = cluster.read_manifest(&branch).await;
+        let catalog = LayerCatalog::load(&cluster.store.connect(), &manifest).await.unwrap();
+        for layer in catalog.iter_layers(&manifest) {
+            let content = cluster.store.get_object(&layer.get_key(branch.id)).unwrap();
+            let has_marker = content.windows(16).any(|it| erased_markers.contains(it));
+            assert!(!has_marker, "seed {seed}, round {round}: {layer:?}");
+            shared_delta_count += usize::from(layer.origin.is_some() && !layer.is_image());
+        }
+        if random.random_bool(0.5) {
+            branch.move_between(a, b).await;
+            branch.move_between(b, a).await;
+        }
+        for _ in 0..3 {
+            commit_marked_pages(&mut branch, &mut random, &mut page_count, &mut markers).await;
+        }
+    }
+    shared_delta_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_files_that_a_branch_keeps_sharing_have_only_data_that_it_can_read() {
+    let (cluster, a, b, _) = start_cluster(create_partitioned_config(1)).await;
+    let checks = (0..40).map(|seed| check_erasure_of_branch(&cluster, [&a, &b], seed));
+    let shared_delta_count: usize = join_all(checks).await.into_iter().sum();
+    assert!(shared_delta_count > 40, "{shared_delta_count}");
 }
 
 /// A known issue: a branch cannot adopt the image by which its parent has erased the same data.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
-use pagestore_manifest::{Ownership, purge_objects};
+use pagestore_manifest::Ownership;
 use pagestore_platform::MemoryDisk;
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::{AttachMode, StorageConfig};
@@ -149,11 +149,8 @@ async fn a_deleted_database_is_never_attached_again() {
     }
     assert_eq!(cluster.list_layer_keys(&database).len(), 2);
     let prefix = format!("databases/{}/layers/", database.id);
-    let object_count = cluster.store.list_keys(&prefix).len();
-    assert_eq!(
-        purge_objects(&cluster.store.connect(), database.id, &Default::default()).await,
-        Ok(object_count)
-    );
+    b.engine.purge(database.id).await.unwrap();
+    assert_eq!(cluster.store.list_keys(&prefix), [""; 0]);
     assert_eq!(cluster.read_manifest(&database).await.ownership, Ownership::Deleted);
     assert_eq!(restarted.disk.list_files(), []);
 }

@@ -14,6 +14,7 @@ use super::*;
 use crate::{
     branches::{add_value, create_branch, read_value},
     damage::snapshot::Snapshot,
+    many_branches::count_manifest_requests,
 };
 
 /// Longer than the controller needs to delete the layers that nothing refers to.
@@ -253,6 +254,45 @@ async fn a_restore_keeps_whether_a_database_has_had_a_writer_and_who_pays_for_sh
         let outcome = database.open_epoch_if(pagestore_types::WriterToken(1), condition).await;
         let is_charged = manifest.layers.iter().any(|layer| manifest.is_own_layer(layer));
         assert_eq!((outcome.is_ok(), is_charged), (is_branch, !is_branch), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_purge_of_a_restored_branch_seldom_reads_its_siblings_and_names_its_own_branches() {
+    const BRANCH_COUNT: usize = 100;
+    let (source, backups) = (Cluster::start(1).await, Backups::new());
+    let template_id = source.create_counter("template", 0).await.id;
+    for index in 0..BRANCH_COUNT {
+        let tenant = create_branch(&source, template_id, &format!("tenant-{index}"), None).await;
+        if index % 40 == 1 {
+            create_branch(&source, tenant.get_id(), &format!("copy-{index}"), None).await;
+        }
+    }
+    backups.create_backup(&source).await;
+
+    for is_store_third_party in [false, true] {
+        let mut cluster = start_other_cluster(MemoryStore::new()).await;
+        assert_eq!(backups.restore_all(&cluster, "restore").await.failures, []);
+        cluster.is_store_third_party = is_store_third_party;
+        cluster.restart_controller().await;
+        sleep(CLEANUP_DURATION).await;
+        count_manifest_requests(&cluster);
+        for index in 0..BRANCH_COUNT {
+            let tenant = open_database(&cluster, &format!("tenant-{index}")).await;
+            let branch_name = format!("copy-{index}");
+            if index % 40 == 2 {
+                create_branch(&cluster, tenant.get_id(), &branch_name, None).await;
+            }
+            let result = cluster.client.purge_database(tenant.get_id()).await.unwrap();
+            let expected = [1, 2].contains(&(index % 40)).then(|| parse_name(&branch_name));
+            assert_eq!(result.remaining_branches, Vec::from_iter(expected));
+        }
+        let request_count = count_manifest_requests(&cluster);
+        assert!(request_count < 25 * BRANCH_COUNT, "{request_count}");
+        let result = cluster.client.purge_database(parse_name("template")).await.unwrap();
+        assert_eq!(result.remaining_branches.len(), 6);
+        sleep(CLEANUP_DURATION).await;
+        assert_eq!(read_value(&open_database(&cluster, "copy-41").await, 1).await, 1);
     }
 }
 
