@@ -230,6 +230,8 @@ impl CheckedStore {
             Ok(exists)
         };
         let uses_listing = prefers_listing.load(SeqCst);
+        // The listing can also win against a GET that is only slow.
+        self.sentinels.has_read_failed.fetch_and(uses_listing, SeqCst);
         let (mut first, mut second) = (pin!(find(uses_listing)), pin!(find(!uses_listing)));
         let (result, other_request) = match timeout(READ_HEDGE_DELAY, &mut first).await {
             Ok(result) => (result, second),
@@ -239,12 +241,14 @@ impl CheckedStore {
                 result = &mut second => (result, first),
             },
         };
-        match result {
+        let result = match result {
             Ok(exists) => Ok(exists),
             // The store is running, so requests wait for the next check and keep their responses.
             Err(error @ RequestError::Busy(_)) => other_request.await.or(Err(error)),
             Err(_) => other_request.await,
-        }
+        };
+        // A GET that has failed in an outage says nothing about the store afterwards.
+        result.inspect_err(|_| prefers_listing.store(false, SeqCst))
     }
 
     pub(crate) async fn read_sentinel(&self, key: &str) -> Result<bool, RequestError> {

@@ -128,11 +128,14 @@ async fn renew_sentinel(bucket: &TestNode, disk: &TestServer) {
     }
 }
 
-/// Fails one request of `bucket`, and continues on `disk`.
+/// Fails one request of `bucket`, and continues on `disk`. That is a GET, unless the store fails all
+/// GETs and checks use listings: another failed GET is then no sign of a restart.
 async fn restart_store(store: &ThirdPartyStore, bucket: &Bucket, disk: &TestServer) {
     store.set_disk(None);
-    // A failed GET does not count once a check has taken 200 ms, as it can on a busy host.
-    bucket.list("").await.unwrap_err();
+    match store.fails_reads.load(SeqCst) {
+        true => _ = bucket.list("").await.unwrap_err(),
+        false => _ = bucket.get("key").await.unwrap_err(),
+    }
     store.set_disk(Some(disk));
 }
 
@@ -244,6 +247,44 @@ async fn outage_does_not_count_as_failed_reads() {
     _ = bucket.put("key", "content").await;
     assert_eq!(foreign_disk.connect().get("key").await, Ok(None));
     assert_data_missing(bucket.put("key", "content").await);
+}
+
+#[tokio::test]
+async fn failed_get_forces_a_check_after_a_slow_check_and_an_outage() {
+    for is_slow_before_outage in [true, false] {
+        let (disk, empty_disk) = (TestServer::start().await, TestServer::start().await);
+        let (store, config) = ThirdPartyStore::start(&disk).await;
+        let bucket = connect_node(&config).await;
+        let check_with_slow_read = async || {
+            store.stalls_check_reads.store(true, SeqCst);
+            bucket.get_store_state().record_failure();
+            bucket.put("key", "content").await.unwrap();
+            store.stalls_check_reads.store(false, SeqCst);
+        };
+        if is_slow_before_outage {
+            check_with_slow_read().await;
+        }
+        store.set_disk(None);
+        // The second request waits for a check, whose GET and listing fail.
+        for _ in 0..2 {
+            bucket.list("").await.unwrap_err();
+        }
+        store.set_disk(Some(&disk));
+        match is_slow_before_outage {
+            true => bucket.put("key", "content").await.unwrap(),
+            false => check_with_slow_read().await,
+        }
+        // A ranged read starts no check, whose own failure would count.
+        let failure_time = bucket.get_store_state().get_failure_time();
+        store.set_disk(None);
+        bucket.get_range("key", 0..1).await.unwrap_err();
+        assert!(
+            bucket.get_store_state().get_failure_time() > failure_time,
+            "{is_slow_before_outage}"
+        );
+        store.set_disk(Some(&empty_disk));
+        assert_data_missing(bucket.put("key", "content").await);
+    }
 }
 
 #[tokio::test]
