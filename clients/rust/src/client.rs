@@ -51,6 +51,10 @@ pub struct Client(Arc<Shared>, Option<u64>);
 impl Client {
     /// Creates a client without any I/O. Connections are opened on first use.
     pub fn new(config: ClientConfig) -> Result<Self, ApiError> {
+        Self::with_open_pools(config, OpenPools::default())
+    }
+
+    fn with_open_pools(config: ClientConfig, open_pools: OpenPools) -> Result<Self, ApiError> {
         let addresses = config.parse_controller_addresses()?;
         let (environment, token) = (config.environment.clone(), config.token.clone());
         let controller = ControllerLink::for_client(
@@ -65,7 +69,7 @@ impl Client {
                 controller: Arc::new(controller),
                 known_databases: Arc::default(),
                 exchanged_tokens: ExchangedTokens::default(),
-                open_pools: OpenPools::default(),
+                open_pools,
             }),
             None,
         ))
@@ -75,7 +79,7 @@ impl Client {
     /// followers, so it hedges its first read of a database that this one has been reading.
     pub fn create_sibling(&self, token: impl Into<Secret>) -> Result<Self, ApiError> {
         let config = ClientConfig { token: token.into(), ..ClientConfig::clone(&self.0.config) };
-        let sibling = Self::new(config)?;
+        let sibling = Self::with_open_pools(config, self.0.open_pools.create_sibling())?;
         *sibling.0.known_databases.lock() = self.0.known_databases.lock().create_sibling();
         Ok(sibling)
     }
@@ -209,7 +213,7 @@ impl Client {
         let Shared { controller, exchanged_tokens, known_databases, .. } = &*self.0;
         // A connection has one token, so with a prefix token only the handles of one database share it.
         let group = is_prefix_token(controller.connector.get_token().expose()).then_some(id);
-        let pool = self.0.open_pools.get_pool(group, self.0.config.databases_per_connection);
+        let pool = self.0.open_pools.get_pool(group, &self.0.config);
         let link = DatabaseLink::new(id, controller.clone(), exchanged_tokens.clone());
         Route::new(id, server, Arc::new(link), pool, known_databases.clone())
     }

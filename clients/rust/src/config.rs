@@ -23,6 +23,9 @@ pub struct ClientConfig {
     pub controller_idle_timeout: Duration,
     /// How many open databases share one connection to a server.
     pub databases_per_connection: usize,
+    /// With a prefix token, a client keeps the connections of its last 64 databases without a handle.
+    /// Its [siblings](crate::Client::create_sibling) together keep those of this many more.
+    pub max_spare_database_count: usize,
     /// A writer refuses further commits while its unacknowledged ones hold this much memory.
     pub max_writer_buffer_bytes: usize,
     /// A writer that keeps submitting faster than its server accepts refuses the commits that it could
@@ -42,6 +45,7 @@ impl ClientConfig {
             operation_timeout: Duration::from_secs(3600),
             controller_idle_timeout: Duration::from_millis(100),
             databases_per_connection: 64,
+            max_spare_database_count: 0,
             max_writer_buffer_bytes: 256 << 20,
             max_writer_queue_delay: Some(Duration::from_secs(1)),
             environment: Environment::system(),

@@ -12,24 +12,92 @@ use pagestore_platform::sync::Mutex;
 use pagestore_protocol::Endpoint;
 use pagestore_types::DatabaseId;
 
+use crate::ClientConfig;
+
 /// Bounds the connections that a client keeps for databases without a handle.
 const MAX_OPEN_POOL_COUNT: usize = 64;
 
-/// The pools for the next handles, the most recently used first. Each handle in a pool holds one reference.
+/// The most recently used is first. Each handle in a pool holds one reference.
+struct PoolList<K>(VecDeque<(K, Arc<EndpointPool>)>);
+
+impl<K> Default for PoolList<K> {
+    fn default() -> Self {
+        Self(VecDeque::new())
+    }
+}
+
+impl<K: PartialEq> PoolList<K> {
+    fn take_pool(&mut self, key: &K) -> Option<Arc<EndpointPool>> {
+        let index = self.0.iter().position(|(other_key, _)| other_key == key)?;
+        self.0.remove(index).map(|(_, pool)| pool)
+    }
+
+    /// Returns the entry that exceeds `max_count`.
+    fn push_pool(
+        &mut self,
+        key: K,
+        pool: Arc<EndpointPool>,
+        max_count: usize,
+    ) -> Option<(K, Arc<EndpointPool>)> {
+        self.0.push_front((key, pool));
+        if self.0.len() > max_count { self.0.pop_back() } else { None }
+    }
+}
+
+/// The pools that the siblings of one client have displaced, by the index of the sibling.
 #[derive(Default)]
-pub(crate) struct OpenPools(Mutex<VecDeque<(Option<DatabaseId>, Arc<EndpointPool>)>>);
+struct SparePools {
+    pools: PoolList<(u64, Option<DatabaseId>)>,
+    sibling_count: u64,
+}
+
+/// The pools for the next handles.
+#[derive(Default)]
+pub(crate) struct OpenPools {
+    pools: Mutex<PoolList<Option<DatabaseId>>>,
+    spare_pools: Arc<Mutex<SparePools>>,
+    /// `None` in a client that is no sibling, which keeps no spare pools.
+    sibling_index: Option<u64>,
+}
 
 impl OpenPools {
-    /// Returns a pool with fewer than `max_handle_count` handles. With an id, all are of that database.
-    pub fn get_pool(&self, id: Option<DatabaseId>, max_handle_count: usize) -> Arc<EndpointPool> {
-        let mut pools = self.0.lock();
-        let index = pools.iter().position(|(other_id, _)| *other_id == id);
-        let pool = (index.and_then(|index| pools.remove(index)).map(|(_, pool)| pool))
-            .filter(|pool| Arc::strong_count(pool) <= max_handle_count)
+    pub fn create_sibling(&self) -> Self {
+        let spare_pools = self.spare_pools.clone();
+        let sibling_index = {
+            let count = &mut spare_pools.lock().sibling_count;
+            *count += 1;
+            Some(*count)
+        };
+        Self { pools: Mutex::default(), spare_pools, sibling_index }
+    }
+
+    /// Returns a pool with fewer than `databases_per_connection` handles. With an id, all are of that database.
+    pub fn get_pool(&self, id: Option<DatabaseId>, config: &ClientConfig) -> Arc<EndpointPool> {
+        let mut pools = self.pools.lock();
+        let take_spare_pool = || {
+            let key = (self.sibling_index?, id);
+            self.spare_pools.lock().pools.take_pool(&key)
+        };
+        let pool = (pools.take_pool(&id).or_else(take_spare_pool))
+            .filter(|pool| Arc::strong_count(pool) <= config.databases_per_connection)
             .unwrap_or_default();
-        pools.push_front((id, pool.clone()));
-        pools.truncate(MAX_OPEN_POOL_COUNT);
+        let displaced = pools.push_pool(id, pool.clone(), MAX_OPEN_POOL_COUNT);
+        if let Some(((id, pool), index)) = displaced.zip(self.sibling_index) {
+            self.spare_pools.lock().pools.push_pool(
+                (index, id),
+                pool,
+                config.max_spare_database_count,
+            );
+        }
         pool
+    }
+}
+
+impl Drop for OpenPools {
+    fn drop(&mut self) {
+        if let Some(index) = self.sibling_index {
+            self.spare_pools.lock().pools.0.retain(|((other_index, _), _)| *other_index != index);
+        }
     }
 }
 

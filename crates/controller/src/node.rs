@@ -76,6 +76,8 @@ pub struct RouterContext {
     /// The `host:port` that the controller listens on.
     pub local_address: String,
     pub catalog: LocalCatalog,
+    /// How many idle connections to page servers the limit on descriptors leaves room for.
+    pub max_spare_connection_count: usize,
 }
 
 /// Lookups for code in the controller's process, without a network round trip.
@@ -173,6 +175,7 @@ pub async fn start(
         authenticator: authenticator.clone(),
         local_address: local_address.clone(),
         catalog: LocalCatalog(node.clone()),
+        max_spare_connection_count: node.config.max_connections / 8,
     });
     let host_name = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let tenant_node = node.clone();

@@ -34,7 +34,8 @@ pub(crate) struct ClientCache {
     base_client: Result<Client, ApiError>,
     authenticator: Authenticator,
     /// The key has the hash of the token. A client per thread keeps a call's I/O on that thread.
-    clients: Cache<(blake3::Hash, ThreadId), Client>,
+    /// A prefix token has one client, because each would have a connection per database.
+    clients: Cache<(blake3::Hash, Option<ThreadId>), Client>,
 }
 
 impl ClientCache {
@@ -51,7 +52,9 @@ impl ClientCache {
     fn get_client(&self, token: &str) -> Result<(Client, Principal), ApiError> {
         // An invalid token is refused here, before it can cost a connection or a request body.
         let principal = self.authenticator.authenticate(token, &self.config.environment)?;
-        let key = (blake3::hash(token.as_bytes()), thread::current().id());
+        let is_prefix_token = matches!(principal, Principal::Prefix { .. });
+        let key =
+            (blake3::hash(token.as_bytes()), (!is_prefix_token).then(|| thread::current().id()));
         let client = self
             .clients
             .get_or_insert_with(&key, || self.base_client.clone()?.create_sibling(token))?;

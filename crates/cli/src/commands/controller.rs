@@ -60,8 +60,11 @@ pub fn run_controller(arguments: ControllerArguments) -> Result<()> {
             _ => listen,
         };
         let lookup = move |selector: &_| context.catalog.find_database(selector);
-        let client_config =
-            ClientConfig { environment: context.environment, ..ClientConfig::new(&urls, "") };
+        let client_config = ClientConfig {
+            environment: context.environment,
+            max_spare_database_count: context.max_spare_connection_count,
+            ..ClientConfig::new(&urls, "")
+        };
         pagestore_http_api::create_router(client_config, context.authenticator, backups, lookup)
     };
     Ok(pagestore_controller::run(options, create_router)?)

@@ -218,7 +218,8 @@ impl Cluster {
         node.authenticator = authenticator;
         node.has_separate_connections = true;
         let create_router = |context: RouterContext| {
-            let client_config = create_client_config(&self.network, "");
+            let mut client_config = create_client_config(&self.network, "");
+            client_config.max_spare_database_count = context.max_spare_connection_count;
             let lookup = move |selector: &_| context.catalog.find_database(selector);
             let router = pagestore_http_api::create_router(
                 client_config,

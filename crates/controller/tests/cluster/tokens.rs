@@ -2,12 +2,17 @@
 
 use std::time::Duration;
 
+use axum::{
+    body::Body,
+    http::{Request, StatusCode, header},
+};
 use futures::future::join_all;
 use pagestore_client::{Access, CreateOptions, ErrorCode, IssuedPrefixToken, PrefixRights};
 use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_protocol::control::ControllerRequest;
 use pagestore_types::{CommitInfo, Lsn};
 use tokio::time::{Instant, sleep};
+use tower::ServiceExt;
 
 use crate::harness::*;
 
@@ -93,4 +98,30 @@ async fn a_database_token_gets_no_page_counts_however_many_commits_it_lists() {
     let commits = vec![CommitInfo { lsn: Lsn(1 << 40), ..Default::default() }; 2000];
     let database = client.open_database(id).await.unwrap();
     assert_eq!(database.count_changed_pages(&commits).await, Ok(vec![None; 2000]));
+}
+
+/// Each closed connection keeps an ephemeral port of the controller for a minute.
+#[tokio::test(start_paused = true)]
+async fn http_calls_with_a_prefix_token_on_many_databases_reuse_their_connections() {
+    const DATABASE_COUNT: u64 = 300;
+    let cluster = Cluster::start(1).await;
+    let names = Vec::from_iter((0..DATABASE_COUNT).map(|index| format!("orders-{index}")));
+    join_all(names.iter().map(|name| cluster.create_counter(name, 0))).await;
+    let issued = issue_prefix_token(&cluster, 600).await;
+    let read_pages = async |expected_status| {
+        let initial_count = cluster.network.count_opened_connections();
+        for name in &names {
+            let request = Request::get(format!("/v1/databases/{name}/pages/0?lsn=1"))
+                .header(header::AUTHORIZATION, format!("Bearer {}", issued.token.expose()));
+            let request = request.body(Body::empty()).unwrap();
+            let response = cluster.get_router(CONTROLLER).oneshot(request).await.unwrap();
+            assert_eq!(response.status(), expected_status);
+        }
+        cluster.network.count_opened_connections() - initial_count
+    };
+    assert!(read_pages(StatusCode::OK).await >= DATABASE_COUNT);
+    let opened_count = read_pages(StatusCode::OK).await;
+    assert!(opened_count < 10, "{opened_count} connections for {DATABASE_COUNT} calls");
+    cluster.client.revoke_prefix_token(issued.info.id).await.unwrap();
+    read_pages(StatusCode::UNAUTHORIZED).await;
 }

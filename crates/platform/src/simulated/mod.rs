@@ -98,6 +98,11 @@ impl SimulatedNetwork {
         });
     }
 
+    /// Returns how many connections all hosts have opened so far.
+    pub fn count_opened_connections(&self) -> u64 {
+        self.state.lock().next_connection_id
+    }
+
     /// Resets every connection of `host` and discards the data in flight.
     pub fn reset_connections(&self, host: &str) {
         self.change_state(|state| {

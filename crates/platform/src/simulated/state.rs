@@ -88,7 +88,7 @@ pub(super) struct NetworkState {
     pub response_delays: BTreeMap<HostIndex, Duration>,
     pub listeners: BTreeMap<String, ListenerState>,
     pub connections: BTreeMap<u64, ConnectionState>,
-    next_connection_id: u64,
+    pub next_connection_id: u64,
     fault_waiters: Vec<Waker>,
 }
 
