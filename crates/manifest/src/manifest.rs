@@ -365,6 +365,13 @@ impl Manifest {
         }
     }
 
+    /// Ends a suspension of the expiry by `max_time`. A wrong clock can have stored a later end.
+    pub fn limit_suspension(&mut self, max_time: Timestamp) {
+        if let Some(hold) = self.version_holds.iter_mut().find(|it| it.id == SUSPENSION_HOLD_ID) {
+            hold.expiration_time = hold.expiration_time.min(max_time);
+        }
+    }
+
     /// Removes the holds that `is_kept` rejects, and the token fields of all holds that do not exist.
     pub fn retain_holds(&mut self, is_kept: impl FnMut(&VersionHold) -> bool) {
         self.version_holds.retain(is_kept);

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use pagestore_bucket::MemoryFaults;
 use pagestore_manifest::{Manifest, Ownership, get_manifest_key};
 use pagestore_protocol::{Request, control::ServerRequest};
-use pagestore_types::{ErrorCode, Lsn};
+use pagestore_types::{ErrorCode, Lsn, envelope::StoredFormat};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -101,6 +101,25 @@ async fn a_hold_that_has_attached_its_database_delays_no_erasure_after_its_end()
     database.set_retention(Some(1)).await.unwrap();
     timeout(Duration::from_secs(2), database.compact()).await.unwrap().unwrap();
     assert_eq!(database.get_status().await.unwrap().oldest_lsn, Lsn(2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_by_a_controller_whose_clock_is_ahead_delays_no_erasure() {
+    let cluster = start_cluster().await;
+    let counter = create_released_history(&cluster).await;
+    cluster.client.drain_server(get_server_id(0)).await.unwrap();
+    // The store in memory sends no `Date`, so a shifted controller would also shift the servers' time.
+    let mut manifest = cluster.get_manifest(counter.id).await;
+    assert_eq!(manifest.version_holds.len(), 1);
+    let time = manifest.version_holds[0].expiration_time;
+    manifest.suspend_expiry(time.saturating_add(Duration::from_secs(600)));
+    cluster.store.set_object(&get_manifest_key(counter.id), manifest.encode());
+
+    counter.database.set_retention(Some(1)).await.unwrap();
+    let start_time = Instant::now();
+    counter.database.compact().await.unwrap();
+    assert!((9..15).contains(&start_time.elapsed().as_secs()), "{:?}", start_time.elapsed());
+    assert_eq!(counter.database.get_status().await.unwrap().oldest_lsn, Lsn(2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -335,6 +335,8 @@ impl Takeover {
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });
         manifest.may_have_followers |= matches!(previous.ownership, Ownership::Owned { .. });
+        let now = self.files.process.environment.get_cluster_time().latest;
+        manifest.limit_suspension(now.saturating_add(HOLD_RESEND_PERIOD));
         self.suspend_expiry_for_early_holds(previous, &mut manifest);
         let applier = LogApplier::new(store.clone(), map, previous.writer_epochs.clone());
         let view = applier.get_view().clone();
