@@ -17,7 +17,8 @@
 - **A limit above 16 MiB:** a server tries one byte, 16 MiB and the whole refused size, in that order, and reports the first that fails. A large probe repeats 4 MiB of random bytes. An accepted one counts for as
   long as the next takes. A transient error counts like a rejection, since a gateway that refuses a body may reset the connection.
 - **Timeouts** start a probe of one byte. A probe of the layer's size was rejected: it would also time out on a link that the server's own transfers fill, and a wrong failover pauses all its databases.
-  So a gateway that silently stalls only large bodies still looks like a slow link.
+  So a gateway that silently stalls only large bodies still looks like a slow link. A sender sees only what its socket has accepted, so with the 20 MiB that buffers can hold, a link at the lowest supported
+  rate shows no progress for over 10 minutes either. The expected failure is `server_whose_gateway_stalls_only_large_layers_is_failed_over`.
 - **Leaked probes:** with probes in every outage, the simulation found their objects after late writes and crashes. The controller's audit deletes them, for one more LIST per store every 30 s.
 - **Cost of both:** during a refusal above 16 MiB, the other servers upload probes of that size until the failover. In an outage, each server with a failed flush sends four more small PUTs per round.
 - **Tests:** `full_store_is_a_stall_only_if_the_probes_fail`, `server_whose_gateway_refuses_large_writes_is_failed_over`,

@@ -150,13 +150,14 @@ impl Bucket {
         endpoints.map(|endpoint| endpoint.state.transferred_bytes.load(Relaxed)).sum()
     }
 
-    /// Returns whether any store has refused a write for lack of space within `max_age`.
+    /// Returns whether any store has refused a write for lack of space, or has rejected one of a commit
+    /// log, within `max_age`.
     pub fn was_full_within(&self, max_age: Duration) -> bool {
         self.routes.get_backends().iter().any(|endpoint| endpoint.state.was_full_within(max_age))
     }
 
-    /// Returns the size of the largest write under [`LOG_PREFIX`] that a store has refused for lack of
-    /// space in the last 5 s, or 0.
+    /// Returns the size of the largest write under [`LOG_PREFIX`] that a store has rejected, or refused
+    /// for lack of space, in the last 5 s, or 0.
     pub fn get_refused_log_write_bytes(&self) -> u64 {
         let endpoints = self.routes.get_backends().iter();
         endpoints.map(|endpoint| endpoint.state.get_refused_log_write_bytes()).max().unwrap_or(0)
@@ -444,8 +445,14 @@ impl Bucket {
         let request = self.upload_timer.run_upload(self.retry_policy.request_timeout, upload);
         let start_time = Instant::now();
         let result = self.send_verified(endpoint, RequestKind::Put, request).await;
-        if let Err(RequestError::Full(_)) = result {
-            endpoint.state.record_full_disk(key.starts_with(LOG_PREFIX).then_some(byte_count));
+        let log_write_bytes = key.starts_with(LOG_PREFIX).then_some(byte_count);
+        match result {
+            Err(RequestError::Full(_)) => endpoint.state.record_full_disk(log_write_bytes),
+            // A gateway's limit on the size of a body refuses the same writes as a full disk.
+            Err(RequestError::Permanent(_)) if log_write_bytes.is_some() => {
+                endpoint.state.record_full_disk(log_write_bytes)
+            }
+            _ => {}
         }
         if key.starts_with("databases/") {
             let state = &endpoint.state;
@@ -524,6 +531,9 @@ impl Bucket {
             && !matches!(error, RequestError::PreconditionFailed)
         {
             counters.failure_count.fetch_add(1, Relaxed);
+            if kind == RequestKind::List {
+                endpoint.state.request_listing_probe();
+            }
             let is_expected = kind == RequestKind::Get
                 && self.verifier.get().is_some_and(|it| it.fails_only_reads(endpoint.position));
             if !matches!(error, RequestError::Busy(_) | RequestError::Full(_)) && !is_expected {

@@ -56,6 +56,8 @@ pub struct StoreState {
     pub(crate) refused_database_writes: RefusedWrites,
     /// Such a write has timed out, and neither one of them nor a probe has succeeded since.
     pub(crate) has_stalled_database_write: AtomicBool,
+    /// A listing has failed, or there is another reason to find out whether listings work.
+    needs_listing_probe: AtomicBool,
     /// The bytes of objects sent and received so far, also by requests in progress.
     pub(crate) transferred_bytes: AtomicU64,
 }
@@ -74,6 +76,7 @@ impl Default for StoreState {
             refused_log_write: RefusedWrites::default(),
             refused_database_writes: RefusedWrites::default(),
             has_stalled_database_write: false.into(),
+            needs_listing_probe: false.into(),
             transferred_bytes: 0.into(),
         }
     }
@@ -98,6 +101,14 @@ impl StoreState {
 
     pub fn set_needs_check(&self, needs_check: bool) {
         self.needs_check.store(needs_check, SeqCst);
+    }
+
+    pub fn request_listing_probe(&self) {
+        self.needs_listing_probe.store(true, SeqCst);
+    }
+
+    pub fn take_listing_probe_request(&self) -> bool {
+        self.needs_listing_probe.swap(false, SeqCst)
     }
 
     /// Returns whether the CRC-64 in a response is evidence. A store may only echo that of the request.

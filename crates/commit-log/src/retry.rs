@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tokio::{
     sync::Semaphore,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 
 /// Below this, scheduling noise alone would cause many hedged requests.
@@ -17,6 +17,10 @@ const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// Independent slow requests rarely overlap. If many are slow at once, the store is overloaded,
 /// and sending each of them twice would make that worse.
 const MAX_CONCURRENT_HEDGES: usize = 2;
+
+/// A second request that has taken this long, and twice the hedge delay, is replaced by another. If both
+/// hung until their timeout, the stall would look like a fault of this server.
+const MIN_HEDGE_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// The factor by which one sample moves the estimate of the median latency.
 const MEDIAN_STEP: f64 = 1.03;
@@ -43,7 +47,7 @@ impl Hedge {
         Self::new(Some(DEFAULT_HEDGE_DELAY))
     }
 
-    /// Runs the idempotent `operation` once or twice, and returns the first result.
+    /// Runs the idempotent `operation`, at most twice at a time, and returns the first result.
     pub async fn run_request<T, F: Future<Output = T>>(
         &self,
         operation: impl Fn() -> F,
@@ -55,7 +59,12 @@ impl Hedge {
             sleep(delay).await;
             let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
             was_hedged = true;
-            Box::pin(operation()).await
+            loop {
+                let attempt = Box::pin(operation());
+                if let Ok(value) = timeout(MIN_HEDGE_TIMEOUT.max(2 * delay), attempt).await {
+                    return value;
+                }
+            }
         };
         let value = tokio::select! {
             biased;

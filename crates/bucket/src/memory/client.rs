@@ -99,9 +99,13 @@ impl MemoryClient {
             Some((Interception::RefuseAbove(max_bytes), _)) if upload_bytes > max_bytes => {
                 Err(RequestError::Full("injected full disk".to_owned()))
             }
+            Some((
+                Interception::RejectAbove(max_bytes) | Interception::StallAbove(max_bytes),
+                _,
+            )) if upload_bytes <= max_bytes => apply_operation(),
             None | Some((Interception::RefuseAbove(_), _)) => apply_operation(),
             Some((Interception::Fail, _)) => create_error("error"),
-            Some((Interception::Reject, _)) => {
+            Some((Interception::Reject | Interception::RejectAbove(_), _)) => {
                 Err(RequestError::Permanent("injected rejection".to_owned()))
             }
             Some((Interception::LoseResponse, _)) => {
@@ -116,7 +120,7 @@ impl MemoryClient {
                 }
                 result
             }
-            Some((Interception::Stall, rule)) => {
+            Some((Interception::Stall | Interception::StallAbove(_), rule)) => {
                 rule.wait_until_released().await;
                 apply_operation()
             }

@@ -60,6 +60,10 @@ pub enum Interception {
     Reject,
     /// A PUT of more bytes than this fails as on a full disk, and has no effect.
     RefuseAbove(u64),
+    /// A PUT of more bytes than this fails as with [`Self::Reject`].
+    RejectAbove(u64),
+    /// A PUT of more bytes than this stalls as with [`Self::Stall`].
+    StallAbove(u64),
     /// Takes effect, then fails.
     LoseResponse,
     /// A PUT succeeds, but does not store its content at its key.
@@ -74,6 +78,7 @@ pub struct RequestFilter {
     client_name: Option<String>,
     max_match_count: Option<usize>,
     probability: Option<f64>,
+    seed: u64,
 }
 
 impl RequestFilter {
@@ -103,6 +108,12 @@ impl RequestFilter {
     pub fn with_probability(self, probability: f64) -> Self {
         Self { probability: Some(probability), ..self }
     }
+
+    /// Selects other matches for [`Self::with_probability`].
+    #[must_use]
+    pub fn with_seed(self, seed: u64) -> Self {
+        Self { seed, ..self }
+    }
 }
 
 pub(super) struct InterceptionRule {
@@ -116,11 +127,11 @@ pub(super) struct InterceptionRule {
 impl InterceptionRule {
     pub fn new(filter: RequestFilter, interception: Interception) -> Self {
         Self {
+            random: Mutex::new(StdRng::seed_from_u64(filter.seed)),
             filter,
             interception,
             match_count: <_>::default(),
             is_released: <_>::default(),
-            random: Mutex::new(StdRng::seed_from_u64(0)),
         }
     }
 

@@ -17,14 +17,17 @@ fn refuse_requests(cluster: &Cluster, index: usize, key_substring: &str) -> Inte
 
 #[tokio::test(start_paused = true)]
 async fn a_failover_finds_the_only_server_that_can_attach() {
-    let mut cluster = Cluster::start(4).await;
-    cluster.create_counters(3, 3).await;
-    let mut counter = cluster.create_counter("orders", 0).await;
-    let _faults = [1, 2].map(|index| refuse_requests(&cluster, index, "databases/"));
-    cluster.kill_server(0).await;
-    sleep(Duration::from_secs(600)).await;
-    cluster.assert_served_by(&counter, 3).await;
-    counter.verify().await;
+    for fails_probes in [true, false] {
+        let mut cluster = Cluster::start(4).await;
+        cluster.create_counters(3, 3).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let key = if fails_probes { "databases/".into() } else { counter.id.to_string() };
+        let _faults = [1, 2].map(|index| refuse_requests(&cluster, index, &key));
+        cluster.kill_server(0).await;
+        sleep(Duration::from_secs(600)).await;
+        cluster.assert_served_by(&counter, 3).await;
+        counter.verify().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -32,7 +35,8 @@ async fn a_refill_that_has_failed_is_repeated_only_after_a_delay() {
     let cluster = Cluster::start(2).await;
     let mut counter = cluster.create_counter("orders", 0).await;
     cluster.client.drain_server(get_server_id(0)).await.unwrap();
-    let fault = refuse_requests(&cluster, 0, "databases/");
+    // A fault of all databases would fail the probes, and end with the replacement of the process.
+    let fault = refuse_requests(&cluster, 0, &counter.id.to_string());
     cluster.client.activate_server(get_server_id(0)).await.unwrap();
     let mut served_count = 0;
     for _ in 0..1800 {

@@ -168,9 +168,13 @@ async fn check_retry_after_store_outage(body: &'static str, has_id: bool) {
         let mut reply = tokio::join!(send_update(), disconnect_server).0;
         cluster.set_store_disconnected(0, false);
         if reply["error"]["retryable"] == true {
-            retry_count += 1;
             sleep(Duration::from_secs(30)).await;
-            reply = send_update().await;
+            // The attempt can finish after its timeout, and the former name alone then selects nothing.
+            reply = cluster.call_http_api(CONTROLLER, "GET", "/v1/databases/archive", "").await;
+            if has_id || body.contains("request_id") || reply["name"] != "archive" {
+                retry_count += 1;
+                reply = send_update().await;
+            }
         }
         assert_eq!(reply["name"], "archive", "the retry has failed: {reply}");
         assert_eq!((&reply["retention_s"], &reply["is_pinned"]), (&60.into(), &true.into()));

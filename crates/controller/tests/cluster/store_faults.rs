@@ -108,6 +108,47 @@ async fn store_that_refuses_large_writes_of_all_servers_causes_no_failover() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn limit_on_the_size_of_a_body_causes_a_failover_only_if_one_server_has_it() {
+    for (is_shared, has_log_servers) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let cluster = Cluster::start(3).await;
+        let hosts = ["log-server-0", "log-server-1", "log-server-2"].into_iter();
+        let _log_servers =
+            join_all(hosts.filter(|_| has_log_servers).map(|it| start_log_server(&cluster, it)))
+                .await;
+        let counter = cluster.create_counter("orders", 0).await;
+        sleep(Duration::from_secs(30)).await;
+        let processes = cluster.list_processes().await;
+        let filter = RequestFilter::new(RequestKind::Put, "");
+        let limit = Interception::RejectAbove(MAX_ACCEPTED_BYTES);
+        let _faults = Vec::from_iter((0..if is_shared { 3 } else { 1 }).map(|index| {
+            let filter = filter.clone().with_client(cluster.get_store_client(index));
+            cluster.store.intercept_requests(filter, limit)
+        }));
+        let case = format!("is_shared {is_shared}, has_log_servers {has_log_servers}");
+        assert_eq!(try_large_commit(&counter).await, has_log_servers || !is_shared, "{case}");
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(cluster.list_processes().await == processes, is_shared, "{case}");
+    }
+}
+
+/// A known issue: the probes of idle servers are not named like the objects that fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a server was failed over")]
+async fn store_that_fails_one_kind_of_log_object_for_all_servers_causes_no_failover() {
+    let cluster = Cluster::start(3).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    sleep(Duration::from_secs(30)).await;
+    let processes = cluster.list_processes().await;
+    let filter = RequestFilter::new(RequestKind::Put, ".segment");
+    let fault = cluster.store.intercept_requests(filter, Interception::Fail);
+    _ = timeout(Duration::from_secs(30), counter.increment()).await;
+    drop(fault);
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(cluster.list_processes().await, processes, "a server was failed over");
+}
+
+#[tokio::test(start_paused = true)]
 async fn damaged_database_delays_no_erasure_of_others_from_a_sealed_log() {
     for (is_checkpointed, is_header_replaced) in [(false, false), (true, false), (false, true)] {
         let mut cluster = Cluster::start(1).await;
@@ -398,20 +439,93 @@ async fn server_that_loses_the_store_after_an_outage_is_failed_over() {
     }
 }
 
-/// A known issue: until a peer has stalled too, the first stall looks like a fault of that server.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a server was failed over")]
-async fn store_that_lets_a_fraction_of_all_log_writes_time_out_causes_no_failover() {
+/// Lets a fraction of all log writes hang for `duration_s`, in a cluster of two servers, of which the
+/// first `busy_count` have commits. Returns the probabilities at which a server was failed over.
+async fn find_chance_failovers(seed: u64, busy_count: usize, duration_s: u64) -> Vec<f64> {
+    let mut probabilities = Vec::new();
     for probability in [0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7] {
         let cluster = Cluster::start(2).await;
-        let counters = join_all((0..2).map(|index| cluster.create_counters(2, index))).await;
+        let counters = join_all((0..busy_count).map(|it| cluster.create_counters(2, it))).await;
         sleep(Duration::from_secs(30)).await;
         let processes = cluster.list_processes().await;
         let filter = RequestFilter::new(RequestKind::Put, "logs/").with_probability(probability);
-        let _fault = cluster.store.intercept_requests(filter, Interception::Stall);
-        run_commits_and_flushes(counters.into_iter().flatten()).await;
-        assert_eq!(cluster.list_processes().await, processes, "a server was failed over");
+        let fault = cluster.store.intercept_requests(filter.with_seed(seed), Interception::Stall);
+        let requests = run_commits_and_flushes(counters.into_iter().flatten());
+        _ = timeout(Duration::from_secs(duration_s), requests).await;
+        // A server with a stall is listed as unreachable.
+        drop(fault);
+        sleep(Duration::from_secs(5)).await;
+        probabilities.extend((cluster.list_processes().await != processes).then_some(probability));
     }
+    probabilities
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_lets_a_fraction_of_all_log_writes_time_out_causes_no_failover() {
+    assert_eq!(find_chance_failovers(0, 2, 300).await, [0.0; 0]);
+}
+
+/// Until a peer has stalled too, a stall looks like the fault of one server.
+#[tokio::test(start_paused = true)]
+async fn start_of_random_timeouts_of_log_writes_causes_no_failover() {
+    let mut failovers = Vec::new();
+    for seed in 1..=6 {
+        let busy_count = 1 + seed as usize % 2;
+        let probabilities = find_chance_failovers(seed, busy_count, 30).await;
+        failovers.extend(probabilities.into_iter().map(|probability| (seed, probability)));
+    }
+    assert_eq!(failovers, []);
+}
+
+/// A known issue: an upload that times out says nothing about its size, since the link may be slow.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the database cannot flush")]
+async fn server_whose_gateway_stalls_only_large_layers_is_failed_over() {
+    let cluster = Cluster::start(2).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    assert!(try_large_commit(&counter).await);
+    let interception = Interception::StallAbove(MAX_ACCEPTED_BYTES);
+    check_flush_through_gateway(&cluster, &counter, interception).await;
+}
+
+/// Returns whether a database that needs an attach is read in time although `filter` fails, and whether
+/// any server was failed over meanwhile.
+async fn check_failing_reads(filter: RequestFilter, is_shared: bool) -> (bool, bool) {
+    let cluster = Cluster::start(3).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    sleep(Duration::from_secs(30)).await;
+    let processes = cluster.list_processes().await;
+    counter.database.detach().await.unwrap();
+    let filter = if is_shared { filter } else { filter.with_client(cluster.get_store_client(0)) };
+    let fault = cluster.store.intercept_requests(filter, Interception::Fail);
+    let is_read = timeout(Duration::from_secs(20), counter.check_value()).await == Ok(Ok(()));
+    drop(fault);
+    sleep(Duration::from_secs(30)).await;
+    counter.check_value().await.unwrap();
+    (is_read, cluster.list_processes().await != processes)
+}
+
+#[tokio::test(start_paused = true)]
+async fn server_is_failed_over_if_it_alone_cannot_read_or_list_the_objects_of_databases() {
+    for kind in [RequestKind::Get, RequestKind::List] {
+        let filter = RequestFilter::new(kind, "databases/");
+        assert_eq!(check_failing_reads(filter.clone(), false).await, (true, true), "{kind}");
+        assert_eq!(check_failing_reads(filter.clone(), true).await, (false, false), "{kind}");
+        for probability in [0.3, 0.5, 0.7] {
+            let filter = filter.clone().with_probability(probability);
+            assert!(!check_failing_reads(filter, true).await.1, "{kind}, {probability}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn healthy_servers_probe_no_listing() {
+    let cluster = Cluster::start(2).await;
+    let filter = RequestFilter::new(RequestKind::List, "reachability");
+    let probes = cluster.store.intercept_requests(filter, Interception::Fail);
+    cluster.create_counter("orders", 0).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(probes.get_match_count(), 0);
 }
 
 #[tokio::test(start_paused = true)]

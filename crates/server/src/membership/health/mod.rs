@@ -46,7 +46,7 @@ const REPEATED_PROBE_COUNT: usize = 4;
 
 pub(super) struct HealthMonitor {
     pub latency: StoreLatency,
-    reachability: StoreReachability,
+    pub reachability: StoreReachability,
     pub refusals: WriteRefusals,
     log: CommitLog,
     bucket: Bucket,

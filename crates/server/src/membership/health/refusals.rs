@@ -1,6 +1,6 @@
 //! Finds out whether the store refuses large writes of this server alone.
 //!
-//! While it refuses a log's writes as if it were full, the other servers try writes of that size. So they
+//! While it rejects a log's writes, or refuses them as if it were full, the other servers try writes of that size. So they
 //! do while it fails this server's layers in any way, and also its own probes of that size.
 //!
 //! A store that refuses a fraction of all writes must not look like the fault of one server. So a server
