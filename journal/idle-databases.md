@@ -86,6 +86,6 @@ The command now prints both facts, and a test suspends a server to check that.
 
 ## Left open
 
-- A parent that has dropped a shared layer polls its descendants. A backoff would break the promise that a shared file is removed within 30 s, so a branch must report what it drops, for example in its server's heartbeat.
+- A parent that has dropped a shared layer polled its descendants. That was [fixed later](bugs/idle-parent-polls-its-branches.md).
 - A branch cannot adopt its parent's later images, because the search for references relies on inheritance only at creation. So each branch with a retention makes its own.
 - Background moves still take two catalog changes each, and a server keeps 256 bytes for a released database until its history has expired.

@@ -12,6 +12,7 @@ mod layer_list;
 mod manifest;
 mod recovery_bounds;
 mod references;
+mod sharing_changes;
 mod store;
 mod tombstone_cache;
 
@@ -36,6 +37,7 @@ pub use references::{
     BranchReferences, list_inherited_layers, list_purged_origins, purge_unreferenced_objects,
     visit_descendants,
 };
+pub use sharing_changes::SharingChanges;
 pub use store::{
     CasOutcome, ManifestError, StoredManifest, create_derived_manifest, create_manifest,
     ensure_not_abandoned, list_database_ids, read_existing_manifest, read_manifest,

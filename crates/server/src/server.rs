@@ -233,6 +233,7 @@ impl Server {
             tasks.spawn(membership.clone().send_heartbeats(
                 state.environment.clone(),
                 reports,
+                state.engine.get_sharing_monitor().clone(),
                 handle_acceptance,
                 move |default_limits| limits.set_limits(default_limits),
             ));

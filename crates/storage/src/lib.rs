@@ -69,6 +69,7 @@ pub use revocation::{TokenPermit, TokenRevocations};
 pub use services::{
     SigningKeyCheck,
     reservations::{ReleasedAttachment, ReservationKeeper},
+    sharing_monitor::SharingMonitor,
 };
 pub use view::{
     DatabaseView,

@@ -128,6 +128,10 @@ impl Purger {
         let run_purge = |id, is_first| async move {
             let _permit = permits.acquire().await;
             let result = purger.purge_database(id).await;
+            if result.is_err() {
+                // Its tombstone may be final nevertheless.
+                purger.fleet.record_purged_branch(id);
+            }
             if result.is_ok()
                 && is_first
                 && let Err(error) = purger.purge_unknown_origins(id).await
@@ -208,9 +212,14 @@ impl Purger {
         self.term.purge_unreferenced_objects(Arc::new(self.term.end_grace_period(id).await?)).await
     }
 
-    /// After a takeover, only the audit would find the purged ancestors whose layers `id` has listed.
+    /// Tells the live ancestors of `id` about its purge, and searches from the purged ones. After a
+    /// takeover, only the audit would find those.
     async fn purge_unknown_origins(&self, id: DatabaseId) -> Result<(), ApiError> {
-        let tombstone = self.term.read_manifest(id).await?;
+        let tombstone = self.term.read_manifest(id).await;
+        if !tombstone.as_ref().is_ok_and(|tombstone| tombstone.origin_id.is_none()) {
+            self.fleet.record_purged_branch(id);
+        }
+        let tombstone = tombstone?;
         for origin in
             list_purged_origins(&self.term.bucket, &self.term.tombstones, &tombstone).await?
         {

@@ -5,6 +5,7 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
+use pagestore_manifest::SharingChanges;
 use pagestore_protocol::control::{Heartbeat, LoadRates, StoredHeartbeat, WriteSizes};
 use pagestore_types::{DatabaseId, LogId, ServerId, Zone};
 
@@ -49,6 +50,7 @@ pub(super) struct HealthMonitor {
     has_stalled_server: bool,
     cluster_write_sizes: WriteSizes,
     slow_idle_log_ids: Vec<LogId>,
+    pub sharing_changes: SharingChanges,
 }
 
 /// What is known of a server beyond the lifetime of one process.
@@ -78,6 +80,8 @@ impl ServerHistory {
 
 impl HealthMonitor {
     pub fn new(failure_timeout: Duration) -> Self {
+        let mut sharing_changes = SharingChanges::new(SharingChanges::CONTROLLER_PERIOD);
+        sharing_changes.record_unknown_change();
         Self {
             failure_timeout,
             now: Duration::ZERO,
@@ -88,6 +92,7 @@ impl HealthMonitor {
             has_stalled_server: false,
             cluster_write_sizes: WriteSizes::default(),
             slow_idle_log_ids: Vec::new(),
+            sharing_changes,
         }
     }
 
@@ -109,6 +114,10 @@ impl HealthMonitor {
         let is_first = !observation.has_sent_heartbeat();
         observation.record_heartbeat(&heartbeat, now);
         self.cached_view.take_if(|_| is_first);
+        match heartbeat.sharing_changes {
+            Some(ids) => ids.into_iter().for_each(|id| self.sharing_changes.record_change(id)),
+            None => self.sharing_changes.record_unknown_change(),
+        }
         let history = self.histories.entry(heartbeat.server.id).or_default();
         history.zone = heartbeat.zone;
         if heartbeat.health.write_sizes.accepted_bytes >= history.refused_bytes {
@@ -243,10 +252,19 @@ impl HealthMonitor {
 
         // A process is observed from the transaction that registers it, before that is committed.
         let live_log_ids: Vec<_> = live_servers().map(|server| server.log_id).collect();
+        let process_count = self.observations.len();
         self.observations.retain(|&log_id, observation| {
             live_log_ids.contains(&log_id)
                 || !(state.has_log_ended(log_id) || observation.is_silent(now, failure_timeout))
         });
+        // An ended or silent process reports no changes, and neither does one that has not registered.
+        let max_silence = SharingChanges::SERVER_PERIOD / 2;
+        if self.observations.len() < process_count
+            || self.observations.values().any(|it| now - it.heartbeat_time >= max_silence)
+            || state.servers.values().any(|it| it.is_down() && state.hosted.count(&it.id) > 0)
+        {
+            self.sharing_changes.record_unknown_change();
+        }
         let has_store_reader = (live_servers().filter(|server| server.is_schedulable()))
             .any(|server| self.observations[&server.log_id].reads_whole_store(now));
         for observation in self.observations.values_mut() {

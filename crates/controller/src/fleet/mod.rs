@@ -114,6 +114,11 @@ impl Fleet {
         self.health.lock().record_blocked_request(server.log_id);
     }
 
+    /// Lets the ancestors of a purged branch delete the layers that it has listed.
+    pub fn record_purged_branch(&self, id: DatabaseId) {
+        self.health.lock().sharing_changes.record_change(id);
+    }
+
     /// Records that the server `id` keeps failing to attach a database.
     pub fn record_attach_failure(&self, id: &ServerId) {
         self.health.lock().record_attach_failure(id);

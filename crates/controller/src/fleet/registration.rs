@@ -46,6 +46,7 @@ impl Fleet {
         // The refusal makes the server try the other controllers, one of which may be active.
         self.term.check_lease().await?;
         let write_sizes = self.health.lock().get_cluster_write_sizes(&id);
+        let sharing_changes = self.health.lock().sharing_changes.list_changed_ids();
         let is_finalized = self.term.bucket.get_format_level().is_finalized();
         let follower_candidate_checksum = is_finalized
             .then(|| FollowerCandidates::compute_checksum(&catalog.get_state(), &self.get_view()));
@@ -58,6 +59,7 @@ impl Fleet {
             time: Some(self.term.environment.get_wall_time()),
             needs_write_probe: self.health.lock().needs_write_probes(),
             write_sizes,
+            sharing_changes,
             follower_candidate_checksum,
             format_level: self.term.bucket.get_format_level(),
         })

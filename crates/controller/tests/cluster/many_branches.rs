@@ -6,7 +6,7 @@ use futures::{StreamExt, future::join_all, stream};
 use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_manifest::{MAX_BRANCH_COUNT, Manifest, get_layer_prefix, get_manifest_key};
 use pagestore_types::{DatabaseId, ErrorCode, Lsn, envelope::StoredFormat};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
     branches::{create_branch, list_layer_keys},
@@ -136,9 +136,7 @@ async fn the_compaction_of_a_branch_reads_each_purged_ancestor_once() {
     assert!(list_layer_keys(&cluster).iter().all(|key| key.starts_with(&own_prefix)));
 }
 
-/// A known issue: nothing tells a parent that a branch has dropped a shared layer.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an idle parent polls its branch")]
 async fn an_idle_parent_that_has_dropped_a_shared_layer_sends_no_request() {
     let cluster = Cluster::start(1).await;
     let mut parent = cluster.create_counter("orders", 0).await;
@@ -149,6 +147,77 @@ async fn an_idle_parent_that_has_dropped_a_shared_layer_sends_no_request() {
     count_manifest_requests(&cluster);
     sleep(Duration::from_secs(120)).await;
     assert_eq!(count_manifest_requests(&cluster), 0, "an idle parent polls its branch");
+}
+
+/// How the last descendant stops listing a shared layer.
+#[derive(Clone, Copy, Debug)]
+enum Release {
+    Compaction,
+    Purge,
+    CompactionWithoutController,
+    CompactionBeforeCrash,
+    CompactionBeforeControllerRestart,
+    CompactionAmongManyPurges,
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_parent_deletes_a_shared_layer_within_30_s_of_its_last_use() {
+    use Release::*;
+    for release in [
+        Compaction,
+        Purge,
+        CompactionWithoutController,
+        CompactionBeforeCrash,
+        CompactionBeforeControllerRestart,
+        CompactionAmongManyPurges,
+    ] {
+        let mut cluster = Cluster::start(2).await;
+        let mut parent = cluster.create_counter("orders", 0).await;
+        let child = create_branch(&cluster, parent.id, "child", None).await;
+        let other_id = cluster.create_counter("other", 0).await.id;
+        let other_ids = create_branches(&cluster, other_id, 70).await;
+        let shared_keys = cluster.store.list_keys(&get_layer_prefix(parent.id));
+        let shared_key = shared_keys.iter().find(|key| key.ends_with(".delta")).unwrap();
+        parent.verify().await;
+        parent.database.expire_versions(Lsn(2)).await.unwrap();
+        parent.database.compact().await.unwrap();
+        // The holder changes while the parent is idle.
+        sleep(Duration::from_secs(300)).await;
+        let branch = create_branch(&cluster, child.get_id(), "grandchild", None).await;
+        cluster.client.move_database(branch.get_id(), get_server_id(1)).await.unwrap();
+        cluster.client.purge_database(child.get_id()).await.unwrap();
+        sleep(Duration::from_secs(1000)).await;
+        branch.evict().await.unwrap();
+        assert_eq!(branch.read_page(0, Lsn(1)).await.unwrap()[0], 1);
+        assert!(cluster.store.get_object(shared_key).is_some());
+
+        match release {
+            CompactionWithoutController | CompactionBeforeCrash => {
+                cluster.network.partition_hosts(get_server_id(1).as_str(), CONTROLLER)
+            }
+            CompactionBeforeControllerRestart => cluster.crash_controller(CONTROLLER),
+            CompactionAmongManyPurges => {
+                join_all(other_ids.iter().map(|&id| cluster.client.purge_database(id))).await;
+                sleep(Duration::from_secs(3)).await;
+            }
+            Compaction | Purge => {}
+        }
+        match release {
+            Purge => _ = cluster.client.purge_database(branch.get_id()).await.unwrap(),
+            _ => branch.compact().await.unwrap(),
+        }
+        let deadline = Instant::now() + Duration::from_secs(30);
+        match release {
+            CompactionBeforeCrash => cluster.kill_server(1).await,
+            CompactionBeforeControllerRestart => {
+                cluster.kill_server(1).await;
+                cluster.start_controller(CONTROLLER).await;
+            }
+            _ => {}
+        }
+        sleep_until(deadline).await;
+        assert_eq!(cluster.store.get_object(shared_key), None, "{release:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -72,7 +72,12 @@ pub struct ObjectTracker {
 impl ObjectTracker {
     /// Returns whether an object is to be deleted, or a copy of the manifest to be stored.
     pub fn needs_cleanup(&self) -> bool {
-        !self.deletable_keys.is_empty()
+        self.needs_cleanup_beyond(0)
+    }
+
+    /// Like [`Self::needs_cleanup`], but ignores the first `key_count` of `deletable_keys`.
+    pub fn needs_cleanup_beyond(&self, key_count: usize) -> bool {
+        self.deletable_keys.len() > key_count
             || self.copy_request_count > 0
             || self.copy_versions.len() > 1
     }

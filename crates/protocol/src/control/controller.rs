@@ -475,6 +475,9 @@ pub struct Heartbeat {
     /// The busiest databases by reads, by ingest and by stored bytes, at most
     /// [`Self::MAX_DATABASE_COUNT`]. `None` keeps the previous list.
     pub busiest_databases: Option<Vec<(DatabaseId, LoadRates)>>,
+    /// The server's databases that have recently dropped an inherited layer. `None` if any may have.
+    #[serde(default)]
+    pub sharing_changes: Option<Vec<DatabaseId>>,
 }
 
 /// What a server has measured of its access to object storage and its commit log.
@@ -530,6 +533,7 @@ impl Heartbeat {
             shortages: Vec::new(),
             sentinel_file_time: None,
             busiest_databases: None,
+            sharing_changes: None,
         }
     }
 }
@@ -579,7 +583,7 @@ pub struct ServerLoad {
     pub store_bytes_per_s: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HeartbeatReply {
     /// The delay until the next heartbeat, and a suitable timeout for it is four times that.
     pub interval_ms: u64,
@@ -608,4 +612,7 @@ pub struct HeartbeatReply {
     /// The level that the cluster marker has at least.
     #[serde(default)]
     pub format_level: FormatLevel,
+    /// The databases that have recently dropped an inherited layer or been purged. `None` if any may have.
+    #[serde(default)]
+    pub sharing_changes: Option<Vec<DatabaseId>>,
 }

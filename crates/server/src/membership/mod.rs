@@ -28,6 +28,7 @@ use pagestore_protocol::{
     CallFailure, ControllerLink,
     control::{ControllerRequest, Heartbeat, HeartbeatReply, ServerLoad},
 };
+use pagestore_storage::SharingMonitor;
 use pagestore_store_identity::StoreIdentity;
 use pagestore_types::{ApiError, DatabaseLimits, ServerAddress, Zone, envelope::FormatLevel};
 use tokio::{
@@ -187,6 +188,7 @@ impl Membership {
         self: Arc<Self>,
         environment: Environment,
         mut reports: watch::Receiver<LoadReport>,
+        sharing: Arc<SharingMonitor>,
         handle_acceptance: impl Fn(),
         set_default_limits: impl Fn(DatabaseLimits),
     ) {
@@ -195,8 +197,11 @@ impl Membership {
         let (mut was_accepted, mut round_trip) = (None, None);
         while !self.fenced.is_cancelled() {
             let start_time = Instant::now();
-            let request =
-                ControllerRequest::Heartbeat(self.create_heartbeat(&mut reports, round_trip));
+            let request = ControllerRequest::Heartbeat(self.create_heartbeat(
+                &mut reports,
+                &sharing,
+                round_trip,
+            ));
             let attempt_timeout = (interval * 4).max(MIN_HEARTBEAT_TIMEOUT);
             let result =
                 self.link.call_and_detect_refusal::<HeartbeatReply>(request, attempt_timeout).await;
@@ -224,8 +229,10 @@ impl Membership {
                         );
                     }
                     self.health.refusals.set_cluster_write_sizes(reply.write_sizes);
-                    if !reply.needs_write_probe {
-                        write_start_time += interval + MAX_REPLY_DELAY;
+                    sharing.set_cluster_changes(reply.sharing_changes, start_time);
+                    match reply.needs_write_probe {
+                        true => self.health.reachability.request_listing_probes(),
+                        false => write_start_time += interval + MAX_REPLY_DELAY,
                     }
                     if has_changed {
                         tracing::info!("a controller accepts heartbeats");
@@ -268,6 +275,7 @@ impl Membership {
     fn create_heartbeat(
         &self,
         reports: &mut watch::Receiver<LoadReport>,
+        sharing: &SharingMonitor,
         round_trip: Option<Duration>,
     ) -> Heartbeat {
         let report = reports.borrow_and_update();
@@ -287,6 +295,7 @@ impl Membership {
             },
             shortages: report.shortages.clone(),
             busiest_databases: report.has_changed().then(|| report.busiest_databases.clone()),
+            sharing_changes: sharing.list_own_changes(),
         }
     }
 

@@ -178,10 +178,9 @@ impl Attachment {
         let mut sweeps = objects.sweeps;
         // Only a sweep finds the objects that this attachment has not deleted.
         if is_interrupted || objects.needs_cleanup() {
-            let has_branches =
-                !self.manifest.peek_committed().stored.manifest.branch_ids.is_empty();
-            let factor =
-                if has_branches && !is_interrupted { SHARED_LAYER_DELAY_FACTOR } else { 2 };
+            let has_unshared_work = is_interrupted
+                || objects.needs_cleanup_beyond(self.maintenance.count_shared_keys());
+            let factor = if has_unshared_work { 2 } else { SHARED_LAYER_DELAY_FACTOR };
             sweeps.shorten_interval(factor * sweep_delay, &self.store.process.environment);
         }
         let sweep_time = sweeps.has_early_sweep().then(|| sweeps.get_due_time());

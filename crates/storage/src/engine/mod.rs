@@ -258,6 +258,10 @@ impl StorageEngine {
         }
     }
 
+    pub fn get_sharing_monitor(&self) -> &Arc<crate::SharingMonitor> {
+        &self.attachments.sharing
+    }
+
     /// Sets whether this is known to be the only process with its server id, which is the default.
     /// Otherwise it takes over only what a process at its own address has left.
     pub fn set_exclusive_id(&self, has_exclusive_id: bool) {

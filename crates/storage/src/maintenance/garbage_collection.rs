@@ -5,16 +5,31 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use pagestore_layer_store::{LayerStore, Priority};
-use pagestore_manifest::{ObjectName, get_copy_key, get_layer_prefix, read_existing_manifest};
-use pagestore_types::Lsn;
+use pagestore_manifest::{
+    ObjectName, SharingChanges, get_copy_key, get_layer_prefix, read_existing_manifest,
+};
+use pagestore_types::{DatabaseId, Lsn};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{
-    Result, context::DatabaseContext, history::branch::Branches,
+    Result, SharingMonitor, context::DatabaseContext, history::branch::Branches,
     metadata::manifest_update::ManifestWriter, view::DatabaseView,
 };
 
 pub(super) const DELETION_REQUEST: &str = "delete objects";
+/// Two checks of the holders of shared layers that are further apart may have missed a change.
+const MAX_HOLDER_CHECK_INTERVAL: Duration =
+    Duration::from_secs(SharingChanges::CONTROLLER_PERIOD.as_secs() / 2);
+
+/// The first keys in the queue of deletions, which the last search has found in descendants.
+#[derive(Default)]
+struct SharedKeys {
+    count: usize,
+    holder_ids: BTreeSet<DatabaseId>,
+    /// The start of that search or a later check, unless a holder may have changed since the search.
+    unchanged_time: Option<Instant>,
+}
 
 /// Removes the unused files and objects of one database.
 pub(super) struct GarbageCollector {
@@ -22,6 +37,8 @@ pub(super) struct GarbageCollector {
     view: Arc<DatabaseView>,
     manifest: Arc<ManifestWriter>,
     branches: Arc<Branches>,
+    sharing: Arc<SharingMonitor>,
+    shared_keys: Mutex<SharedKeys>,
 }
 
 impl GarbageCollector {
@@ -35,6 +52,8 @@ impl GarbageCollector {
             view: context.view.clone(),
             manifest: manifest.clone(),
             branches: branches.clone(),
+            sharing: context.services.sharing.clone(),
+            shared_keys: Mutex::default(),
         }
     }
 
@@ -75,6 +94,7 @@ impl GarbageCollector {
             self.store.store_manifest_copy(Priority::Compaction, &current.stored.manifest).await?;
             self.store.objects.lock().copy_request_count -= copy_request_count;
         }
+        let search_time = Instant::now();
         let references = self.branches.find_branch_references().await?;
         let (shared_keys, mut keys): (Vec<_>, Vec<_>) = BTreeSet::from_iter(queued_keys)
             .into_iter()
@@ -87,6 +107,15 @@ impl GarbageCollector {
             bucket.delete(&keys).await?;
         }
         let mut objects = self.store.objects.lock();
+        *self.shared_keys.lock() = SharedKeys {
+            count: shared_keys.len(),
+            holder_ids: if shared_keys.is_empty() {
+                BTreeSet::new()
+            } else {
+                references.holder_ids
+            },
+            unchanged_time: Some(search_time),
+        };
         objects.deletable_keys.splice(..queued_count, shared_keys);
         objects.copy_versions.retain(|version| !versions.contains(version));
         Ok(())
@@ -156,15 +185,28 @@ impl GarbageCollector {
     /// Returns whether objects are waiting for their deletion, and it may be tried now.
     pub(super) fn is_deletion_due(&self) -> bool {
         let searches = self.branches.get_search_schedule();
-        let objects = self.store.objects.lock();
-        let has_work = searches.has_new_branch() || objects.needs_cleanup();
+        let has_work = {
+            let (objects, mut shared) = (self.store.objects.lock(), self.shared_keys.lock());
+            let is_unchanged = shared.count > 0
+                && shared.unchanged_time.is_some_and(|it| it.elapsed() < MAX_HOLDER_CHECK_INTERVAL)
+                && self.sharing.are_holders_unchanged(&shared.holder_ids);
+            shared.unchanged_time = is_unchanged.then(Instant::now);
+            searches.has_new_branch()
+                || objects.needs_cleanup_beyond(if is_unchanged { shared.count } else { 0 })
+        };
         has_work
             && (searches.is_allowed()
                 || self.manifest.peek_committed().stored.manifest.branch_ids.is_empty())
     }
 
+    /// Returns how many of the keys that wait for their deletion a search has found in descendants.
+    pub(super) fn count_shared_keys(&self) -> usize {
+        self.shared_keys.lock().count
+    }
+
     /// Lets the next deletion search the branches at once.
     pub(super) fn end_search_delay(&self) {
+        self.shared_keys.lock().unchanged_time = None;
         self.branches.get_search_schedule().set_delay(Duration::ZERO);
     }
 }

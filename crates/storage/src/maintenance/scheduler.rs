@@ -437,6 +437,10 @@ impl Maintenance {
             || holders.iter().any(|(name, _)| ![CLEANUP_TASK, DELETION_REQUEST].contains(name))
     }
 
+    pub(crate) fn count_shared_keys(&self) -> usize {
+        self.collector.count_shared_keys()
+    }
+
     /// Returns the last erasure period whose erasure has ended, and the LSN that it has reached.
     pub(crate) fn get_erasure_progress(&self) -> (Option<u64>, Lsn) {
         let period_index =

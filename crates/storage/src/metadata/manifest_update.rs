@@ -33,7 +33,7 @@ use crate::{
     Result,
     context::DatabaseContext,
     feed::FollowerFeed,
-    services::AttachmentServices,
+    services::{AttachmentServices, sharing_monitor::SharingChangeGuard},
     tasks::TaskSupervisor,
     view::{DatabaseView, durable_state::DurableState},
 };
@@ -148,7 +148,10 @@ impl ManifestWriter {
         Box::pin(self.store_layer_lists(priority, &new_lists)).await?;
 
         added.iter().for_each(|layer| layer.set_listed(true));
+        let sharing_change = (removed.iter().any(|layer| layer.descriptor.origin.is_some()))
+            .then(|| SharingChangeGuard(&self.services.sharing, store.database_id));
         let stored = self.replace_manifest(priority, &current.stored, manifest).await?;
+        drop(sharing_change);
         let _ = store.reach_failpoint("manifest.before_publish").await;
 
         let committed = Arc::new(CommittedManifest { stored, catalog });

@@ -4,6 +4,7 @@ pub(crate) mod expiry_clock;
 pub(crate) mod open_layers;
 pub(crate) mod panic_backoff;
 pub(crate) mod reservations;
+pub(crate) mod sharing_monitor;
 
 use std::{
     collections::BTreeMap,
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 
 use self::{
     expiry_clock::ExpiryClock, open_layers::OpenLayers, panic_backoff::PanicBackoffs,
-    reservations::ReservationKeeper,
+    reservations::ReservationKeeper, sharing_monitor::SharingMonitor,
 };
 use crate::{StorageConfig, follower::registry::FollowerRegistry};
 
@@ -53,6 +54,7 @@ pub(crate) struct AttachmentServices {
     pub followers: Arc<FollowerRegistry>,
     pub open_layers: Arc<OpenLayers>,
     pub expiry_clock: Arc<ExpiryClock>,
+    pub sharing: Arc<SharingMonitor>,
     pub reservations: OnceLock<Arc<dyn ReservationKeeper>>,
     pub active_count: AtomicU64,
     pub failures: Failures,
@@ -98,6 +100,7 @@ impl AttachmentServices {
             is_signing_key_accepted,
             expiry_clock: Arc::new(ExpiryClock::new(environment)),
             open_layers: Default::default(),
+            sharing: Default::default(),
             reservations: OnceLock::new(),
             active_count: AtomicU64::new(0),
             failures: Failures::default(),

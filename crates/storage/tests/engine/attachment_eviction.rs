@@ -192,6 +192,25 @@ async fn an_evicted_parent_and_branch_erase_the_history_that_they_share() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_evicted_parent_deletes_its_unshared_layers_as_soon_as_any_other_database() {
+    let config = create_config(1);
+    let sweep_delay = config.orphan_sweep_delay;
+    let (cluster, a, b, mut parent) = start_cluster(config).await;
+    // The branch inherits nothing. The search after its creation delays the next one.
+    parent.create_branch(0, &b).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    for _ in 0..cluster.config.compaction.merge_run_count {
+        write_data(&mut parent, [1], SECRET).await;
+        parent.attachment.flusher.flush().await.unwrap();
+    }
+    wait_for_eviction(&cluster, &a, &parent).await;
+    let listed_count = cluster.read_manifest(&parent).await.layers.len();
+    assert!(cluster.list_layer_keys(&parent).len() > listed_count);
+    sleep(2 * sweep_delay).await;
+    assert_eq!(cluster.list_layer_keys(&parent).len(), listed_count);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_orphan_sweeps_after_a_failover_continue_across_evictions_and_end() {
     let (cluster, a, b, mut database) = start_cluster(create_config(1)).await;
     database.commit_additions(4).await;
