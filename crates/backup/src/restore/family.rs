@@ -162,7 +162,13 @@ impl Restorer {
         let family = Arc::new(family);
         let mut results = self.job.run_tasks(members, |member| {
             let (restorer, family) = (self.clone(), family.clone());
-            async move { (restorer.restore_member(&member, &family).await, member.target.id) }
+            async move {
+                tokio::select! {
+                    biased;
+                    result = restorer.restore_member(&member, &family) => (result, member.target.id),
+                    never = restorer.renew_import(member.target.id) => match never {},
+                }
+            }
         });
         let mut errors = BTreeMap::new();
         while let Some((result, id)) = results.next().await {

@@ -7,7 +7,7 @@
 //! - The name and content of each upload depend only on the backup and the ids of the target
 //!   and its origin, so concurrent calls never store different content under one name.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration};
 
 use futures::TryStreamExt;
 use pagestore_client::{
@@ -20,6 +20,7 @@ use pagestore_manifest::{
     replace_manifest,
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, LogId, PageSize};
+use tokio::time::sleep;
 
 use crate::{
     BackupId, BackupStore, Cluster, Job,
@@ -27,6 +28,8 @@ use crate::{
 };
 
 const MAX_MANIFEST_ATTEMPT_COUNT: usize = 16;
+/// The controller deletes an import after at least 10 minutes without progress.
+const IMPORT_RENEWAL_INTERVAL: Duration = Duration::from_secs(120);
 
 /// Layer files by their keys in the backup bucket.
 pub(super) type FileSet = BTreeMap<String, LayerFile>;
@@ -101,6 +104,17 @@ impl Restorer {
         let is_protected = Some(is_protected);
         let update = DatabaseUpdate { is_protected, if_importing: true, ..Default::default() };
         self.cluster.client.update_database(id, update).await.map(drop)
+    }
+
+    /// Keeps the controller from deleting the import `id` as abandoned. It takes a rewritten record for progress,
+    /// whereas the verification of an earlier call's uploads changes no object.
+    pub async fn renew_import(&self, id: DatabaseId) -> Infallible {
+        loop {
+            sleep(IMPORT_RENEWAL_INTERVAL).await;
+            let update = DatabaseUpdate { if_importing: true, ..Default::default() };
+            // The restore itself finds a deletion, or an outage that lasts.
+            _ = self.cluster.client.update_database(id, update).await;
+        }
     }
 
     pub async fn read_live_manifest(&self, id: DatabaseId) -> Result<StoredManifest, ApiError> {

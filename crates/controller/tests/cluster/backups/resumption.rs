@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use pagestore_backup::BackupId;
+use pagestore_bucket::RetryPolicy;
 use pagestore_client::{Database, LimitsUpdate, Lsn};
 use pagestore_manifest::{
     Manifest, RESTORED_GENERATION, get_copy_key, get_manifest_key, read_latest_copy, read_manifest,
@@ -221,6 +222,20 @@ async fn a_resumed_restore_reuses_only_intact_layers() {
         assert_eq!(read_value(&import, 1).await, 1);
         assert_eq!((report.failures, report.transferred_bytes > 0), (vec![], is_damaged));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_restore_is_not_deleted_as_abandoned_while_it_verifies_its_layers() {
+    let (backups, cluster, _) = interrupt_restore(FormatLevel::LATEST, "/manifest").await;
+    let policy = RetryPolicy { retry_period: Duration::from_secs(3600), ..RetryPolicy::default() };
+    let mut target = connect_as(&cluster, SLOW_COMMAND);
+    target.bucket = target.bucket.with_retry_policy(policy);
+    let (id, options, job) = (BackupId::select_latest(), Default::default(), Job::default());
+    let restore = backups.store.restore_backup(&id, &target, &options, &job);
+    let stall = stall_slow_command(&cluster, RequestKind::Get, ".delta");
+    let delay = async { sleep(Duration::from_secs(21 * 60)).await };
+    assert_eq!(run_during_stall(stall, restore, delay).await.unwrap().failures, []);
+    assert_backup_is_restored(&cluster).await;
 }
 
 #[tokio::test(start_paused = true)]
