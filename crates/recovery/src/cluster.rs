@@ -166,8 +166,9 @@ impl ClusterRecovery {
         self.add_logs(&mut logs, lost_log_ids).await?;
         findings.append(&mut logs.findings);
         self.check_catalog_is_current(&logs, &mut catalog, &branches).await?;
+        let absent_ids = &BTreeSet::from_iter(branches.iter_linked_ids()) - &ids;
         let manifests =
-            self.repair_manifests(ids, &logs, &catalog, branches, counters, &mut findings).await?;
+            self.repair_manifests(&ids, &logs, &catalog, branches, counters, &mut findings).await?;
         self.ensure_stopped(&logs, &catalog).await?;
         findings.extend(self.salvage_logs(&logs, &catalog, &manifests).await?);
         self.cut_logs(&manifests).await?;
@@ -184,6 +185,15 @@ impl ClusterRecovery {
             counters.record_time(&self.bucket).await?;
             catalog.store(counters.time).await?;
             findings.extend(catalog_findings);
+            if !repair.is_complete && !absent_ids.is_empty() {
+                let catalog = CatalogRecovery::load(self.bucket.clone(), cluster_id, true).await?;
+                let created_ids =
+                    catalog.list_logs().into_iter().filter(|&id| !logs.contains(id)).collect();
+                self.add_logs(&mut logs, created_ids).await?;
+                findings.extend(
+                    self.end_absent_databases(absent_ids, &ids, &logs, &catalog, counters).await?,
+                );
+            }
         }
         let subjects: BTreeSet<_> =
             findings.iter().map(|finding| (finding.key.clone(), finding.database_id)).collect();
@@ -234,7 +244,7 @@ impl ClusterRecovery {
     /// The databases without a record come last, so that their tombstones reflect the rebuilt manifests.
     async fn repair_manifests(
         &self,
-        ids: BTreeSet<DatabaseId>,
+        ids: &BTreeSet<DatabaseId>,
         logs: &LogIndex,
         catalog: &CatalogRecovery,
         mut branches: BranchIndex,
@@ -255,7 +265,7 @@ impl ClusterRecovery {
             let mut selected_ids = ids.clone();
             if is_excluded {
                 if findings.iter().any(|finding| finding.database_id.is_some()) {
-                    branches = BranchIndex::load(&self.bucket, &ids).await?;
+                    branches = BranchIndex::load(&self.bucket, ids).await?;
                 }
                 // A purged branch or origin whose tombstone is lost may have no object at all.
                 selected_ids.extend(branches.iter_linked_ids());
@@ -273,6 +283,30 @@ impl ClusterRecovery {
             }
         }
         Ok(index)
+    }
+
+    /// Writes the tombstones of `absent_ids`, which only the manifests of `ids` name. That needs the rebuilt
+    /// `catalog`, because an incomplete one excludes no database.
+    async fn end_absent_databases(
+        &self,
+        absent_ids: BTreeSet<DatabaseId>,
+        ids: &BTreeSet<DatabaseId>,
+        logs: &LogIndex,
+        catalog: &CatalogRecovery,
+        counters: &LostCounters,
+    ) -> Result<Vec<Finding>, RecoveryError> {
+        let (branches, mut findings) = (&BranchIndex::load(&self.bucket, ids).await?, Vec::new());
+        for id in absent_ids.into_iter().filter(|&id| catalog.excludes_database(id)) {
+            let database = DatabaseRecovery { cluster: self, logs, catalog, branches, id };
+            findings.extend(database.repair_database(counters).await?.findings);
+        }
+        for finding in findings.iter_mut().filter(|it| it.outcome == Outcome::Repaired) {
+            finding.outcome = Outcome::PossibleLoss;
+            finding.detail = "another manifest names the database, which has no object, so it gets a \
+                              tombstone; it was unfinished or purged, unless its objects are lost too"
+                .to_owned();
+        }
+        Ok(findings)
     }
 
     pub(crate) async fn keep_copy(&self, key: &str) -> Result<(), RecoveryError> {

@@ -129,6 +129,27 @@ async fn the_tombstone_of_an_origin_without_objects_is_written_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_recovery_of_a_lost_catalog_ends_a_branch_that_has_no_object() {
+    let cluster = Cluster::start(1).await;
+    let counter = cluster.create_counter("orders", 0).await;
+    let branch_id = create_branch(&cluster, counter.id, "test", None).await.get_id();
+    let mut snapshot = capture_snapshot(&cluster);
+    // So it is before the creation has stored the branch's manifest.
+    let branch_prefix = format!("databases/{branch_id}/");
+    snapshot
+        .objects
+        .retain(|key, _| !key.starts_with("catalog") && !key.starts_with(&branch_prefix));
+    for is_dry_run in [true, false] {
+        let findings = snapshot.run_recovery(is_dry_run).await.unwrap();
+        let finding = findings.iter().find(|it| it.database_id == Some(branch_id));
+        assert_eq!(finding.map(|it| it.outcome), Some(Outcome::PossibleLoss), "{findings:?}");
+    }
+    assert_eq!(snapshot.run_recovery(false).await.unwrap(), []);
+    let cluster = start_cluster(&mut snapshot).await;
+    cluster.client.open_database(counter.id).await.unwrap().compact().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_log_that_only_a_manifest_copy_names_is_salvaged() {
     let cluster = Cluster::start(1).await;
     cluster.create_counter("orders", 0).await.database.flush().await.unwrap();
