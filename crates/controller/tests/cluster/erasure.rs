@@ -153,6 +153,18 @@ async fn a_compaction_needs_no_controller_unless_an_earlier_attachment_has_just_
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "versioning could still keep the purged content")]
+async fn a_purge_on_a_store_that_can_get_versioning_returns_once_the_log_is_erased() {
+    let mut cluster = Cluster::new();
+    cluster.is_store_third_party = true;
+    let cluster = cluster.start_nodes(1).await;
+    let counter = create_shared_pack(&cluster).await;
+    cluster.client.purge_database(counter.id).await.unwrap();
+    let keys = list_keys_with_secret(&cluster, "");
+    assert_eq!(keys, [""; 0], "versioning could still keep the purged content");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_compaction_reports_a_failure_to_delete_log_objects() {
     let cluster = Cluster::start(1).await;
     let counter = create_shared_pack(&cluster).await;
