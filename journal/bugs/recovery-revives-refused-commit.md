@@ -6,6 +6,6 @@
   rebuild preferred a layer to the log.
 - **Fix:** a generation starts above everything that earlier ones have contributed. So the rebuild ignores a layer of an earlier generation that ends above the start
   of the latest log stream. If the later commit has been flushed, the two commit tables differ, and the rebuild is refused as before.
-- **Limit:** if no later commit has that LSN, nothing but the manifest shows the refusal, and the commit returns.
+- **Later:** the refusal is also [stored in the log](refusal-only-in-the-manifest.md), for the case that no later commit has that LSN.
 - **Cost:** a rebuild with layers of an earlier generation reads the database's log entries again.
 - **Test:** `a_layer_of_an_earlier_generation_does_not_replace_a_logged_commit`.

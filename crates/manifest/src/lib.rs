@@ -30,7 +30,7 @@ pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
 pub use manifest::{
     DurabilityMark, ErasureProgress, GrowthAllowance, HOLD_RESEND_PERIOD, LogStream, Manifest,
     Ownership, RateDebt, RecoverableDeletion, ReservationToken, SUSPENSION_HOLD_ID,
-    StoredRateDebts, StoredReservation, VersionHold,
+    StoredRateDebts, StoredRefusal, StoredReservation, VersionHold,
 };
 pub use recovery_bounds::{EPOCH_BLOCK_LENGTH, RecoveryBound, record_epoch_bound};
 pub use references::{

@@ -95,6 +95,13 @@ pub struct StoredReservation {
     pub admin_key_id: Option<u32>,
 }
 
+/// A release has refused the commits above `lsn`, which `stream` may have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredRefusal {
+    pub stream: LogStream,
+    pub lsn: Lsn,
+}
+
 /// The work that a rate limit has admitted, and has not paid for yet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RateDebt {
@@ -210,6 +217,9 @@ pub struct Manifest {
     /// stored no further hold. It is not stored below format level 4.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub handover_time: Option<Timestamp>,
+    /// An attach records it in that log, and removes it. It is not stored below format level 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refusal: Option<Box<StoredRefusal>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -265,6 +275,7 @@ impl Manifest {
             rate_debts: None,
             growth_allowance: None,
             handover_time: None,
+            refusal: None,
         }
     }
 

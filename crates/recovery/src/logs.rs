@@ -41,6 +41,9 @@ pub(crate) struct LogIndex {
     store_use_time: Option<Timestamp>,
     /// The generations of each database that have entries.
     streams: BTreeMap<DatabaseId, BTreeSet<LogStream>>,
+    /// The LSN of each refusal that only the next owner has stored, by the stream that its entry would be in.
+    /// Those are among `streams`.
+    unlogged_refusals: BTreeMap<(DatabaseId, LogStream), Lsn>,
     /// The logs that are under `replaced/`.
     copied_ids: Mutex<BTreeSet<LogId>>,
     pub unreported_damage_keys: BTreeSet<String>,
@@ -79,6 +82,11 @@ impl LogIndex {
         self.streams.keys().copied()
     }
 
+    /// Returns whether the log has no entry of `stream`, but only a record of the refusal that began it.
+    pub fn is_unlogged_refusal(&self, id: DatabaseId, stream: LogStream) -> bool {
+        self.unlogged_refusals.contains_key(&(id, stream))
+    }
+
     /// Returns the whole entries of `stream` in ascending order, without the commits through `above_lsn`.
     pub async fn list_entry_spans(
         &self,
@@ -89,6 +97,9 @@ impl LogIndex {
     ) -> Result<Vec<EntrySpan>, LogError> {
         if !self.list_streams(id).contains(&stream) {
             return Ok(Vec::new());
+        }
+        if let Some(&lsn) = self.unlogged_refusals.get(&(id, stream)) {
+            return Ok(vec![EntrySpan { previous_lsn: lsn, lsn, commit_time: None }]);
         }
         if let Some(log) = self.damaged_logs.get(&log_id) {
             let mut spans = log.list_entry_spans(id, generation).await?;
@@ -192,10 +203,12 @@ impl ClusterRecovery {
                 }
                 Err(error) => return Err(RecoveryError::from(error)),
             };
-            Ok((log_id, streams, damaged_log, findings))
+            Ok((log_id, streams, self.logs.list_refusals(log_id).await?, damaged_log, findings))
         };
         let mut results = stream::iter(log_ids).map(open_log).buffered(LOG_CONCURRENCY);
-        while let Some((log_id, streams, damaged_log, findings)) = results.try_next().await? {
+        while let Some((log_id, mut streams, refusals, damaged_log, findings)) =
+            results.try_next().await?
+        {
             index.findings.extend(findings);
             index.copied_ids.get_mut().extend(damaged_log.as_ref().map(|_| log_id));
             match damaged_log {
@@ -205,6 +218,15 @@ impl ClusterRecovery {
                     index.damaged_logs.insert(log_id, log);
                 }
                 None => _ = index.intact_ids.insert(log_id),
+            }
+            for ((id, refused_generation), lsn) in refusals {
+                let generation = refused_generation.skip_refused_commits();
+                if streams.contains(&(id, refused_generation))
+                    && !streams.contains(&(id, generation))
+                {
+                    streams.push((id, generation));
+                    index.unlogged_refusals.insert((id, LogStream { generation, log_id }), lsn);
+                }
             }
             for (database_id, generation) in streams {
                 index

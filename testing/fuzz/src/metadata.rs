@@ -4,11 +4,12 @@ use bytes::Bytes;
 use pagestore_bucket::MemoryStore;
 use pagestore_log_protocol::LogServerRecord;
 use pagestore_manifest::{
-    Manifest, ManifestCopy, RateDebt, ReservationToken, StoredRateDebts, StoredReservation,
+    LogStream, Manifest, ManifestCopy, RateDebt, ReservationToken, StoredRateDebts, StoredRefusal,
+    StoredReservation,
 };
 use pagestore_store_identity::{ClusterMarker, WitnessRecord};
 use pagestore_types::{
-    ClusterId, DiskId, Incarnation, LogMember, Lsn, Timestamp,
+    ClusterId, DiskId, Generation, Incarnation, LogId, LogMember, Lsn, Timestamp,
     envelope::{FormatLevel, StoredFormat},
 };
 
@@ -22,6 +23,8 @@ pub(crate) fn encode_objects() -> [(&'static str, Bytes); 4] {
     let (time, debt) = (Timestamp(1), Some(RateDebt { limit: 2, cost: 3 }));
     let token = ReservationToken { generation: 4, expiration_time: time, signing_key_id: Some(5) };
     manifest.rate_debts = Some(Box::new(StoredRateDebts { time, reads: debt, ingest: debt }));
+    let stream = LogStream { generation: Generation(1), log_id: LogId(2) };
+    manifest.refusal = Some(Box::new(StoredRefusal { stream, lsn: Lsn(3) }));
     manifest.reservation = Some(Box::new(StoredReservation {
         holder_id: 6,
         previous_lsn: Lsn(7),

@@ -1,13 +1,31 @@
 //! The object keys of a log.
 
 use pagestore_bucket::LOG_PREFIX;
-use pagestore_types::LogId;
+use pagestore_types::{DatabaseId, Generation, LogId, Lsn};
 
 pub(crate) fn get_log_prefix(log_id: LogId) -> String {
     format!("{LOG_PREFIX}{log_id}/")
 }
 
-/// The name of an object within a log.
+pub(crate) fn get_refusal_prefix(log_id: LogId) -> String {
+    format!("{LOG_PREFIX}{log_id}/refusal-")
+}
+
+pub(crate) fn format_refusal_key(
+    log_id: LogId,
+    (database_id, generation): (DatabaseId, Generation),
+    lsn: Lsn,
+) -> String {
+    format!("{}{database_id}-{generation}-{lsn}", get_refusal_prefix(log_id))
+}
+
+pub(crate) fn parse_refusal_key(key: &str) -> Option<((DatabaseId, Generation), Lsn)> {
+    let mut fields = key.rsplit_once("/refusal-")?.1.splitn(3, '-');
+    let stream = (fields.next()?.parse().ok()?, Generation(fields.next()?.parse().ok()?));
+    Some((stream, Lsn(fields.next()?.parse().ok()?)))
+}
+
+/// The name of any other object within a log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum ObjectName {
     Header,

@@ -19,6 +19,8 @@ pub(crate) use fragment::{
 };
 pub(crate) use header::{HeaderCas, StoredHeader};
 pub use header::{LogHeader, LogState};
-pub(crate) use keys::{ObjectName, get_log_prefix};
+pub(crate) use keys::{
+    ObjectName, format_refusal_key, get_log_prefix, get_refusal_prefix, parse_refusal_key,
+};
 pub(crate) use run::{ObjectRange, Run, RunBounds, StreamId};
 pub(crate) use watermark::Watermark;

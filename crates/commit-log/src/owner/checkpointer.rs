@@ -298,5 +298,5 @@ async fn delete_trimmed_objects(
         ObjectName::Checkpoint(version) => version < header.version,
         ObjectName::Watermark(position) => position <= header.trim_position,
     };
-    Ok(delete_garbage(&bucket, header.log_id, is_garbage).await?)
+    Ok(delete_garbage(&bucket, header.log_id, is_garbage, false).await?)
 }

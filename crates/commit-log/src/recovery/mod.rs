@@ -5,6 +5,7 @@ mod erasure;
 mod final_checkpoint;
 mod listing;
 mod pack_scan;
+mod refusals;
 mod remaining_objects;
 mod repair;
 mod replicas;
@@ -163,6 +164,11 @@ impl LogRecovery {
         database_id: DatabaseId,
         generation: Generation,
     ) -> Result<Option<Lsn>, LogError> {
+        if let Some(&lsn) =
+            self.get_sealed_log(log_id).await?.refusals.get(&(database_id, generation))
+        {
+            return Ok(Some(lsn));
+        }
         let generation = generation.skip_refused_commits();
         let reader = self.find_entries(log_id, database_id, generation, Lsn::MAX).await?;
         match pin!(reader.read_parts(1)).try_next().await {

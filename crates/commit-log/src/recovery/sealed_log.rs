@@ -8,7 +8,10 @@ use pagestore_manifest::{LogStream, read_manifest};
 use pagestore_types::{DatabaseId, LogId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::WindowCache;
+use super::{
+    WindowCache,
+    refusals::{Refusals, list_refusals},
+};
 use crate::{
     Coverage, LogError,
     format::{Container, ContainerKind, ObjectName, Run, StoredHeader, StreamId},
@@ -26,6 +29,7 @@ pub(super) const MAX_CACHED_SEGMENT_BYTES: usize = 48 << 20;
 pub(crate) struct SealedLog {
     pub stored: StoredHeader,
     pub runs: RunTable,
+    pub refusals: Refusals,
     pub windows: WindowCache,
     _segment_permits: Vec<OwnedSemaphorePermit>,
 }
@@ -60,8 +64,16 @@ impl SealedLog {
                 }
                 Ok(())
             };
-            match scan.await {
-                Ok(()) => return Ok(Self { stored, runs, windows, _segment_permits }),
+            let list = async {
+                match header.is_fully_trimmed() {
+                    true => Ok(Refusals::new()),
+                    false => Ok::<_, LogError>(list_refusals(bucket, log_id).await?),
+                }
+            };
+            match tokio::try_join!(biased; scan, list) {
+                Ok(((), refusals)) => {
+                    return Ok(Self { stored, runs, refusals, windows, _segment_permits });
+                }
                 Err(LogError::Corrupt { .. }) if has_header_changed(bucket, &stored).await? => {}
                 Err(error) if error.is_missing() => {
                     return Err(append_last_damage(error, objects).await);
@@ -214,5 +226,5 @@ pub(crate) async fn discard_sealed_log(
     // A log on an ensemble has no seal. That key can have a segment from a change of the destination.
     let has_seal = current.header.ensemble.is_none();
     let is_garbage = |name| !(has_seal && name == ObjectName::Segment(end));
-    Ok(delete_garbage(bucket, current.header.log_id, is_garbage).await?)
+    Ok(delete_garbage(bucket, current.header.log_id, is_garbage, true).await?)
 }

@@ -132,6 +132,7 @@ impl LegacyFormat for Manifest {
             rate_debts: _,
             growth_allowance: _,
             handover_time: _,
+            refusal: _,
             format_level: _,
             inherited_logs: _,
         } = self.clone();

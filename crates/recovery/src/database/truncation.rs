@@ -71,7 +71,9 @@ impl DatabaseRecovery<'_> {
             }
         }
         for stream in logs.list_streams(self.id) {
-            if Coverage::from_manifest(manifest, stream).is_none() {
+            if Coverage::from_manifest(manifest, stream).is_none()
+                && !logs.is_unlogged_refusal(self.id, stream)
+            {
                 self.ensure_log_is_abandoned(stream.log_id)?;
                 add_cause(stream.log_id, "it has entries of a later generation than the manifest");
                 repair.cuts.push((stream, None));

@@ -27,7 +27,8 @@ use pagestore_commit_log::{Coverage, LogEntry, LogPayload};
 use pagestore_layer_store::{FileMap, OutputOptions, Priority, RunWriter};
 use pagestore_lifecycle::Spawner;
 use pagestore_manifest::{
-    CasOutcome, MAX_READ_PERIOD, Manifest, Ownership, replace_manifest, write_tombstone,
+    CasOutcome, MAX_READ_PERIOD, Manifest, Ownership, StoredRefusal, replace_manifest,
+    write_tombstone,
 };
 use pagestore_scheduler::Permit;
 use pagestore_types::{ApiError, ServerAddress, WriterEpochStart};
@@ -348,6 +349,10 @@ impl Attachment {
                 // Until this CAS lands, an attach can replay that commit into layers of the next
                 // generation. Only layers of an earlier generation prove no manifest out of date.
                 manifest.generation = store.generation.skip_refused_commits();
+                let lsn = frozen.commit.lsn.max(start_lsn);
+                manifest.refusal = (current.manifest.list_log_streams().pop())
+                    .filter(|_| store.get_format_level().is_finalized())
+                    .map(|stream| Box::new(StoredRefusal { stream, lsn }));
             }
             self.manifest.usage.record_usage(&mut manifest);
             // The CAS of a streamed commit may have landed without having been published here.

@@ -302,6 +302,10 @@ impl Takeover {
             }
         };
         let (catalog, mut readers) = tokio::try_join!(biased; load_catalog, find_entries)?;
+        if let Some(refusal) = &previous.refusal {
+            let recovery = self.get_recovery(priority);
+            Box::pin(recovery.record_refusal(database_id, **refusal)).await?;
+        }
         validate_descriptors(previous, catalog.iter_layers(previous).map(Arc::as_ref))
             .map_err(|error| AttemptError::Suspect(error.to_string()))?;
         let layers: Vec<_> = catalog
@@ -331,6 +335,7 @@ impl Takeover {
         let mut manifest = previous.clone();
         (manifest.generation, manifest.reservation) = (store.generation, None);
         manifest.handover_time = None;
+        manifest.refusal = None;
         manifest.ownership =
             Ownership::Owned { server: self.server.clone(), log_id: self.attachments.log.get_id() };
         manifest.may_have_orphans |= matches!(previous.ownership, Ownership::Owned { .. });

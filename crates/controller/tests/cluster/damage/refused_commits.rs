@@ -115,33 +115,69 @@ async fn nodes_that_start_on_an_older_copy_do_not_replay_a_refused_commit() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the database has the refused commit")]
-async fn a_refused_commit_does_not_return_if_only_the_lost_manifest_had_the_refusal() {
-    let mut cluster = Cluster::start(1).await;
-    let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
+/// Returns a cluster whose server 0 has refused LSN 2 of a database, and whose log can store nothing more.
+/// Also returns the objects from before that commit.
+async fn refuse_commit_with_stalled_log() -> (Cluster, Database, Objects, impl Sized) {
+    let cluster = Cluster::start(2).await;
+    let database = cluster.create_counter("orders", 0).await.database;
     let epoch = database.open_epoch(WriterToken(2)).await.unwrap().epoch;
-    let filter = RequestFilter::new(RequestKind::Put, ".copy");
-    let stall = cluster.store.intercept_requests(filter, Interception::StallResponse);
+    let older_objects = copy_objects(&cluster.store);
+    let filter =
+        RequestFilter::new(RequestKind::Put, ".copy").with_client(cluster.get_store_client(0));
+    let commit_stall = cluster.store.intercept_requests(filter, Interception::Stall);
     send_stalled_commits(&database, epoch, &[2]).await;
-    // The log stays like this if its owner crashes directly after the release.
-    let log_objects = copy_log_objects(&cluster);
-    let log_prefix = format!("logs/{}/", cluster.list_processes().await[0].1);
-    database.detach().await.unwrap();
-    stall.release();
-    cluster.terminate_server(0).await;
-    cluster.start_server(0);
+    let filter =
+        RequestFilter::new(RequestKind::Put, "logs/").with_client(cluster.get_store_client(0));
+    let log_stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    cluster.client.move_database(database.get_id(), get_server_id(1)).await.unwrap();
     assert_eq!(database.open_writer().await.unwrap().get_durable_lsn(), Lsn(1));
-    cluster.crash_controller(CONTROLLER);
-    cluster.terminate_server(0).await;
+    (cluster, database, older_objects, (commit_stall, log_stall))
+}
 
-    let mut snapshot = Snapshot::default();
-    snapshot.capture_state(&cluster);
-    snapshot.objects.retain(|key, _| !key.ends_with("manifest") && !key.starts_with(&log_prefix));
-    snapshot.objects.extend(log_objects);
-    snapshot.run_recovery(false).await.unwrap();
-    let mut cluster = snapshot.create_cluster();
-    snapshot.start_nodes(&mut cluster).await.unwrap();
-    let status = cluster.client.open_database(id).await.unwrap().get_status().await.unwrap();
-    assert_eq!(status.durable_lsn, Lsn(1), "the database has the refused commit");
+#[tokio::test(start_paused = true)]
+async fn a_refused_commit_does_not_return_if_its_server_has_not_logged_the_refusal() {
+    let (mut cluster, database, mut older_objects, _stalls) =
+        refuse_commit_with_stalled_log().await;
+    cluster.crash_controller(CONTROLLER);
+    cluster.kill_server(0).await;
+    cluster.terminate_server(1).await;
+    let mut without_manifests = Snapshot::default();
+    without_manifests.capture_state(&cluster);
+    without_manifests.objects.retain(|key, _| !key.ends_with("manifest"));
+    older_objects.retain(|key, _| !key.starts_with("logs/"));
+    older_objects.extend(copy_log_objects(&cluster));
+    let older_copy = Snapshot { objects: older_objects, start_count: 1, ..Snapshot::default() };
+
+    for (name, mut snapshot, is_recovered) in [
+        ("no manifest", without_manifests, true),
+        ("recovered copy", older_copy.clone(), true),
+        ("copy", older_copy, false),
+    ] {
+        if is_recovered {
+            let findings = snapshot.accept_and_recover(false).await;
+            let mut lsns = Vec::from_iter(findings.iter().filter_map(|it| it.recovered_lsn));
+            lsns.dedup();
+            assert_eq!(lsns, [Lsn(1)], "{name}: {findings:?}");
+            assert_eq!(snapshot.run_recovery(false).await.unwrap(), [], "{name}");
+        }
+        let mut cluster = snapshot.create_cluster();
+        snapshot.start_nodes(&mut cluster).await.unwrap();
+        let status =
+            cluster.client.open_database(database.get_id()).await.unwrap().get_status().await;
+        assert_eq!(status.unwrap().durable_lsn, Lsn(1), "{name} has the refused commit");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_record_of_a_refusal_is_trimmed_with_its_log() {
+    let (mut cluster, database, _, stalls) = refuse_commit_with_stalled_log().await;
+    let count_records = |cluster: &Cluster| {
+        cluster.store.list_keys("logs/").iter().filter(|key| key.contains("refusal")).count()
+    };
+    assert_eq!(count_records(&cluster), 1);
+    cluster.kill_server(0).await;
+    drop(stalls);
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(count_records(&cluster), 0);
+    assert_eq!(cluster.get_manifest(database.get_id()).await.refusal, None);
 }
