@@ -32,8 +32,9 @@ const PORT: u16 = 6400;
 /// The delay before a process that has ended by itself starts again.
 const RESTART_DELAY: Duration = Duration::from_millis(50);
 const OPERATOR_DELAY: Duration = Duration::from_secs(5);
-const LOST_WITNESS_REASONS: [&str; 3] =
-    ["has no sentinel file", "has an outdated data directory", "lists no witnesses"];
+const LOST_WITNESS_REASONS: [&str; 2] = ["has no sentinel file", "has an outdated data directory"];
+/// All nodes have stopped before a page server has run.
+const NO_WITNESS_REASON: &str = "lists no witnesses";
 
 pub(crate) fn get_server_id(index: usize) -> ServerId {
     format!("server-{index}").parse().expect("the id is valid")
@@ -228,8 +229,10 @@ async fn operate_store(context: Rc<Context>) {
         let is_justified = match reason.contains("vetoes") {
             true => !context.store.list_damaged_keys().is_empty(),
             false => {
+                let is_lost = context.has_lost_witness.get()
+                    && LOST_WITNESS_REASONS.iter().any(|text| reason.contains(text));
                 !context.has_intact_witnesses.get()
-                    && LOST_WITNESS_REASONS.iter().any(|text| reason.contains(text))
+                    && (is_lost || reason.contains(NO_WITNESS_REASON))
             }
         };
         let is_replaced = context.is_store_replaced.get() && description.reason.is_some();
@@ -298,7 +301,11 @@ async fn supervise_host(context: Rc<Context>, host: Rc<Host>) {
             (DiskOutcome::Old, true) => context.random.choose_one(&old_journals).create_snapshot(),
             _ => old_journals[old_journals.len() - 1].create_snapshot(),
         };
-        files = match (outcome, host.role == Role::Server || host.has_unreliable_journal) {
+        let can_lose_files = host.role == Role::Server || host.has_unreliable_journal;
+        if can_lose_files && matches!(outcome, DiskOutcome::Empty | DiskOutcome::Old) {
+            context.has_lost_witness.set(true);
+        }
+        files = match (outcome, can_lose_files) {
             (DiskOutcome::Empty, true) => SentinelFiles::default(),
             (DiskOutcome::Old, true) => old_files[old_files.len() / 2].create_snapshot(),
             _ => old_files[old_files.len() - 1].create_snapshot(),

@@ -27,6 +27,10 @@ pub(crate) struct Context {
     pub store: MemoryStore,
     /// Every node has the disk with which it last ran, so a start must need no operator.
     pub has_intact_witnesses: Cell<bool>,
+    /// A node has restarted without its current sentinel files.
+    pub has_lost_witness: Cell<bool>,
+    /// A fault has been injected after which the controller may fail a server over.
+    pub may_have_failed_over: Cell<bool>,
     /// The store has been restored or damaged on purpose, so the operator accepts it for any reason.
     pub is_store_replaced: Cell<bool>,
     /// No host with one of these roles restarts.
@@ -59,6 +63,8 @@ impl Context {
             network,
             store,
             has_intact_witnesses: Cell::new(false),
+            has_lost_witness: Cell::new(false),
+            may_have_failed_over: Cell::new(false),
             is_store_replaced: Cell::new(false),
             stopped_roles: watch::Sender::default(),
             ended_token_generations: RefCell::default(),

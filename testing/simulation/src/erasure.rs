@@ -18,8 +18,9 @@ use crate::{
 
 /// The log of a crashed server takes longest.
 const LOG_TIMEOUT: Duration = Duration::from_secs(45);
-/// An upload of a former owner stays until the first sweep, or the second pass of a purge.
-const LAYER_TIMEOUT: Duration = Duration::from_secs(60);
+/// An upload of a former owner stays until the second pass of a purge, or else until the first sweep.
+pub(crate) const PURGED_LAYER_TIMEOUT: Duration = Duration::from_secs(45);
+pub(crate) const EXPIRED_LAYER_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(crate) type Marker = [u8; 8];
@@ -36,6 +37,7 @@ pub(crate) async fn wait_for_erasure(
     context: &Context,
     cluster: &Cluster,
     markers: &[(Marker, String)],
+    layer_timeout: Duration,
 ) -> Result<(), Violation> {
     let mut builder = AhoCorasick::builder();
     let searcher = builder.kind(Some(AhoCorasickKind::ContiguousNFA));
@@ -45,7 +47,7 @@ pub(crate) async fn wait_for_erasure(
     let has_late_uploads = context.scenario.faults.contains(&Fault::LateUploads);
     let sweep_interval_ms = if has_late_uploads { 4 * MAX_UPLOAD_DELAY_MS } else { 0 };
     let layer_deadline =
-        Instant::now() + LAYER_TIMEOUT + Duration::from_millis(sweep_interval_ms.into());
+        Instant::now() + layer_timeout + Duration::from_millis(sweep_interval_ms.into());
     context.recorder.add_to_count("markers searched", markers.len() as u64);
     loop {
         let mut has_marker = false;

@@ -172,6 +172,15 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
         _ => 20..=MAX_DURATION_MS,
     });
     recorder.record_event("fault", format_args!("{fault:?} of {} for {duration:?}", process.name));
+    let is_tolerated = matches!(
+        fault,
+        Fault::ConnectionReset
+            | Fault::DiskFull
+            | Fault::DiskErrors
+            | Fault::DiskBitFlips
+            | Fault::DiskWriteFaults
+    );
+    context.may_have_failed_over.update(|it| it || !is_tolerated);
     let stop_process = |mode| {
         let disk = random.choose_one(DiskOutcome::ALL);
         host.request_stop(StopRequest { mode, disk, downtime: duration });

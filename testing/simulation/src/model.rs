@@ -49,6 +49,8 @@ pub(crate) struct DatabaseModel {
     pub history: History,
     /// The shortest retention that has been requested.
     pub min_retention: Option<Duration>,
+    /// The rewinds that have returned, including those of the ancestors.
+    pub rewind_lsns: BTreeSet<u64>,
     /// Earlier versions belong to an ancestor, or are reported as lost.
     branch_lsn: u64,
     /// The LSN at which each opened epoch started.
@@ -66,6 +68,7 @@ impl DatabaseModel {
             knowledge: Knowledge::default(),
             history: History::new(page_size),
             min_retention: None,
+            rewind_lsns: BTreeSet::new(),
             branch_lsn: 0,
             start_lsns: BTreeMap::new(),
             final_lsns: BTreeMap::new(),
@@ -122,6 +125,7 @@ impl DatabaseModel {
         let mut model = Self {
             history: self.history.clone(),
             min_retention: self.min_retention,
+            rewind_lsns: self.rewind_lsns.range(..=status.durable_lsn.0).copied().collect(),
             branch_lsn,
             submission_times: self.submission_times.clone(),
             ..Self::new(status.page_size.as_usize())
@@ -165,6 +169,7 @@ impl DatabaseModel {
             self.abandoned_histories.push(current);
         }
         self.truncate_history(lsn);
+        self.rewind_lsns.clear();
         self.knowledge =
             Knowledge { durable_lsn: lsn, oldest_lsn: self.branch_lsn, ..Knowledge::default() };
         (self.start_lsns, self.final_lsns) = Default::default();

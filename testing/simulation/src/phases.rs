@@ -13,7 +13,7 @@ use crate::{
     cluster::{Cluster, DiskOutcome, StopMode, StopRequest},
     context::Context,
     damage::run_until_damage_report,
-    erasure::wait_for_erasure,
+    erasure::{EXPIRED_LAYER_TIMEOUT, PURGED_LAYER_TIMEOUT, wait_for_erasure},
     faults::inject_faults,
     leaks::wait_for_cleanup,
     model::Existence,
@@ -125,13 +125,14 @@ async fn check_erasure(
     }
     let purged_databases = workload.list_databases().into_iter().filter(|it| it.is_purge_due());
     let markers = Vec::from_iter(purged_databases.flat_map(|it| it.list_markers("purged")));
-    let result = wait_for_erasure(context, cluster, &markers).await;
+    let result = wait_for_erasure(context, cluster, &markers, PURGED_LAYER_TIMEOUT).await;
     result.map_err(|violation| format!("a purge erases: {violation}"))?;
     if let Some(database) = context.random.choose_element(databases)
         && context.random.generate_bool(0.5)
     {
         run_check(context, "history expires", erase_history(database)).await?;
-        let result = wait_for_erasure(context, cluster, &database.list_markers("expired")).await;
+        let markers = database.list_markers("expired");
+        let result = wait_for_erasure(context, cluster, &markers, EXPIRED_LAYER_TIMEOUT).await;
         result.map_err(|violation| format!("a compaction erases: {violation}"))?;
     }
     Ok(())

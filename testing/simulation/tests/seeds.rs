@@ -13,6 +13,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "flushes",
     "follower_page_reads",
     "history erased",
+    "hold verified",
     "images",
     "markers searched",
     "merges",
@@ -22,6 +23,7 @@ const REQUIRED_EVENTS: &[&str] = &[
     "promotions",
     "read expired",
     "read verified",
+    "reservation verified",
     "server fenced",
 ];
 

@@ -3,6 +3,7 @@
 
 mod blocked_calls;
 mod extreme_inputs;
+mod followers;
 mod idle_databases;
 mod interceptor;
 mod log_servers;

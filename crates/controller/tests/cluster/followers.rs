@@ -110,6 +110,16 @@ async fn reads_of_the_last_commit_continue_while_the_follower_replaces_a_lost_ow
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "reads pause for")]
+async fn reads_continue_through_a_failover_that_outlasts_the_lease_of_the_follower() {
+    let (mut cluster, counter, _) = start_followed_counter(4).await;
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(700)));
+    cluster.kill_server(0).await;
+    let pause = measure_read_pause(&counter, Duration::from_secs(15)).await;
+    assert!(pause <= MAX_HEDGED_LATENCY, "reads pause for {pause:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_reads_of_a_follower_count_for_its_server_and_for_the_database() {
     let (cluster, counter, follower_index) = start_followed_counter(2).await;
     let (follower, lsn) =

@@ -120,10 +120,12 @@ async fn count_commits_during_cancellation() -> usize {
 #[tokio::test]
 async fn cancelled_downloads_get_the_share_of_commits() {
     // Shares are measured in time, so a slow poll of a download adds commits to its round.
-    let mut commit_count = usize::MAX;
-    for _ in 0..20 {
-        commit_count = commit_count.min(count_commits_during_cancellation().await);
+    let mut commit_counts = [0; 21];
+    for count in &mut commit_counts {
+        *count = count_commits_during_cancellation().await;
     }
+    commit_counts.sort_unstable();
+    let commit_count = commit_counts[commit_counts.len() / 2];
     assert!(
         commit_count <= 2 * DOWNLOAD_COUNT,
         "the cancelled downloads have waited behind other work: {commit_count} commits"

@@ -152,6 +152,7 @@ pub(super) async fn rewind_database(
             database
                 .record_event("database rewound", format_args!("to {target_lsn} at {rewind_lsn}"));
             ensure!(rewind_lsn.0 == lsn, "the rewind has LSN {rewind_lsn}, not {lsn}");
+            database.get_model().rewind_lsns.insert(lsn);
             database.get_model().check_acknowledgement(before, epoch, lsn)
         }
         Err(error) if error.code == ErrorCode::LsnExpired => {

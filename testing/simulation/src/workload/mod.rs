@@ -3,6 +3,7 @@
 mod backups;
 mod branching;
 mod followers;
+mod holds;
 mod lease;
 mod limits;
 mod operator;
@@ -173,6 +174,8 @@ impl Workload {
             }
             spawn_client(&mut tasks, &database, reader::run_reader);
             spawn_client(&mut tasks, &database, followers::run_replica_reader);
+            spawn_client(&mut tasks, &database, holds::run_version_holder);
+            spawn_client(&mut tasks, &database, holds::run_reservation_holder);
             spawn_client(&mut tasks, &database, operator::run_background_operator);
             operator::run_operator(&database, &client).await?;
         }

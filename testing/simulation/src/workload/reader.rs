@@ -184,6 +184,17 @@ impl<'a> Reader<'a> {
         };
         let model = database.get_model();
         model.check_page_count(changes.lsn.0, changes.page_count)?;
+        let mut rewind_lsns = model.rewind_lsns.range(start_lsn + 1..);
+        // Zero means that the server does not know.
+        if let Some(rewind_lsn) = rewind_lsns.next().filter(|&&lsn| lsn <= changes.lsn.0)
+            && changes.max_rewind_lsn > Lsn::ZERO
+        {
+            ensure!(
+                start_lsn < changes.max_rewind_lsn.0,
+                "{changes:?} after {start_lsn} denies the rewind at {rewind_lsn}"
+            );
+            database.record_event("rewind reported", format_args!("at {rewind_lsn}"));
+        }
         let Some(pages) = &changes.pages else { return Ok(true) };
         if let Some(records) = &changes.records {
             for &page in pages {
