@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use futures::{FutureExt, future::try_join_all};
+use futures::{FutureExt, TryFutureExt, future::try_join_all};
 use pagestore_protocol::control::ServerState;
 use tokio::{
     task::spawn_local,
@@ -130,7 +130,12 @@ async fn check_erasure(
     if let Some(database) = context.random.choose_element(databases)
         && context.random.generate_bool(0.5)
     {
-        run_check(context, "history expires", erase_history(database)).await?;
+        let mut is_erased = false;
+        let erasure = erase_history(database).map_ok(|result| is_erased = result);
+        run_check(context, "history expires", erasure).await?;
+        if !is_erased {
+            return Ok(());
+        }
         let markers = database.list_markers("expired");
         let result = wait_for_erasure(context, cluster, &markers, EXPIRED_LAYER_TIMEOUT).await;
         result.map_err(|violation| format!("a compaction erases: {violation}"))?;

@@ -31,7 +31,7 @@ use pagestore_manifest::{
     write_tombstone,
 };
 use pagestore_scheduler::Permit;
-use pagestore_types::{ApiError, ServerAddress, WriterEpochStart};
+use pagestore_types::{ApiError, ServerAddress, Timestamp, WriterEpochStart};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -81,6 +81,8 @@ struct Progress {
 }
 
 pub(crate) struct Shutdown {
+    /// The time of the expiry clock at the start. The attachment accepts no later hold.
+    expiry_time: Timestamp,
     view: Arc<DatabaseView>,
     mode: ShutdownMode,
     progress: watch::Sender<Progress>,
@@ -121,6 +123,7 @@ impl Attachment {
             Shutdown {
                 view: self.view.clone(),
                 mode,
+                expiry_time: self.services.expiry_clock.get_time(),
                 progress: watch::Sender::new(Progress { serves_reads, ..Progress::default() }),
             }
         });
@@ -365,7 +368,7 @@ impl Attachment {
             let is_move = current.manifest.ownership.get_server().map(|it| &it.id)
                 != successor.as_ref().map(|it| &it.id);
             manifest.handover_time = (is_move && manifest.retention_s.is_some())
-                .then(|| self.services.expiry_clock.get_time());
+                .then_some(self.get_shutdown().expiry_time);
             manifest.rate_debts = self.limits.export_debts();
             manifest.reservation = successor.as_ref().and_then(|_| {
                 let keeper = self

@@ -146,8 +146,8 @@ pub(crate) fn merge_holds(hold: VersionHold, other: VersionHold) -> VersionHold 
     VersionHold { lsn: hold.lsn.min(other.lsn), expiration_time, ..hold }
 }
 
-/// The source of a move refuses the holds that arrive after it has written its release. So the destination
-/// expires history by the time of that release until their clients have had time to reach it.
+/// The source of a move refuses the holds that arrive after its shutdown has begun. So the destination
+/// expires history by the time of that start until their clients have had time to reach it.
 struct ExpiryDelay {
     handover_time: Timestamp,
     end_time: Instant,

@@ -252,13 +252,20 @@ async fn a_hold_that_has_ended_during_a_move_can_be_renewed_after_the_attach() {
 
 #[tokio::test(start_paused = true)]
 async fn a_hold_that_the_source_of_a_slow_move_has_refused_can_be_resent_to_the_destination() {
-    for (is_resent, is_moved_again) in [(true, false), (true, true), (false, false), (false, true)]
-    {
+    for (stalled_key, is_resent, is_moved_again) in [
+        ("/manifest", true, false),
+        ("/manifest", true, true),
+        ("/manifest", false, false),
+        ("/manifest", false, true),
+        (".delta", true, false),
+    ] {
         let (cluster, a, b, mut database) = start_with_history().await;
-        // The hold arrives after the manifest of the release was sent, and the retention then passes.
-        let stall = cluster.intercept(&a, RequestKind::Put, "/manifest", Interception::Stall);
+        database.commit_additions(1).await;
+        // The hold arrives after the shutdown has begun, and the retention then passes.
+        let stall = cluster.intercept(&a, RequestKind::Put, stalled_key, Interception::Stall);
+        sleep(SECOND).await;
         let release = a.start_release(&database, &b);
-        sleep(3 * SECOND).await;
+        sleep(3500 * SECOND / 1000).await;
         drop(stall);
         release.await.unwrap().unwrap();
         sleep(3 * SECOND).await;
@@ -272,7 +279,7 @@ async fn a_hold_that_the_source_of_a_slow_move_has_refused_can_be_resent_to_the_
             let retention = &database.attachment.retention;
             retention.hold_version(1, Lsn(1), HOLD_DURATION, None).await.unwrap();
         }
-        assert_eq!(compute_oldest_lsn(&database).await, if is_resent { 1 } else { 3 });
+        assert_eq!(compute_oldest_lsn(&database).await, if is_resent { 1 } else { 4 });
     }
 }
 

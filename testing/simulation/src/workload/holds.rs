@@ -69,7 +69,7 @@ pub(super) async fn run_reservation_holder(database: &TrackedDatabase) -> Result
         if !reserve_commit(database, &handle, holder_id, lsn, RESERVATION_DURATION).await? {
             continue;
         }
-        random.sleep_for(0..=2000).await;
+        random.sleep_for(1..=2000).await;
         let is_granted_twice =
             reserve_commit(database, &other_handle, other_id, lsn, Duration::from_millis(1))
                 .await?;

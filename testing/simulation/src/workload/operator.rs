@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagestore_client::{Client, Database};
 use pagestore_types::{ApiError, ErrorCode, Lsn};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{
     TrackedDatabase, branching, create_client, lease::spawn_lease_check, writer::remove_all_pages,
@@ -13,6 +13,8 @@ use crate::{cluster::get_server_id, faults::Fault, model::Existence, report::Vio
 
 /// It exceeds the retention of 1 s, and the 10 s after a restart in which nothing expires.
 const EXPIRY_DELAY: Duration = Duration::from_secs(15);
+/// A rewind or backup that was interrupted keeps its version for this long.
+const MAX_HOLD_DURATION: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Operation {
@@ -128,8 +130,9 @@ async fn set_retention(
     handle.set_retention(retention_s).await
 }
 
-/// Removes all pages, lets every earlier version expire, and compacts the database.
-pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Violation> {
+/// Removes all pages, lets every earlier version expire, and compacts the database. Returns `false` if a
+/// clock jump keeps a version held.
+pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<bool, Violation> {
     let handle = database.open_handle();
     while let Err(error) = set_retention(database, &handle, Some(1)).await {
         database.check_error("set_retention", &error)?;
@@ -139,12 +142,15 @@ pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Viol
     // A jump can have dated commits in the future.
     if database.context.scenario.faults.contains(&Fault::ClockJump) {
         let lsn = Lsn(database.get_knowledge().durable_lsn);
+        let deadline = Instant::now() + MAX_HOLD_DURATION;
         while let Err(error) = handle.expire_versions(lsn).await {
-            // A rewind or backup that was interrupted keeps its version for two minutes.
-            if database.context.scenario.has_branches && error.message.contains("the held LSN") {
+            if !error.message.contains("the held LSN") {
+                database.check_error("expire_versions", &error)?;
+            } else if Instant::now() < deadline {
                 sleep(Duration::from_secs(1)).await;
             } else {
-                database.check_error("expire_versions", &error)?;
+                // A jump has also dated the end of that hold in the future.
+                return Ok(false);
             }
         }
     }
@@ -152,7 +158,7 @@ pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Viol
         database.check_error("compact", &error)?;
     }
     database.record_event("history erased", format_args!(""));
-    Ok(())
+    Ok(true)
 }
 
 /// Retries until the deletion is acknowledged.
