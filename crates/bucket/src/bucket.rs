@@ -452,6 +452,7 @@ impl Bucket {
             Err(RequestError::Permanent(_)) if log_write_bytes.is_some() => {
                 endpoint.state.record_full_disk(log_write_bytes)
             }
+            Ok(_) if log_write_bytes.is_some() => endpoint.state.record_log_write(byte_count),
             _ => {}
         }
         if key.starts_with("databases/") {

@@ -33,6 +33,14 @@ impl RefusedWrites {
     }
 }
 
+/// The refusals of a log's write, and of those that are at least as large.
+#[derive(Clone, Copy)]
+struct RefusalSeries {
+    byte_count: u64,
+    first_time: Instant,
+    last_time: Instant,
+}
+
 /// What a process knows about one store. All its connection pools share it.
 /// Times are microseconds since `creation_time`.
 pub struct StoreState {
@@ -52,6 +60,8 @@ pub struct StoreState {
     full_disk_time_us: AtomicU64,
     /// Such writes of a commit log.
     refused_log_write: RefusedWrites,
+    /// It ends once a log's write of its size succeeds, as the retry of a random refusal does.
+    log_refusal_series: parking_lot::Mutex<Option<RefusalSeries>>,
     /// The writes of databases' objects that the store has answered with an error.
     pub(crate) refused_database_writes: RefusedWrites,
     /// Such a write has timed out, and neither one of them nor a probe has succeeded since.
@@ -74,6 +84,7 @@ impl Default for StoreState {
             failure_time_us: 0.into(),
             full_disk_time_us: 0.into(),
             refused_log_write: RefusedWrites::default(),
+            log_refusal_series: Default::default(),
             refused_database_writes: RefusedWrites::default(),
             has_stalled_database_write: false.into(),
             needs_listing_probe: false.into(),
@@ -130,7 +141,25 @@ impl StoreState {
         self.full_disk_time_us.store(self.get_time_us(), SeqCst);
         if let Some(bytes) = log_write_bytes {
             self.refused_log_write.record_refusal(bytes);
+            let (series, now) = (&mut *self.log_refusal_series.lock(), Instant::now());
+            series.take_if(|it| now - it.last_time >= MAX_REFUSAL_AGE);
+            let first = RefusalSeries { byte_count: bytes, first_time: now, last_time: now };
+            let series = series.get_or_insert(first);
+            if bytes >= series.byte_count {
+                series.last_time = now;
+            }
         }
+    }
+
+    pub(crate) fn record_log_write(&self, byte_count: u64) {
+        self.log_refusal_series.lock().take_if(|series| byte_count >= series.byte_count);
+    }
+
+    /// Returns for how long after `start_time` the store has refused every log write from some size on.
+    pub fn measure_log_refusals(&self, start_time: Instant) -> Duration {
+        self.log_refusal_series.lock().map_or(Duration::ZERO, |series| {
+            series.last_time.saturating_duration_since(series.first_time.max(start_time))
+        })
     }
 
     pub(crate) fn get_refused_log_write_bytes(&self) -> u64 {

@@ -15,7 +15,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{drain::start_log_server, harness::*};
+use crate::{damage::run_paused, drain::start_log_server, harness::*};
 
 /// Heartbeats, markers and headers are smaller.
 const MAX_ACCEPTED_BYTES: u64 = 1000;
@@ -66,9 +66,13 @@ fn refuse_large_writes(cluster: &Cluster, filter: RequestFilter) -> Interception
 
 /// Returns whether a commit of more than `MAX_ACCEPTED_BYTES` succeeds within 30 s.
 async fn try_large_commit(counter: &Counter) -> bool {
+    try_commit(counter, MAX_ACCEPTED_BYTES).await
+}
+
+async fn try_commit(counter: &Counter, record_count: u64) -> bool {
     let epoch = counter.database.open_epoch(WriterToken(2)).await.unwrap().epoch;
     let mut records = RecordBatchBuilder::default();
-    (0..MAX_ACCEPTED_BYTES).for_each(|value| records.push(0, Operation::Add { offset: 8, value }));
+    (0..record_count).for_each(|value| records.push(0, Operation::Add { offset: 8, value }));
     let commit =
         Commit { previous_lsn: Lsn(1), lsn: Lsn(2), page_count: 1, batches: records.finish() };
     matches!(
@@ -129,6 +133,48 @@ async fn limit_on_the_size_of_a_body_causes_a_failover_only_if_one_server_has_it
         assert_eq!(try_large_commit(&counter).await, has_log_servers || !is_shared, "{case}");
         sleep(Duration::from_secs(60)).await;
         assert_eq!(cluster.list_processes().await == processes, is_shared, "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn small_commits_do_not_hide_a_gateway_that_refuses_the_packs_of_one_server() {
+    const MAX_BODY_BYTES: u64 = 100_000;
+    for limit in
+        [Interception::RefuseAbove(MAX_BODY_BYTES), Interception::RejectAbove(MAX_BODY_BYTES)]
+    {
+        let cluster = Cluster::start(3).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        let mut other = cluster.create_counter("other", 0).await;
+        sleep(Duration::from_secs(30)).await;
+        let filter = RequestFilter::new(RequestKind::Put, "");
+        let filter = filter.with_client(cluster.get_store_client(0));
+        let _fault = cluster.store.intercept_requests(filter, limit);
+        let commit_continuously = async {
+            loop {
+                _ = other.increment().await;
+                sleep(Duration::from_millis(200)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            is_durable = try_commit(&counter, 200_000) => assert!(is_durable, "{limit:?}"),
+            () = commit_continuously => {}
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_rejects_a_fraction_of_all_segments_causes_no_failover() {
+    for probability in [0.05, 0.3] {
+        let cluster = Cluster::start(3).await;
+        let counters = cluster.create_counters(20, 0).await;
+        sleep(Duration::from_secs(30)).await;
+        let processes = cluster.list_processes().await;
+        let filter = RequestFilter::new(RequestKind::Put, ".segment").with_probability(probability);
+        let fault = cluster.store.intercept_requests(filter, Interception::Reject);
+        _ = timeout(Duration::from_secs(60), run_commits_and_flushes(counters.into_iter())).await;
+        assert!(fault.get_match_count() > 10);
+        assert_eq!(cluster.list_processes().await, processes, "probability {probability}");
     }
 }
 
@@ -441,9 +487,8 @@ async fn server_that_loses_the_store_after_an_outage_is_failed_over() {
 
 /// Lets a fraction of all log writes hang for `duration_s`, in a cluster of two servers, of which the
 /// first `busy_count` have commits. Returns the probabilities at which a server was failed over.
-async fn find_chance_failovers(seed: u64, busy_count: usize, duration_s: u64) -> Vec<f64> {
-    let mut probabilities = Vec::new();
-    for probability in [0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7] {
+fn find_chance_failovers(seed: u64, busy_count: usize, duration_s: u64) -> Vec<f64> {
+    let causes_failover = async |probability| {
         let cluster = Cluster::start(2).await;
         let counters = join_all((0..busy_count).map(|it| cluster.create_counters(2, it))).await;
         sleep(Duration::from_secs(30)).await;
@@ -455,23 +500,23 @@ async fn find_chance_failovers(seed: u64, busy_count: usize, duration_s: u64) ->
         // A server with a stall is listed as unreachable.
         drop(fault);
         sleep(Duration::from_secs(5)).await;
-        probabilities.extend((cluster.list_processes().await != processes).then_some(probability));
-    }
-    probabilities
+        cluster.list_processes().await != processes
+    };
+    let probabilities = [0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7].into_iter();
+    probabilities.filter(|&probability| run_paused(causes_failover(probability))).collect()
 }
 
-#[tokio::test(start_paused = true)]
-async fn store_that_lets_a_fraction_of_all_log_writes_time_out_causes_no_failover() {
-    assert_eq!(find_chance_failovers(0, 2, 300).await, [0.0; 0]);
+#[test]
+fn store_that_lets_a_fraction_of_all_log_writes_time_out_causes_no_failover() {
+    assert_eq!(find_chance_failovers(0, 2, 300), [0.0; 0]);
 }
 
 /// Until a peer has stalled too, a stall looks like the fault of one server.
-#[tokio::test(start_paused = true)]
-async fn start_of_random_timeouts_of_log_writes_causes_no_failover() {
+#[test]
+fn start_of_random_timeouts_of_log_writes_causes_no_failover() {
     let mut failovers = Vec::new();
     for seed in 1..=6 {
-        let busy_count = 1 + seed as usize % 2;
-        let probabilities = find_chance_failovers(seed, busy_count, 30).await;
+        let probabilities = find_chance_failovers(seed, 1 + seed as usize % 2, 30);
         failovers.extend(probabilities.into_iter().map(|probability| (seed, probability)));
     }
     assert_eq!(failovers, []);

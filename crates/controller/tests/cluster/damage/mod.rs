@@ -64,7 +64,7 @@ enum Damage {
 }
 
 /// Each run has its own runtime, so that no task outlives its cluster.
-fn run_paused<T>(future: impl Future<Output = T>) -> T {
+pub fn run_paused<T>(future: impl Future<Output = T>) -> T {
     let mut builder = tokio::runtime::Builder::new_current_thread();
     builder.enable_time().start_paused(true).build().unwrap().block_on(future)
 }

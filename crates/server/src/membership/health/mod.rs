@@ -77,8 +77,10 @@ impl HealthMonitor {
     pub fn create_report(&self) -> HealthReport {
         let convert_to_ms = |duration: Duration| duration.as_millis() as u64;
         let LogHealth { stall, write_age } = self.measure_log_health();
+        let refusals = &self.refusals;
+        let stall = stall.max(refusals.measure_layer_stall()).max(refusals.measure_log_stall());
         HealthReport {
-            storage_stall_ms: convert_to_ms(stall.max(self.refusals.measure_layer_stall())),
+            storage_stall_ms: convert_to_ms(stall),
             store_read_stall_ms: convert_to_ms(self.reachability.measure_stall()),
             log_write_age_ms: convert_to_ms(write_age),
             write_sizes: self.refusals.get_write_sizes(),

@@ -41,13 +41,27 @@ pub(crate) struct WriteRefusals {
     /// While the store refuses both layers and probes of their size: since when, when the last
     /// refused probe began, and that size.
     refused_layer_probe: Mutex<Option<(Instant, Instant, u64)>>,
+    /// Since when other servers have stored probes as large as the refused writes of this one's log.
+    log_refusal_start: Mutex<Option<Instant>>,
 }
 
 impl WriteRefusals {
     pub fn new(bucket: Bucket) -> Self {
-        let (cluster_write_sizes, accepted_probe, refusal_time, refused_layer_probe) =
-            Default::default();
-        Self { bucket, cluster_write_sizes, accepted_probe, refusal_time, refused_layer_probe }
+        let (
+            cluster_write_sizes,
+            accepted_probe,
+            refusal_time,
+            refused_layer_probe,
+            log_refusal_start,
+        ) = Default::default();
+        Self {
+            bucket,
+            cluster_write_sizes,
+            accepted_probe,
+            refusal_time,
+            refused_layer_probe,
+            log_refusal_start,
+        }
     }
 
     pub fn set_cluster_write_sizes(&self, sizes: WriteSizes) {
@@ -78,12 +92,24 @@ impl WriteRefusals {
         probe_time.saturating_duration_since(*start_time)
     }
 
+    /// The same for the large writes of the log, whose stall the success of its small ones would hide.
+    pub fn measure_log_stall(&self) -> Duration {
+        let start = &mut *self.log_refusal_start.lock();
+        *start = self.is_log_refused_alone().then(|| start.unwrap_or_else(Instant::now));
+        let Some(start_time) = *start else { return Duration::ZERO };
+        let stores = self.bucket.split_into_stores();
+        let stalls = stores.map(|(_, it)| it.get_store_state().measure_log_refusals(start_time));
+        stalls.max().unwrap_or_default()
+    }
+
     /// Returns whether the store reports a full disk, and other servers do not store what the log is refused.
     pub fn is_store_full(&self) -> bool {
+        self.bucket.was_full_within(FULL_STORE_PERIOD) && !self.is_log_refused_alone()
+    }
+
+    fn is_log_refused_alone(&self) -> bool {
         let accepted_bytes = self.cluster_write_sizes.borrow().accepted_bytes;
-        let is_refused_alone =
-            (1..=accepted_bytes).contains(&self.bucket.get_refused_log_write_bytes());
-        self.bucket.was_full_within(FULL_STORE_PERIOD) && !is_refused_alone
+        (1..=accepted_bytes).contains(&self.bucket.get_refused_log_write_bytes())
     }
 
     fn has_recent_refusal(&self) -> bool {
