@@ -22,7 +22,7 @@ use fuser::{
 };
 use nix::libc::{
     O_ACCMODE, O_DIRECT, O_DSYNC, O_RDONLY, O_RDWR, O_WRONLY, PATH_MAX, S_IFDIR, S_IFREG, S_IRUSR,
-    S_IWUSR,
+    S_IWUSR, S_IXUSR,
 };
 
 use super::{
@@ -39,7 +39,7 @@ use super::{
 use crate::{
     file_system::{
         DirectoryEntry, FileContent, Outcome, Transaction,
-        format::{Inode, InodeNumber, MAX_NAME_LENGTH, PAGE_SIZE, PAGES_PER_EXTENT},
+        format::{Inode, InodeNumber, MAX_NAME_LENGTH, PAGE_SIZE, PAGES_PER_EXTENT, ROOT_INODE},
     },
     storage::{RequestResult, Volume},
 };
@@ -53,6 +53,8 @@ const FIRST_ENTRY_OFFSET: u64 = 2;
 /// The guard's directory. No inode has this number.
 const HANDLE_DIRECTORY: INodeNo = INodeNo(1 << InodeNumber::BITS);
 const HANDLE_DIRECTORY_TIMEOUT: Duration = Duration::from_secs(3600);
+/// The guard needs these for the root directory, whose owner could set them anyway.
+const ROOT_PERMISSIONS: u16 = (S_IRUSR | S_IXUSR) as u16;
 /// The kernel keeps the content of a closed file, and closes it without a request that waits.
 const OPEN_FLAGS: FopenFlags = FopenFlags::FOPEN_KEEP_CACHE.union(FopenFlags::FOPEN_NOFLUSH);
 
@@ -104,6 +106,12 @@ fn describe_entry(
     if is_inaccessible {
         // The guard must be able to open it. Its owner could set this bit anyway.
         inode.mode |= S_IRUSR as u16;
+    }
+    if caller == Caller::Guard
+        && number == ROOT_INODE
+        && inode.mode & ROOT_PERMISSIONS != ROOT_PERMISSIONS
+    {
+        (timeout, inode.mode) = (Duration::ZERO, inode.mode | ROOT_PERMISSIONS);
     }
     // After an `unlink`, the kernel decrements the link count of the last reply, which may already include
     // it, and then refuses to link a file whose count is 0.

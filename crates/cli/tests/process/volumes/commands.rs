@@ -335,3 +335,21 @@ for key, number in [(b"\x03", signal.SIGINT), (b"\x1c", signal.SIGQUIT)]:
         assert_eq!(wait_for_stopping_command(&mut node).await, Some(0), "{arguments}, {group}");
     }
 }
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn unprivileged_owner_can_undo_any_chmod_of_the_root_directory() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    for mode in ["600", "300", "0"] {
+        node.run_script("data", &format!("chmod {mode} mount")).await;
+        let script = "stat -c %a mount; chmod 700 mount; touch mount/file; sync -f mount";
+        let mut command = node.create_command("data", script);
+        let capabilities = CapabilitySet::DAC_OVERRIDE | CapabilitySet::DAC_READ_SEARCH;
+        let drop_capabilities =
+            move || Ok(capabilities.iter().try_for_each(remove_capability_from_bounding_set)?);
+        // SAFETY: `drop_capabilities` only makes system calls.
+        unsafe { command.pre_exec(drop_capabilities) };
+        assert_eq!(expect_success(&mut command).await.stdout, format!("{mode}\n").as_bytes());
+    }
+}
