@@ -22,6 +22,14 @@ The engine answers from its own memory, so only a request to the cluster in each
 A load from a mapping, and `sendfile` of a cached page, send no request, and no flag of an open changes that. Only a running process can have those pages dropped, and none is left after a kill of both.
 The kernel also drops no page that has a pending request. A third process would be reached by the same kill. Direct I/O for writable descriptors would remove one of three ways, and can leave a stale page in the command's cache.
 
+| Further idea, not built | Why it fails |
+|---|---|
+| `FUSE_AUTO_INVAL_DATA`, with which each `read` checks the attributes' timeout | `sendfile` and mappings check nothing. Each write of the command would drop the file's cache. |
+| An inode of their own for outside processes | The kernel has one cache of names for all processes. |
+| In a partition, `process_madvise` on the command's mappings | It needs `CAP_SYS_NICE`, and frees only clean pages. A dirty one has the only copy of a change, which the volume must commit if the partition ends without a successor. |
+
+`mappings_of_the_command_give_no_answer_while_the_supervisor_is_stopped` shows the case of a partition.
+
 ## Timers under tracing
 
 `ptrace` stops a process at each signal, and has no option that exempts one. A faster guard only lowers the period at which a timer starves its process. [The alternatives to tracing](volume-process-tree.md) keep no process from surviving a kill.
@@ -44,6 +52,8 @@ These have a fix in principle, which needs root or changes what the command sees
 
 - After `umount --lazy`, a command that runs as root can write to the local directory for a moment.
 - Under `--no-trace`, a new process can survive a kill of both `pagestore` processes, and `SIGCONT` resumes a process that the guard cannot trace. A PID namespace and the cgroup freezer would prevent them.
+  The first was tried with `unshare --pid --fork --mount-proc`: a daemon that the stopped guard had never seen ended with the kill. But it had the id 16 inside and 25,960 outside, so a debugger or `pg_ctl` would
+  address another process, and a debugger is the purpose of that option. The freezer was not tried. It needs a writable cgroup, which a sandbox that forbids `ptrace` hardly grants.
 
 ## The exit after `fsx`
 

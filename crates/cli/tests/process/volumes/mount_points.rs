@@ -163,6 +163,17 @@ async fn stale_mount_is_removed_without_privileges() {
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and Python"]
 async fn unprivileged_command_writes_no_local_file_after_a_lazy_unmount() {
+    check_write_after_lazy_unmount("data --user 65534").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+#[should_panic = "the local disk has a file"]
+async fn command_of_root_writes_no_local_file_after_a_lazy_unmount() {
+    check_write_after_lazy_unmount("data").await;
+}
+
+async fn check_write_after_lazy_unmount(arguments: &str) {
     let cluster = start_cluster().await;
     let mut node = ComputeNode::new(&cluster);
     run_shell(&node, "mkdir -m 775 mount; chown 65534 mount").await;
@@ -171,7 +182,7 @@ async fn unprivileged_command_writes_no_local_file_after_a_lazy_unmount() {
     // On a stalled machine the lease can expire, after which the command is paused until it is killed.
     let mut has_finished = false;
     while !has_finished {
-        node.spawn_process(hide_loop_devices(node.create_command("data --user 65534", script)));
+        node.spawn_process(hide_loop_devices(node.create_command(arguments, script)));
         node.wait_for_output("started").await;
         // The stop stands for the time until the supervisor notices the change.
         node.send_signal(Signal::STOP);
