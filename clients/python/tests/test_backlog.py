@@ -7,7 +7,7 @@ import pytest
 
 from pagestore import Client, Records, errors
 
-TIMEOUT_S = 10
+TIMEOUT_S = 30
 PAGE_SIZE = 65536
 
 

@@ -97,6 +97,23 @@ async fn an_allowance_admits_one_commit_and_its_bound_survives_a_failover() {
     set_limit(8).await;
     set_limit(4).await;
     assert_eq!(grow_database(&database, 16).await, None);
+
+    let writer = database.open_writer().await.unwrap();
+    writer.submit(Lsn(100), 8, vec![]).unwrap().await.unwrap();
+    database.allow_growth(Lsn(100), 9).await.unwrap();
+    let read_records = || futures::stream::iter([Ok(create_images(1))]);
+    writer.commit_stream(Lsn(101), 9, read_records).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn before_the_finalization_an_allowance_is_bounded_by_twice_the_limit() {
+    let (cluster, _) = crate::finalization::start_unfinalized_cluster().await;
+    let database = cluster.create_counter("a", 0).await.database;
+    resize_database(&database, 6).await.unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(4 * 512)), ..Default::default() };
+    database.update_limits(update).await.unwrap();
+    assert_eq!(grow_database(&database, 9).await, Some(ErrorCode::TooLarge));
+    assert_eq!(grow_database(&database, 8).await, None);
 }
 
 #[tokio::test(start_paused = true)]
