@@ -392,7 +392,7 @@ impl Database {
     }
 
     /// Lets the commit after the durable LSN `previous_lsn` have `page_count` pages although they exceed
-    /// `max_size_bytes`. It is for a deletion that first adds pages, and can at most double the database.
+    /// `max_size_bytes`. It is for a deletion that first adds pages, and is bounded at four times the size.
     pub async fn allow_growth(&self, previous_lsn: Lsn, page_count: u64) -> Result<(), ApiError> {
         let request = ServerRequest::AllowGrowth { previous_lsn, page_count };
         self.call_server(request, self.shared.config.request_timeout).await

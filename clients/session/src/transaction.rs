@@ -106,6 +106,11 @@ impl Transaction {
         self.size.div_ceil(self.database.get_page_size() as u64)
     }
 
+    /// Returns the size that a transaction other than a deletion may fill, if deletions have added pages.
+    pub fn get_max_content_bytes(&self) -> Option<u64> {
+        self.lock.get_max_content_bytes()
+    }
+
     pub fn has_size_limit(&self) -> bool {
         self.lock.has_size_limit()
     }

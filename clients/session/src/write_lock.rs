@@ -111,6 +111,7 @@ impl Holder {
                 max_commit_bytes: outcome.max_commit_bytes,
                 max_streamed_commit_bytes: outcome.max_streamed_commit_bytes,
                 max_size_bytes: outcome.max_size_bytes,
+                max_content_bytes: outcome.max_content_bytes,
             });
             let changes =
                 reply.changes.ok_or(Error::Internal("a reservation reply lacks changes"))?;
@@ -162,6 +163,7 @@ struct Reservation {
     max_commit_bytes: u64,
     max_streamed_commit_bytes: u64,
     max_size_bytes: Option<u64>,
+    max_content_bytes: Option<u64>,
     /// `None` once the reservation has ended.
     renewal: Option<BackgroundTask>,
 }
@@ -273,6 +275,10 @@ impl WriteLock {
         }
         Ok(byte_count > MAX_BUFFERED_COMMIT_BYTES
             || byte_count + record_count * INDEX_BYTES_PER_RECORD > max_commit_bytes)
+    }
+
+    pub fn get_max_content_bytes(&self) -> Option<u64> {
+        self.0.max_content_bytes
     }
 
     pub fn has_size_limit(&self) -> bool {

@@ -17,10 +17,20 @@ use crate::{
 /// The commands of a full-text table that remove rows, or free the space of removed ones.
 const DELETING_COMMANDS: [&str; 3] = ["'delete", "'optimize'", "'merge"];
 
+/// A statement that starts like the last deletion counts as that one, so that a long text is not parsed for each page.
+const PREFIX_BYTES: usize = 256;
+
+struct Deletions {
+    /// The address and the run count of each writing statement, as of the first deletion.
+    earlier_runs: Vec<(usize, c_int)>,
+    last_prefix: Vec<u8>,
+    /// Whether a trigger of a deletion has added a row to a full-text table.
+    has_inserting_trigger: bool,
+}
+
 enum State {
     NoChange,
-    /// It has the address and the run count of each writing statement, as of the first deletion.
-    OnlyDeletions(Vec<(usize, c_int)>),
+    OnlyDeletions(Deletions),
     /// Another statement has written, or the database has no size limit.
     Ended,
 }
@@ -45,8 +55,19 @@ impl DeletionDetector {
     /// Attributes a change to the running statements.
     pub fn record_change(&self) {
         let mut state = self.state.borrow_mut();
-        if matches!(*state, State::Ended) {
-            return;
+        match &mut *state {
+            State::Ended => return,
+            State::NoChange => {}
+            State::OnlyDeletions(deletions) => {
+                let mut is_known = true;
+                for sql in self.connection.list_write_prefixes(PREFIX_BYTES) {
+                    is_known &= sql == deletions.last_prefix || is_module_statement(sql);
+                    deletions.has_inserting_trigger |= is_document_insertion(sql);
+                }
+                if is_known {
+                    return;
+                }
+            }
         }
         for (sql, is_read_only) in self.connection.list_running_statements() {
             if is_read_only || !is_application_write(sql) {
@@ -55,25 +76,42 @@ impl DeletionDetector {
             if !is_deletion(sql) {
                 return *state = State::Ended;
             }
-            if matches!(*state, State::NoChange) {
-                let runs = self.connection.list_used_writes().map(|(_, runs)| runs);
-                *state = State::OnlyDeletions(runs.collect());
+            let last_prefix = sql[..sql.len().min(PREFIX_BYTES)].to_vec();
+            if let State::OnlyDeletions(deletions) = &mut *state {
+                deletions.last_prefix = last_prefix;
+            } else {
+                let earlier_runs = self.connection.list_used_writes().map(|it| it.1).collect();
+                *state = State::OnlyDeletions(Deletions {
+                    earlier_runs,
+                    last_prefix,
+                    has_inserting_trigger: false,
+                });
             }
         }
     }
 
     /// Is called at the commit.
     pub fn has_only_deletions(&self) -> bool {
-        let State::OnlyDeletions(earlier_runs) = &*self.state.borrow() else { return false };
+        let State::OnlyDeletions(deletions) = &*self.state.borrow() else { return false };
         let list_writes = || self.connection.list_used_writes();
-        let has_other_write = list_writes().any(|(sql, runs)| {
-            is_application_write(sql) && !is_deletion(sql) && !earlier_runs.contains(&runs)
-        });
+        let is_other_write = |sql| match is_application_write(sql) {
+            true => !is_deletion(sql),
+            false => !deletions.has_inserting_trigger && is_document_insertion(sql),
+        };
+        let has_other_write = list_writes()
+            .any(|(sql, runs)| !deletions.earlier_runs.contains(&runs) && is_other_write(sql));
         // A trigger restores that value, and a module may not.
         let has_insertion = self.connection.get_last_insert_rowid() != self.initial_rowid.get()
             && !list_writes().any(|(sql, _)| is_module_statement(sql));
         !has_other_write && !has_insertion
     }
+}
+
+/// Returns whether a full-text table adds a row with `sql`.
+fn is_document_insertion(sql: &[u8]) -> bool {
+    is_module_statement(sql)
+        && !starts_with_keyword(sql, "delete")
+        && (contains_text(sql, "_content'") || contains_text(sql, "_docsize'"))
 }
 
 fn is_application_write(sql: &[u8]) -> bool {

@@ -26,6 +26,7 @@ const WAL_VERSION_OFFSET: usize = 18;
 const PAYLOAD_FRACTIONS: [u8; 3] = [64, 32, 32];
 const CHANGE_COUNTER_OFFSET: usize = 24;
 const PAGE_COUNT_OFFSET: usize = 28;
+const FREE_PAGE_COUNT_OFFSET: usize = 36;
 const SCHEMA_COOKIE_OFFSET: usize = 40;
 /// The start of a leaf page of a table without rows: its type, first free block and cell count.
 const EMPTY_LEAF_HEADER: &[u8] = b"\x0d\0\0\0\0";
@@ -80,6 +81,12 @@ pub fn get_change_counter(header: &[u8]) -> u32 {
 
 pub fn get_database_size(header: &[u8]) -> u64 {
     u64::from(read_field(header, PAGE_COUNT_OFFSET)) * get_page_size(header)
+}
+
+/// Returns the size without the free pages.
+pub fn get_content_size(header: &[u8]) -> u64 {
+    let free_size = u64::from(read_field(header, FREE_PAGE_COUNT_OFFSET)) * get_page_size(header);
+    get_database_size(header).saturating_sub(free_size)
 }
 
 /// Returns a database without tables: the header, and an empty leaf page for the schema table.

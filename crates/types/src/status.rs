@@ -176,4 +176,7 @@ pub struct ReservationOutcome {
     /// The database's size limit. Only a server that knows `allow_growth` sends it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_size_bytes: Option<u64>,
+    /// After `allow_growth`, the size that other commits may fill. The next deletion needs the rest.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_content_bytes: Option<u64>,
 }

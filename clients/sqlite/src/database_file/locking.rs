@@ -2,7 +2,7 @@
 
 use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
-use pagestore_client::{ErrorCode, Lsn};
+use pagestore_client::{ApiError, ErrorCode, Lsn};
 use pagestore_session::{NameLock, Page, Snapshot, TemporaryFile, Transaction, WriteLock};
 
 use super::{
@@ -326,6 +326,22 @@ impl DatabaseFile {
         self.send_commit()
     }
 
+    /// Keeps insertions out of the pages that deletions have added beyond the size limit.
+    fn check_content_size(&mut self, new_header: &[u8]) -> Result<()> {
+        let size = header::get_content_size(new_header);
+        let max_size = self.get_pages()?.get_max_content_bytes().filter(|&limit| size > limit);
+        let (Some(max_size), reader) = (max_size, self.get_reader()?) else { return Ok(()) };
+        if reader.snapshot.page_count == 0
+            || size <= header::get_content_size(&reader.read_page(0)?)
+        {
+            return Ok(());
+        }
+        let message = format!(
+            "the used pages have {size} bytes; the database's limit max_size_bytes permits {max_size}"
+        );
+        Err(SessionError::CommitRefusedAsTooLarge(ApiError::too_large(message)).into())
+    }
+
     pub(super) fn send_commit(&mut self) -> Result<()> {
         self.check_write_key()?;
         self.inherit_credentials()?;
@@ -339,6 +355,9 @@ impl DatabaseFile {
             if is_opaque { self.write_trailer().map_err(Error::require_rollback)? } else { 0 };
         check_failpoint()?;
         let is_deletion = self.deletion_detector.has_only_deletions();
+        if has_first_page && !is_opaque && !is_deletion {
+            self.check_content_size(&first_page).map_err(Error::require_rollback)?;
+        }
         let transaction = self.get_pages()?;
         transaction.is_deletion = is_deletion;
         // After `SQLITE_BUSY`, an application may repeat `COMMIT`, which can never succeed.

@@ -216,6 +216,20 @@ impl Connection {
         })
     }
 
+    /// Returns up to `max_bytes` of the text of each running statement that can write.
+    pub fn list_write_prefixes(&self, max_bytes: usize) -> impl Iterator<Item = &[u8]> {
+        let api = self.host.api;
+        // SAFETY: each statement belongs to this connection, and its text is null or NUL-terminated.
+        self.list_statements().filter_map(move |statement| unsafe {
+            (api.stmt_busy()(statement) != 0 && api.stmt_readonly()(statement) == 0).then(|| {
+                match api.sql()(statement) {
+                    sql if sql.is_null() => &[][..],
+                    sql => std::slice::from_raw_parts(sql.cast(), libc::strnlen(sql, max_bytes)),
+                }
+            })
+        })
+    }
+
     pub fn get_last_insert_rowid(self) -> i64 {
         // SAFETY: the connection is open.
         unsafe { self.host.api.last_insert_rowid()(self.pointer) }

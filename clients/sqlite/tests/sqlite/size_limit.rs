@@ -32,8 +32,11 @@ fn count_pages(connection: &Connection) -> i64 {
 #[test]
 fn a_database_above_its_size_limit_deletes_from_an_fts5_table_and_with_a_trigger() {
     let cluster = TestCluster::start(1);
+    let archive_schema = TRIGGER_SCHEMA.replace("TABLE audit", "VIRTUAL TABLE audit USING fts5");
     let templates = ["SQL", "BEGIN; SQL; COMMIT", "BEGIN IMMEDIATE; SAVEPOINT a; SQL; COMMIT"];
-    for (kind, schema) in [("search", FTS5_SCHEMA), ("audited", TRIGGER_SCHEMA)] {
+    for (kind, schema) in
+        [("search", FTS5_SCHEMA), ("audited", TRIGGER_SCHEMA), ("archived", &archive_schema)]
+    {
         for (index, template) in templates.iter().enumerate() {
             let connection = create_full_database(&cluster, &format!("{kind}-{index}"), schema);
             let initial_count = count_pages(&connection);
@@ -69,26 +72,83 @@ fn a_transaction_that_also_inserts_does_not_exceed_the_size_limit() {
         connection.execute_batch(&format!("BEGIN; {DELETE}")).unwrap();
         connection.prepare_cached(INSERT).unwrap().execute([]).unwrap();
         assert_failure(&connection, "COMMIT", SQLITE_FULL);
-        if schema == TRIGGER_SCHEMA {
-            assert_failure(&connection, &format!("BEGIN; {DELETE}; {INSERT}; END"), SQLITE_FULL);
-        }
+        assert_failure(&connection, &format!("BEGIN; {DELETE}; {INSERT}; END"), SQLITE_FULL);
         connection.execute_batch(DELETE).unwrap();
     }
 }
 
 #[test]
-fn deletions_at_most_double_a_database_above_its_size_limit() {
+fn without_a_journal_file_a_replaced_document_does_not_exceed_the_size_limit() {
+    let cluster = TestCluster::start(1);
+    let connection = create_full_database(&cluster, "search", FTS5_SCHEMA);
+    query_value::<String>(&connection, "PRAGMA journal_mode = MEMORY");
+    assert_failure(&connection, &format!("BEGIN; {DELETE}; {INSERT}; COMMIT"), SQLITE_FULL);
+    connection.execute_batch(&format!("BEGIN; {DELETE}; COMMIT")).unwrap();
+}
+
+#[test]
+fn insertions_do_not_fill_the_pages_that_a_deletion_has_added() {
+    let cluster = TestCluster::start(1);
+    let connection = create_full_database(&cluster, "search", FTS5_SCHEMA);
+    let initial_count = count_pages(&connection);
+    let sql = format!("{DELETE}; INSERT INTO messages(messages) VALUES ('optimize')");
+    connection.execute_batch(&sql).unwrap();
+    let insert = "INSERT INTO messages VALUES (printf('%20000s', 'text'))";
+    let insertion_count = (0..100).take_while(|_| connection.execute_batch(insert).is_ok()).count();
+    assert!(insertion_count > 0);
+    assert_failure(&connection, insert, SQLITE_FULL);
+    let free_count: i64 = query_value(&connection, "PRAGMA freelist_count");
+    assert!(count_pages(&connection) - free_count <= initial_count);
+}
+
+#[test]
+fn a_contentless_table_above_its_size_limit_deletes_all_rows() {
+    let cluster = TestCluster::start(1);
+    let words =
+        (1..=20).map(|index| format!("printf('%x ', (id + {index}) * (id + 7) * {index} % 4999)"));
+    let document = Vec::from_iter(words).join(" || ");
+    let select_documents = |first_id, count, prefix| {
+        format!(
+            "WITH RECURSIVE ids(id) AS (SELECT {first_id} UNION ALL SELECT id + 1 FROM ids LIMIT {count})
+             SELECT {prefix} id, {document} FROM ids"
+        )
+    };
+    let connection = cluster.open_connection("search", "");
+    let setup = format!(
+        "CREATE VIRTUAL TABLE messages USING fts5(body, content = '', columnsize = 0);
+         INSERT INTO messages(rowid, body) {};
+         INSERT INTO messages(messages) VALUES ('optimize'); VACUUM",
+        select_documents(0, 3000, "")
+    );
+    connection.execute_batch(&setup).unwrap();
+    let update = LimitsUpdate { max_size_bytes: Some(Some(4096)), ..LimitsUpdate::default() };
+    cluster.runtime.block_on(cluster.open_database("search").update_limits(update)).unwrap();
+    connection.busy_timeout(Duration::from_secs(120)).unwrap();
+    let initial_count = count_pages(&connection);
+    for first_id in (0..3000).step_by(100) {
+        let rows = select_documents(first_id, 100, "'delete',");
+        connection
+            .execute_batch(&format!("INSERT INTO messages(messages, rowid, body) {rows}"))
+            .unwrap();
+    }
+    assert!(count_pages(&connection) > 2 * initial_count);
+    connection.execute_batch("INSERT INTO messages(messages) VALUES ('optimize'); VACUUM").unwrap();
+    assert!(count_pages(&connection) < initial_count);
+}
+
+#[test]
+fn deletions_at_most_quadruple_a_database_above_its_size_limit() {
     let cluster = TestCluster::start(1);
     let schema = TRIGGER_SCHEMA.replace("old.body", "zeroblob(100000)");
     let connection = create_full_database(&cluster, "audited", &schema);
     let initial_count = count_pages(&connection);
     let delete = "DELETE FROM messages WHERE rowid = (SELECT max(rowid) FROM messages)";
-    for _ in 0..initial_count / 25 {
+    for _ in 0..3 * initial_count / 25 {
         connection.execute_batch(delete).unwrap();
     }
     assert_failure(&connection, &format!("{delete}; {delete}"), SQLITE_FULL);
     assert_last_error(&connection, "that a deletion may use");
-    assert!(count_pages(&connection) <= 2 * initial_count);
+    assert!(count_pages(&connection) <= 4 * initial_count);
     connection.execute_batch("DELETE FROM audit").unwrap();
     connection.execute_batch(delete).unwrap();
 }

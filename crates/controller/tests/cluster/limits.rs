@@ -75,7 +75,7 @@ async fn an_allowance_admits_one_commit_and_its_bound_survives_a_failover() {
         database.update_limits(LimitsUpdate { max_size_bytes, ..Default::default() }).await.unwrap()
     };
     set_limit(4).await;
-    assert_eq!(grow_database(&database, 21).await, Some(ErrorCode::TooLarge));
+    assert_eq!(grow_database(&database, 41).await, Some(ErrorCode::TooLarge));
     assert_eq!(
         get_error_code(database.allow_growth(Lsn(99), 15).await),
         Some(ErrorCode::LsnConflict)
@@ -85,18 +85,18 @@ async fn an_allowance_admits_one_commit_and_its_bound_survives_a_failover() {
     for (page_count, is_allowed) in [(14, false), (15, true), (14, true), (15, false)] {
         assert_eq!(resize_database(&database, page_count).await.is_ok(), is_allowed);
     }
-    assert_eq!(grow_database(&database, 20).await, None);
-    assert_eq!(grow_database(&database, 21).await, Some(ErrorCode::TooLarge));
+    assert_eq!(grow_database(&database, 40).await, None);
+    assert_eq!(grow_database(&database, 41).await, Some(ErrorCode::TooLarge));
 
-    // The bound falls with the size, down to twice the limit.
+    // The bound falls with the size, down to four times the limit.
     resize_database(&database, 1).await.unwrap();
-    assert_eq!(grow_database(&database, 8).await, None);
-    assert_eq!(grow_database(&database, 9).await, Some(ErrorCode::TooLarge));
+    assert_eq!(grow_database(&database, 16).await, None);
+    assert_eq!(grow_database(&database, 17).await, Some(ErrorCode::TooLarge));
 
     // A new limit starts a new bound, even if it is the former one.
     set_limit(8).await;
     set_limit(4).await;
-    assert_eq!(grow_database(&database, 16).await, None);
+    assert_eq!(grow_database(&database, 64).await, None);
 
     let writer = database.open_writer().await.unwrap();
     writer.submit(Lsn(100), 8, vec![]).unwrap().await.unwrap();
@@ -106,14 +106,14 @@ async fn an_allowance_admits_one_commit_and_its_bound_survives_a_failover() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn before_the_finalization_an_allowance_is_bounded_by_twice_the_limit() {
+async fn before_the_finalization_an_allowance_is_bounded_by_four_times_the_limit() {
     let (cluster, _) = crate::finalization::start_unfinalized_cluster().await;
     let database = cluster.create_counter("a", 0).await.database;
     resize_database(&database, 6).await.unwrap();
     let update = LimitsUpdate { max_size_bytes: Some(Some(4 * 512)), ..Default::default() };
     database.update_limits(update).await.unwrap();
-    assert_eq!(grow_database(&database, 9).await, Some(ErrorCode::TooLarge));
-    assert_eq!(grow_database(&database, 8).await, None);
+    assert_eq!(grow_database(&database, 17).await, Some(ErrorCode::TooLarge));
+    assert_eq!(grow_database(&database, 16).await, None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -271,6 +271,7 @@ impl Reservations {
             max_commit_bytes: self.max_commit_bytes,
             max_streamed_commit_bytes: self.max_streamed_commit_bytes,
             max_size_bytes: attachment.limits.get_limits().max_size_bytes,
+            max_content_bytes: attachment.limits.get_max_content_bytes(),
         }
     }
 

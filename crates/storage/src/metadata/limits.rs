@@ -19,8 +19,8 @@ use crate::{
     view::DatabaseView,
 };
 
-/// The index of FTS5 can double before a deletion has freed any of it.
-const MAX_GROWTH_FACTOR: u64 = 2;
+/// The delete markers of FTS5 can double its index, and a merge copies both before it frees them.
+const MAX_GROWTH_FACTOR: u64 = 4;
 /// The debts get a manifest write once the wait that they cause differs by this much from the stored one.
 /// Requests within the burst never cause one.
 const MAX_UNSAVED_WAIT_S: f64 = 3.0;
@@ -139,6 +139,23 @@ impl LimitEnforcer {
         }
     }
 
+    /// Returns the `max_page_count` of `allowance`, if that still applies.
+    fn select_bound(&self, allowance: Option<GrowthAllowance>) -> Option<u64> {
+        let allowance = allowance?;
+        // Only a higher limit can have let the database outgrow it.
+        (self.get_limits().max_size_bytes == Some(allowance.max_size_bytes)
+            && allowance.max_page_count >= self.view.get_durable_state().commit.page_count)
+            .then_some(allowance.max_page_count)
+    }
+
+    /// Returns the size without the pages that allowances may have added, if there has been one.
+    pub fn get_max_content_bytes(&self) -> Option<u64> {
+        let committed = self.manifest.peek_committed();
+        let allowance = committed.stored.manifest.growth_allowance.as_deref().copied();
+        let page_count = self.select_bound(allowance)? / MAX_GROWTH_FACTOR;
+        Some(page_count.saturating_mul(u64::from(self.store.page_size)))
+    }
+
     /// Returns the allowance that the next commit needs for `page_count` pages, or else `current`.
     pub(crate) fn compute_allowance(
         &self,
@@ -159,14 +176,10 @@ impl LimitEnforcer {
         if page_count <= allowed_page_count {
             return Ok(current);
         }
-        // Unless the bound is stored, each attach would double it.
+        // Unless the bound is stored, each attach would multiply it.
         let is_stored = self.store.get_format_level().is_finalized();
         let base_page_count = if is_stored { allowed_page_count } else { limit_page_count };
-        // Only a higher limit can have let the database outgrow an earlier bound.
-        let earlier_bound = current
-            .filter(|it| it.max_size_bytes == max_size_bytes)
-            .map(|it| it.max_page_count)
-            .filter(|&bound| bound >= last_commit.page_count);
+        let earlier_bound = self.select_bound(current);
         let max_page_count = base_page_count
             .saturating_mul(MAX_GROWTH_FACTOR)
             .min(earlier_bound.unwrap_or(u64::MAX));
