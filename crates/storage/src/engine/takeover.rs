@@ -19,11 +19,12 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Duration,
 };
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared, try_join_all},
+    future::{BoxFuture, Shared, join_all, try_join_all},
 };
 use pagestore_bucket::ListedObject;
 use pagestore_commit_log::{EntryReader, LogError, LogPayload, LogRecovery, LogState};
@@ -57,6 +58,7 @@ const MAX_ATTEMPT_COUNT: usize = 8;
 /// One connection to object storage transfers about this much in the time of a round trip.
 const MAX_PRELOADED_BYTES: u64 = 2 << 20;
 const MAX_PRELOADED_LAYER_COUNT: usize = 16;
+const MAX_PRELOAD_WAIT: Duration = Duration::from_secs(2);
 const MAX_FOREGROUND_REPLAY_BYTES: u64 = 1 << 20;
 /// The log replay of a promotion runs in the foreground up to this size.
 const MAX_PROMOTION_REPLAY_BYTES: u64 = 16 << 20;
@@ -317,6 +319,7 @@ impl Takeover {
         map.insert_files(layers.iter().cloned());
         store.adopt_spare_directory(&layers).await;
         // These downloads overlap the CAS, which saves the read a round trip.
+        let mut awaited_loads = Vec::new();
         if mode == AttachMode::ForRead
             && layers.len() <= MAX_PRELOADED_LAYER_COUNT
             && map.get_stored_bytes() <= MAX_PRELOADED_BYTES
@@ -326,9 +329,9 @@ impl Takeover {
                 // While attaches wait for memory, an eviction would soon remove the local file.
                 // Behind the other handovers, the loads would also hold the permits that reads need.
                 match store.memory.attachments.has_waiters() {
-                    true => layer.start_memory_load(Priority::Foreground),
-                    false => layer.start_load(priority),
-                };
+                    true => awaited_loads.push(layer.start_memory_load(Priority::Foreground)),
+                    false => drop(layer.start_load(priority)),
+                }
             }
         }
 
@@ -451,6 +454,9 @@ impl Takeover {
                     .await?
             }
         };
+        // Attaches that outran their loads would overload `store_reads`, which then refuses their first reads.
+        let loads = join_all(awaited_loads.into_iter().map(|load| load.wait_until_finished()));
+        _ = tokio::time::timeout(MAX_PRELOAD_WAIT, loads).await;
         self.files.counters.attaches.add(1);
         let inherits_log = unflushed_memory.is_some();
         tracing::debug!(%database_id, inherits_log, followed_bytes, log_bytes, "attach finished");

@@ -434,3 +434,39 @@ async fn a_database_that_a_request_has_just_attached_is_not_the_first_victim() {
     assert!(databases.iter().any(|database| !database.attachment.is_active()));
     assert!(new_databases.iter().all(|database| database.attachment.is_active()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn attaches_of_a_full_server_do_not_outrun_the_downloads_for_their_reads() {
+    let (cluster, a, _, mut database) = start_cluster(create_config(1)).await;
+    database.commit_additions(4).await;
+    let other = cluster.create_database(&a).await;
+    wait_for_eviction(&cluster, &a, &other).await;
+    let _download = cluster.intercept(&a, RequestKind::Get, ".delta", Interception::Stall);
+    let start_attach = |id| {
+        let engine = a.engine.clone();
+        tokio::spawn(async move { engine.attach(id, AttachMode::ForRead).await.map(drop) })
+    };
+    let [attach, _] = [database.id, other.id].map(start_attach);
+    sleep(Duration::from_secs(1)).await;
+    assert!(!attach.is_finished(), "the attach has not waited for its download");
+    // A stalled download does not keep the database from its commits.
+    timeout(Duration::from_secs(2), attach).await.unwrap().unwrap().unwrap();
+}
+
+/// A known issue: the wait is the length of the queue divided by the rate of attaches. The latency of the
+/// store lowers that rate here, as saturated CPUs do on a real server.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an attach outlasts the timeout of a client")]
+async fn a_slow_server_attaches_each_of_many_more_databases_than_fit_within_30_seconds() {
+    let (cluster, a, _, _) = start_cluster(create_config(2)).await;
+    let mut ids = Vec::new();
+    for _ in 0..100 {
+        ids.push(cluster.create_database(&a).await.id);
+    }
+    cluster
+        .store
+        .set_faults(pagestore_bucket::MemoryFaults::with_latency(Duration::from_millis(200)));
+    let attaches = ids.into_iter().map(|id| a.engine.attach(id, AttachMode::OnDemand));
+    let result = timeout(Duration::from_secs(30), futures::future::try_join_all(attaches)).await;
+    assert!(result.expect("an attach outlasts the timeout of a client").is_ok());
+}
