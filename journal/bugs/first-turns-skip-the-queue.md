@@ -7,7 +7,7 @@
   A first turn allocates the memory of its fetches, and the first touch of a huge page took up to 5.7 ms on that machine.
 - **Fix:** if the consumer that a turn has served had no credit, the one that admitted the turn is charged too.
 - **Evidence:** in the deterministic test, 230 such turns preceded the other read without the fix. The 178 ms themselves were not reproduced, so it is not proved that this is their only cause.
-  Pausing the server or the generator during the connections gave at most 37 ms without the fix.
+  With a pause of 30 ms after the generator's 20th connection, as a busy host causes, 30 alternating pairs of runs of a debug build had a longest wait of 58 ms without the fix and 9 ms with it. 16 runs exceeded 10 ms without it.
 - **Rejected:** charging only the consumer that admitted the turn. A database on a shared connection would always pay for its predecessor.
 - **Cost:** on a saturated reactor, the reads of a database lose credit if the same connection sends commits beyond their share.
 - **Test:** `the_first_reads_of_many_connections_do_not_all_skip_the_queue`. The failed test is unchanged.

@@ -7,4 +7,6 @@
 - **Fix:** a limit below 256 MiB is refused. The budget for an outage leaves out what the reserve lacks.
 - **Rejected:** smaller budgets for 128 MiB. The fixed part would leave under 10 MiB for commits, attachments and the cache together.
 - **Cost:** at 256 MiB, commits are throttled after 43 MiB of an outage instead of 85. From 427 MiB on nothing changes. Four tests that used 128 MiB now have two or three times the limit and the load.
-- **Tests:** `a_memory_limit_that_the_server_cannot_keep_is_refused`, and `an_outage_leaves_a_small_server_the_memory_that_has_no_permit` for the budgets. The resident size needs a run of two minutes.
+- **Tests:** `a_memory_limit_that_the_server_cannot_keep_is_refused`, and `an_outage_leaves_a_small_server_the_memory_that_has_no_permit` for the budgets.
+  `the_smallest_server_stays_within_its_memory_limit_through_an_outage_that_fills_it` checks the resident size of a process: 273 MiB without the fix, and 217 to 234 in five runs with it.
+- **Result:** a peak of 216 MiB in the same run, with a debug build.

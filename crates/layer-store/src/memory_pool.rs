@@ -63,6 +63,8 @@ pub struct MemoryPool {
     pub stream_merge_count: AtomicU64,
     has_store_outage: AtomicBool,
     withheld_bytes: AtomicU64,
+    /// The use of `large_commits` for which the process had room at its last measurement.
+    max_large_commit_bytes: AtomicU64,
     peak_borrowed_bytes: AtomicU64,
 }
 
@@ -111,6 +113,7 @@ impl MemoryPool {
             stream_jobs: create_resource("stream_job_bytes", stream_job_bytes),
             long_stream_merges: Resource::new("long_stream_merge_bytes", stream_job_bytes / 3 * 2),
             withheld_bytes: AtomicU64::new(0),
+            max_large_commit_bytes: AtomicU64::new(u64::MAX),
             peak_borrowed_bytes: AtomicU64::new(0),
         }
     }
@@ -121,6 +124,21 @@ impl MemoryPool {
         self.file_buffers
             .acquire(consumer, byte_count.min(self.file_buffers.get_capacity() / 4))
             .await
+    }
+
+    /// Records that the process can allocate `byte_count` more bytes if the cache yields all that it can.
+    pub fn set_spare_bytes(&self, byte_count: u64) {
+        self.max_large_commit_bytes.store(self.large_commits.get_usage() + byte_count, Relaxed);
+    }
+
+    /// Reserves memory for a part of a commit. The capacity assumes a cache that can yield it, so the
+    /// measured room applies too. One database alone may exceed that, or its commit could never succeed.
+    pub fn try_acquire_commit_part(&self, consumer: Consumer, byte_count: u64) -> Option<Permit> {
+        let resource = &self.large_commits;
+        let permit = resource.try_acquire(consumer, byte_count)?;
+        let usage = resource.get_usage();
+        let has_room = usage <= self.max_large_commit_bytes.load(Relaxed);
+        (has_room || usage == resource.get_consumer_usage(consumer)).then_some(permit)
     }
 
     /// While admitted large commits alone exceed the budget for unflushed commits, no further one is
@@ -327,6 +345,22 @@ mod tests {
             let max_bytes = limit_bytes - limit_bytes / 16 - UNCHARGED_BYTES;
             assert!(total_bytes <= max_bytes, "{total_bytes} of {limit_bytes} bytes");
         }
+    }
+
+    #[tokio::test]
+    async fn without_spare_memory_only_one_database_at_a_time_sends_a_large_commit() {
+        let pool = MemoryPool::new(&StorageConfig::new(256 << 20, 0), &Scheduler::default());
+        let acquire_part = |id| {
+            let consumer = Consumer::new(WorkClass::Commit, pagestore_types::DatabaseId(id));
+            pool.try_acquire_commit_part(consumer, 8 << 20)
+        };
+        pool.set_spare_bytes(20 << 20);
+        let mut permits = Vec::from_iter([1, 2].map(|id| acquire_part(id).unwrap()));
+        assert!(acquire_part(3).is_none() && acquire_part(1).is_none());
+        permits.pop();
+        pool.set_spare_bytes(0);
+        permits.extend([1; 4].map(|id| acquire_part(id).unwrap()));
+        assert!(acquire_part(2).is_none());
     }
 
     #[tokio::test]

@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use futures::{StreamExt, future::join_all, stream};
 use pagestore_bucket::{Bucket, BucketConfig};
 use pagestore_client::{Database, LogServerState, Lsn, Operation, RecordBatchBuilder, Writer};
 use pagestore_fault_runner::{
@@ -17,7 +18,9 @@ use pagestore_fault_runner::{
 use pagestore_local_cluster::{ClusterConfig, Node, NodeConfig, Role, Signal};
 use tokio::time::{sleep, timeout};
 
-use crate::support::{HANG_TIMEOUT, PAGE_SIZE, TestCluster, append_commit, assert_content};
+use crate::support::{
+    HANG_TIMEOUT, PAGE_SIZE, TestCluster, append_commit, assert_content, read_memory_bytes,
+};
 
 async fn wait_until(description: &str, is_satisfied: impl AsyncFn() -> bool) {
     let polling = async {
@@ -225,6 +228,47 @@ async fn small_commits_exceed_the_flush_budget_in_an_outage_although_bulk_sender
     assert!(bulk_count * (1800 << 10) <= 27 << 20, "{bulk_count} bulk commits are durable");
     object_server.set_outage(false).await.unwrap();
     wait_until_durable(bulk_writers, 4).await;
+}
+
+#[tokio::test]
+async fn the_smallest_server_stays_within_its_memory_limit_through_an_outage_that_fills_it() {
+    const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
+    // The commits are twice what such a server keeps in an outage, even without their copy in the log.
+    const DATABASE_COUNT: usize = 2000;
+    const COMMIT_COUNT: u64 = 12;
+    let (cluster, _) =
+        start_cluster(3, |config| config.servers[0].memory_bytes = Some(MEMORY_LIMIT_BYTES)).await;
+    let commit_image = async |writer: &Writer, lsn| {
+        submit_images(writer, lsn, 1);
+        writer.wait_until_durable(Lsn(lsn)).await.unwrap();
+    };
+    let create_writer = async |index| {
+        let database = cluster.create_database(&format!("database-{index}")).await;
+        let writer = database.open_writer().await.unwrap();
+        commit_image(&writer, 1).await;
+        writer
+    };
+    let writers: Vec<_> =
+        stream::iter(0..DATABASE_COUNT).map(create_writer).buffered(64).collect().await;
+
+    let object_server = connect_to_object_server(&cluster.processes);
+    object_server.set_outage(true).await.unwrap();
+    let commits = join_all(writers.iter().map(async |writer| {
+        for lsn in 2..=COMMIT_COUNT {
+            commit_image(writer, lsn).await;
+        }
+    }));
+    let end_outage = async {
+        let refusals = r#"request_errors_total{code="throttled"}"#;
+        cluster.wait_for_metric("log_tail_bytes", |byte_count| byte_count > 16 << 20).await;
+        let earlier_count = cluster.get_metric(refusals).await;
+        cluster.wait_for_metric(refusals, |count| count > earlier_count + 100).await;
+        object_server.set_outage(false).await.unwrap();
+    };
+    timeout(4 * HANG_TIMEOUT, async { tokio::join!(commits, end_outage) }).await.unwrap();
+    let peak_bytes = read_memory_bytes(cluster.get_server(), "VmHWM");
+    println!("the peak resident size was {} MiB", peak_bytes >> 20);
+    assert!(peak_bytes <= MEMORY_LIMIT_BYTES, "the server has used {peak_bytes} bytes");
 }
 
 /// Submits a commit that fills `page_count` pages with the low byte of `lsn`.

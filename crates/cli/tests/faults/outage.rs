@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::support::{
     HANG_TIMEOUT, PAGE_SIZE, SHUTDOWN_LIMIT, TestCluster, append_commit, assert_content,
-    specify_commit,
+    read_memory_bytes, specify_commit,
 };
 
 const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
@@ -37,12 +37,6 @@ fn submit_large_commits(writer: &Writer) {
         }
         drop(writer.submit(Lsn(lsn), COMMIT_PAGE_COUNT, builder.finish()).unwrap());
     }
-}
-
-fn read_anonymous_memory_bytes(node: &Node) -> u64 {
-    let status = fs::read_to_string(format!("/proc/{}/status", node.get_pid().unwrap())).unwrap();
-    let value = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
-    value.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
 }
 
 fn connect_to_bucket(cluster: &TestCluster) -> Bucket {
@@ -83,7 +77,7 @@ async fn outage_keeps_local_data_readable_bounds_memory_and_ends_without_an_oper
     assert_content(&local_database, flushed_lsn).await;
     assert_content(&local_database, unflushed_lsn).await;
     assert!(writers.iter().all(|(writer, _)| writer.get_durable_lsn() == Lsn(0)));
-    let memory_bytes = read_anonymous_memory_bytes(cluster.get_server());
+    let memory_bytes = read_memory_bytes(cluster.get_server(), "RssAnon");
     assert!(memory_bytes < MEMORY_LIMIT_BYTES, "the server uses {memory_bytes} bytes");
 
     object_server.set_outage(false).await.unwrap();

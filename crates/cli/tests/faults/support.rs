@@ -21,6 +21,15 @@ pub fn get_server_arguments() -> Vec<String> {
     arguments.split_whitespace().map(String::from).collect()
 }
 
+/// Returns a `field` of the process status, such as `VmHWM`.
+pub fn read_memory_bytes(node: &Node, field: &str) -> u64 {
+    let path = format!("/proc/{}/status", node.get_pid().unwrap());
+    let status = std::fs::read_to_string(path).unwrap();
+    let value =
+        status.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix(':')).unwrap();
+    value.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+}
+
 pub struct TestCluster {
     pub processes: TemporaryCluster,
     pub client: Client,

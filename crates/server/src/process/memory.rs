@@ -73,7 +73,7 @@ pub(super) fn start_memory_manager(server: &Server, limit_bytes: u64) -> io::Res
 }
 
 fn manage_memory(engine: &Weak<StorageEngine>, mut populator: Populator, limits: &MemoryLimits) {
-    let (mut arena_limit_bytes, mut min_free_heap_bytes) = (0, 0);
+    let (mut arena_limit_bytes, mut min_free_heap_bytes, mut other_bytes) = (0, 0, 0);
     for index in (0..CHECKS_PER_PURGE).cycle() {
         let Some(engine) = engine.upgrade() else { return };
         let arena = engine.get_arena();
@@ -84,7 +84,7 @@ fn manage_memory(engine: &Weak<StorageEngine>, mut populator: Populator, limits:
             (HEAP_LIMIT.get_committed_bytes(), arena.get_resident_bytes());
         // A failure, as when descriptors are exhausted, skips this one check.
         if let Ok(ResidentSize { total_bytes, file_bytes }) = read_resident_size() {
-            let other_bytes = total_bytes.saturating_sub(heap_bytes + arena_bytes).max(file_bytes);
+            other_bytes = total_bytes.saturating_sub(heap_bytes + arena_bytes).max(file_bytes);
             HEAP_LIMIT.set_max_bytes(limits.max_bytes.saturating_sub(other_bytes));
             let available_bytes =
                 limits.target_bytes.saturating_sub(heap_bytes + other_bytes + checkpoint_bytes);
@@ -101,7 +101,11 @@ fn manage_memory(engine: &Weak<StorageEngine>, mut populator: Populator, limits:
         if index % CHECKS_PER_SAMPLE == 0 {
             let used_bytes = engine.get_used_memory_bytes();
             populator.record_usage(used_bytes);
-            let free_heap_bytes = heap_bytes.saturating_sub(get_active_bytes());
+            let active_bytes = get_active_bytes();
+            let needed_bytes =
+                active_bytes + other_bytes + checkpoint_bytes + get_min_arena_bytes(arena);
+            engine.set_spare_memory(limits.target_bytes.saturating_sub(needed_bytes));
+            let free_heap_bytes = heap_bytes.saturating_sub(active_bytes);
             min_free_heap_bytes = free_heap_bytes.min(min_free_heap_bytes);
             // A purge costs page faults, so it waits until the cache needs the memory.
             let is_wasted = free_heap_bytes > limits.max_free_heap_bytes + arena_limit_bytes

@@ -540,8 +540,8 @@ impl StorageEngine {
         byte_count: u64,
     ) -> Result<MemoryReservation> {
         let resource = &self.files.memory.large_commits;
-        let permit =
-            resource.try_acquire(Consumer::new(WorkClass::Commit, database_id), byte_count);
+        let consumer = Consumer::new(WorkClass::Commit, database_id);
+        let permit = self.files.memory.try_acquire_commit_part(consumer, byte_count);
         self.files.memory.pressure.notify_one();
         permit.ok_or_else(|| {
             ApiError::throttled(format!("no memory for the commit: {}", resource.record_refusal()))
@@ -563,6 +563,11 @@ impl StorageEngine {
     /// Makes the cache smaller than its share by `byte_count`, for an allocation that has no permit.
     pub fn withhold_cache_memory(&self, byte_count: u64) {
         self.files.memory.set_withheld_bytes(byte_count);
+    }
+
+    /// Records that the process can allocate `byte_count` more bytes if the cache yields all that it can.
+    pub fn set_spare_memory(&self, byte_count: u64) {
+        self.files.memory.set_spare_bytes(byte_count);
     }
 
     pub fn get_arena(&self) -> &pagestore_arena::Arena {
