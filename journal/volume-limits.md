@@ -58,4 +58,4 @@ These have a fix in principle, which needs root or changes what the command sees
 ## The exit after `fsx`
 
 It took 5 s because the FUSE library waited for the end of the connection. [A later fix](bugs/volume-unmounted-its-successor.md) stopped that wait. With the mount kept by another namespace and an open descriptor,
-the exit took 20 ms. `fsx` itself was not run again.
+the exit took 20 ms. Both long runs of `fsx` were repeated later: they passed, and each exit took about 20 ms.

@@ -15,7 +15,7 @@ use pagestore_client::volume_instance::hash_database_id;
 
 use super::{
     inherited_links::{DirectoryKind, MAX_CONCURRENT_DIRECTORY_COUNT, isolate_links},
-    inherited_settings::override_settings,
+    inherited_settings::{VERSION_FILE, override_settings},
 };
 use crate::{
     file_system::{
@@ -27,7 +27,7 @@ use crate::{
 
 /// The files by which a data directory is recognized. That of each database of PostgreSQL counts as one too.
 const MARKERS: [(&[u8], DirectoryKind); 3] = [
-    (b"PG_VERSION", DirectoryKind::PostgresqlData),
+    (VERSION_FILE, DirectoryKind::PostgresqlData),
     (b"aria_log_control", DirectoryKind::MariadbData),
     (b"ibdata1", DirectoryKind::MariadbData),
 ];

@@ -73,7 +73,8 @@ impl DirectoryKind {
             Self::PostgresqlData => match name {
                 _ if name == TABLESPACE_DIRECTORY.as_bytes() => (true, Some(Self::TablespaceLinks)),
                 b"base" | b"global" | [b'p', b'g', b'_', ..] => (true, Some(Self::Internal)),
-                _ => (true, None),
+                b"log" | TABLESPACE_MAP => (true, None),
+                _ => (false, None),
             },
             Self::TablespaceLinks => (true, Some(Self::Tablespace)),
             Self::Tablespace if !name.starts_with(b"PG_") => (false, None),
@@ -155,22 +156,28 @@ async fn isolate_link(
     (directory, directory_path): (InodeNumber, &Path),
     name: &[u8],
 ) -> RequestResult<()> {
-    // A directory with two kinds is listed twice, so the link may have been replaced since its listing.
+    // A directory with two kinds is listed twice, so the link may have a new inode since its listing.
     let read_link = |transaction: &mut Transaction<'_>| {
         let number = transaction.find_entry(directory, name)?.ok_or(Errno::ENOENT)?;
         let content = transaction.read_file(number, 0..PATH_MAX as u64)?.to_vec();
-        Ok((transaction.read_inode(number)?, content))
+        Ok((number, transaction.read_inode(number)?, content))
     };
-    let (inode, content) = volume.execute(read_link).await?;
+    let (number, inode, content) = volume.execute(read_link).await?;
     let location = (directory_path, name);
     let Some(new_target) = select_new_target(volume, mount_point, location, &content).await? else {
         return Ok(());
     };
     let replace_link = |transaction: &mut Transaction<'_>| {
-        let file = NewFile { mode: inode.mode, user_id: inode.user_id, group_id: inode.group_id };
-        transaction.remove_file(directory, name, false)?;
-        let number = transaction.create_file(directory, name, file)?;
-        transaction.write_file(number, 0, new_target.as_os_str().as_bytes())
+        let (mut number, new_content) = (number, new_target.as_os_str().as_bytes());
+        // A new inode needs space, which a full volume lacks. But a relative target suits only one name.
+        if inode.link_count > 1 {
+            let file =
+                NewFile { mode: inode.mode, user_id: inode.user_id, group_id: inode.group_id };
+            transaction.remove_file(directory, name, false)?;
+            number = transaction.create_file(directory, name, file)?;
+        }
+        transaction.write_file(number, 0, new_content)?;
+        transaction.resize_file(number, new_content.len() as u64)
     };
     volume.execute(replace_link).await
 }

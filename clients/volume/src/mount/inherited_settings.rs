@@ -22,6 +22,11 @@ recovery_end_command = ''
 max_logical_replication_workers = 0
 primary_conninfo = ''
 ";
+/// An option of the command can turn `archive_mode` on again. This library then replaces `archive_command`, and
+/// its absence makes the archiver fail.
+const ARCHIVER_OVERRIDE: &str = "archive_library = 'disabled-in-copy'\n";
+const FIRST_VERSION_WITH_ARCHIVE_LIBRARY: u32 = 15;
+pub const VERSION_FILE: &[u8] = b"PG_VERSION";
 
 /// `path` is the absolute path of `data_directory`.
 pub async fn override_settings(
@@ -39,21 +44,36 @@ pub async fn override_settings(
     Ok(())
 }
 
+fn read_major_version(
+    transaction: &mut Transaction<'_>,
+    directory: InodeNumber,
+) -> Outcome<Option<u32>> {
+    let Some(number) = transaction.find_entry(directory, VERSION_FILE)? else { return Ok(None) };
+    if transaction.read_inode(number)?.get_file_type() != S_IFREG {
+        return Ok(None);
+    }
+    let content = transaction.read_file(number, 0..16)?.to_vec();
+    Ok(String::from_utf8_lossy(&content).trim().parse().ok())
+}
+
 /// Returns whether it has changed the file.
 fn append_overrides(transaction: &mut Transaction<'_>, directory: InodeNumber) -> Outcome<bool> {
     if transaction.find_entry(directory, CLUSTER_DIRECTORY)?.is_none() {
         return Ok(false);
     }
     let name = SETTINGS_FILE.as_bytes();
-    let mut content = Vec::new();
+    let (mut content, mut overrides) = (Vec::new(), OVERRIDES.to_owned());
+    if read_major_version(transaction, directory)? >= Some(FIRST_VERSION_WITH_ARCHIVE_LIBRARY) {
+        overrides += ARCHIVER_OVERRIDE;
+    }
     if let Some(number) = transaction.find_entry(directory, name)? {
         let inode = transaction.read_inode(number)?;
         if inode.get_file_type() == S_IFREG {
-            let suffix_range = inode.size.saturating_sub(OVERRIDES.len() as u64)..inode.size;
-            if transaction.read_file(number, suffix_range)?.to_vec() == OVERRIDES.as_bytes() {
+            let suffix_range = inode.size.saturating_sub(overrides.len() as u64)..inode.size;
+            if transaction.read_file(number, suffix_range)?.to_vec() == overrides.as_bytes() {
                 return Ok(false);
             }
-            return transaction.write_file(number, inode.size, OVERRIDES.as_bytes()).map(|()| true);
+            return transaction.write_file(number, inode.size, overrides.as_bytes()).map(|()| true);
         } else if inode.get_file_type() != S_IFLNK {
             return Ok(false);
         }
@@ -66,7 +86,7 @@ fn append_overrides(transaction: &mut Transaction<'_>, directory: InodeNumber) -
         content.push(b'\'');
         transaction.remove_file(directory, name, false)?;
     }
-    content.extend(OVERRIDES.as_bytes());
+    content.extend(overrides.as_bytes());
     let owner = transaction.read_inode(directory)?;
     let file =
         NewFile { mode: S_IFREG as u16 | 0o600, user_id: owner.user_id, group_id: owner.group_id };

@@ -180,7 +180,7 @@ fn prepare_directory(path: &Path) -> io::Result<()> {
     }
     // A killed instance has left it without write permission, which `fusermount3` requires.
     let mode = fs::metadata(path)?.permissions().mode();
-    if mode & WRITE_PERMISSIONS == 0 {
+    if mode & WRITE_PERMISSIONS == 0 && !geteuid().is_root() {
         _ = fs::set_permissions(path, Permissions::from_mode(mode | OWNER_WRITE_PERMISSION));
     }
     Ok(())

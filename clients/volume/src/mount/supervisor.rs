@@ -4,7 +4,7 @@
 //! when the volume fails, and stopped while a fence could go unnoticed.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Write},
     os::{fd::AsRawFd, unix::net::UnixStream},
     process::Command,
@@ -106,7 +106,10 @@ pub async fn supervise_command(
 
 /// Returns whether a signal to the group of this process reaches the command too.
 fn shares_process_group(guard_id: Pid) -> bool {
-    list_descendants(guard_id, &[]).into_iter().any(|id| getpgid(Some(id)) == Ok(getpgrp()))
+    // The command is the guard's first child. Orphans follow it.
+    let children = fs::read_to_string(format!("/proc/{guard_id}/task/{guard_id}/children"));
+    let command_id = children.ok().and_then(|it| it.split(' ').next()?.parse().ok());
+    command_id.is_some_and(|id| getpgid(Some(Pid::from_raw(id))) == Ok(getpgrp()))
 }
 
 /// Kills the guard and the processes of the command, but none of `foreign_ids`.

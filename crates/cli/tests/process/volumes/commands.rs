@@ -297,6 +297,9 @@ supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
 terminal, has_own_group = int(sys.argv[1]), sys.argv[2] == "own"
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT, signal.SIGQUIT, signal.SIGUSR1])
 if has_own_group:
+    # This helper stays in the job's group.
+    if os.fork() == 0:
+        signal.pause()
     os.setpgid(0, 0)
 for key, number in [(b"\x03", signal.SIGINT), (b"\x1c", signal.SIGQUIT)]:
     while not has_own_group and "State:\tT" not in open(f"/proc/{supervisor_id}/status").read():

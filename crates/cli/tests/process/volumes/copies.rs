@@ -162,9 +162,9 @@ async fn links_of_a_copy_are_isolated_in_every_directory_that_an_engine_writes()
     let cluster = start_cluster().await;
     let node = ComputeNode::new(&cluster);
     let isolated_links = "data/inner/pg_tblspc/1 data/old/15/main/pg_wal data/base/5/16384.1 data/global/1262 \
-        data/pg_logical/snapshots wal/archive_status space/PG_15_1/5/16385 space/PG_15_1/nested/pg_wal \
+        data/log data/pg_logical/snapshots wal/archive_status space/PG_15_1/5/16385 space/PG_15_1/nested/pg_wal \
         mariadb/shop mariadb/sales/orders.MYD mysql/ib_logfile0";
-    let retained_links = "data/server.key data/inner/pg_hba.conf data/conf.d/local data/old/python \
+    let retained_links = "data/certs data/server.key data/inner/pg_hba.conf data/conf.d/local data/old/python \
         mariadb/server-cert.pem mariadb/ssl/key.pem bin/python";
     let script = format!(
         "mkdir -p local/child; local_directory=$PWD/local; cd mount
@@ -219,4 +219,38 @@ async fn settings_of_a_copy_are_overridden_once_whatever_its_configuration_file_
     assert_eq!(node.run_script("second", script).await, expected);
     let script = "cat mount/plain/postgresql.auto.conf";
     assert_eq!(node.run_script("data", script).await, "work_mem = 1MB");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn links_of_a_full_volume_are_isolated_without_space() {
+    let cluster = start_cluster().await;
+    cluster.run_command("volume create full").await;
+    cluster.run_command("db update full --max-size 32MiB").await;
+    let node = ComputeNode::new(&cluster);
+    let script = "mkdir local mount/pg_tblspc; touch mount/PG_VERSION; ln -s $PWD/local mount/pg_tblspc/1
+        touch mount/a mount/b; cat /dev/zero > mount/a || true; while head -c 8192 /dev/zero >> mount/b; do :; done";
+    node.run_script("full", script).await;
+    cluster.run_command("db branch full branch").await;
+    let target = node.run_script("branch", "basename $(readlink mount/pg_tblspc/1)").await;
+    assert_eq!(target, "local.disabled-in-copy\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+#[should_panic = "the original counts as a copy"]
+async fn volume_is_no_copy_after_a_rewind_across_two_undeletes() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    node.run_script("data", "mkdir local; touch mount/PG_VERSION; ln -s $PWD/local mount/pg_wal")
+        .await;
+    let lsn = get_durable_lsn(&cluster, "data").await;
+    for _ in 0..2 {
+        cluster.run_command("db delete data --yes").await;
+        cluster.run_command("db undelete data").await;
+        node.run_script("data", "true").await;
+    }
+    cluster.run_command(&format!("db rewind data --lsn {lsn}")).await;
+    let target = node.run_script("data", "basename $(readlink mount/pg_wal)").await;
+    assert_eq!(target, "local\n", "the original counts as a copy");
 }

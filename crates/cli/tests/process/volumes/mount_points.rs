@@ -206,3 +206,13 @@ async fn check_write_after_lazy_unmount(arguments: &str) {
     assert_eq!(fs::read_dir(&node.mount_point).unwrap().count(), 0, "the local disk has a file");
     assert_eq!(node.mount_point.metadata().unwrap().mode() & 0o777, 0o775);
 }
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn read_only_mount_point_keeps_its_mode() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    run_shell(&node, "mkdir -m 555 mount").await;
+    node.run_script("data", "true").await;
+    assert_eq!(node.mount_point.metadata().unwrap().mode() & 0o777, 0o555);
+}

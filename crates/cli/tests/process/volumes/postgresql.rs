@@ -275,3 +275,20 @@ async fn copy_that_replays_a_dropped_tablespace_does_not_change_its_location() {
     Server::start(&cluster, "branch").await.stop_and_verify_checksums().await;
     assert_eq!(fs::read_dir(location).unwrap().count(), 1, "the copy has changed the location");
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+async fn copy_archives_nothing_although_the_options_of_its_command_turn_archiving_on() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "mkdir archive; initdb --wal-segsize 1 --no-locale mount/data";
+    node.run_script("data --user postgres", script).await;
+    cluster.run_command("db branch data branch").await;
+    let script = r#"export PGHOST=$PWD PGPORT=5432 PGCTLTIMEOUT=120
+        options="-k $PWD --listen_addresses= --archive_mode=on --archive_command='cp %p $PWD/archive/%f'"
+        pg_ctl start --silent -D mount/data --log server.log --options "$options"
+        psql -Xqc 'CREATE TABLE other AS SELECT pg_switch_wal()'
+        pg_ctl stop --silent -D mount/data; ls archive"#;
+    assert_eq!(node.run_script("branch --user postgres", script).await, "");
+    assert_ne!(node.run_script("data --user postgres", script).await, "");
+}
