@@ -8,6 +8,8 @@
   - Evidence in the log alone. The two buckets equal those of a cluster whose controller has crashed at the time of the copy, whose server has not flushed since, and whose lost segment had those commits.
   - `--accept-store` for every gap. It leaves no window, but every recovery of a stopped cluster with a damaged log would need the option, which also lets waiting log servers drop their commits.
   - A record in the main bucket before each checkpoint. It adds a PUT, makes the trim depend on a second store, and misses the gap of a streamed commit.
+- **What failed:** a tester of this fix, a model, replaced the bucket under a running controller, whose next write gave the copy the current time. That write now keeps the time of a record that is earlier than its own last one.
+  The time of a store that a running node has vetoed does not count either (`the_next_write_of_a_controller_does_not_hide_the_age_of_an_older_copy`, `damage_explains_no_gap_in_a_store_that_a_running_node_has_vetoed`).
 - **Cost:** a cluster that has committed for over 6 s without a controller, or whose witness record is lost too, needs `--accept-store` to discard commits after a gap.
 - **Limit:** a copy from the last 6 s of the log's commits passes, as does an older one whose controller's clock was ahead by its age.
 - **Tests:** `lost_log_objects_do_not_explain_the_gap_of_an_older_manifest`, and for the current bucket `a_gap_beside_the_current_main_bucket_needs_no_acceptance_at_any_time_of_the_crash`.

@@ -175,7 +175,9 @@ impl ClusterRecovery {
         log_ids.extend(self.logs.list_logs().await?);
         let objects = self.bucket.list(UNREPORTED_DAMAGE_PREFIX).await?;
         let unreported_damage_keys = objects.into_iter().map(|object| object.key).collect();
-        let store_use_time = WitnessRecord::read(&self.bucket).await?.use_time;
+        let WitnessRecord { use_time, veto, .. } = WitnessRecord::read(&self.bucket).await?;
+        // The veto of a running node shows that the store was replaced. That of a file may be for a damaged log.
+        let store_use_time = use_time.filter(|_| veto.is_none_or(|veto| veto.file_time.is_some()));
         let mut index = LogIndex { unreported_damage_keys, store_use_time, ..LogIndex::default() };
         self.add_logs(&mut index, log_ids).await.map(|()| index)
     }

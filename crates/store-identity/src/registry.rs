@@ -75,7 +75,7 @@ impl WitnessRegistry {
     /// the conditional write, so a replaced controller cannot overwrite its successor's list.
     pub async fn store_changes(&self, identity: &StoreIdentity, has_lease: impl Fn() -> bool) {
         let StoreIdentity { bucket, environment, .. } = identity;
-        let mut is_first_read = true;
+        let (mut is_first_read, mut stored_time) = (true, None);
         loop {
             let mut is_skipped = false;
             let edit = |record: &mut WitnessRecord| {
@@ -102,11 +102,19 @@ impl WitnessRegistry {
                     record.lineage.start_run(environment.generate_u64());
                 }
                 record.witnesses = witnesses.values().map(|(witness, _)| witness.clone()).collect();
-                (record.use_time, record.veto) = (Some(environment.get_wall_time()), None);
+                record.veto = None;
+                // An earlier record may be in an older copy that has just replaced the store, and must show
+                // its age. No request reaches that copy by the next write.
+                if record.use_time.is_none() || record.use_time >= stored_time {
+                    record.use_time = Some(environment.get_wall_time());
+                }
             };
             match WitnessRecord::update(bucket, environment, edit).await {
                 Ok(_) if is_skipped => sleep(RETRY_DELAY).await,
-                Ok(_) => _ = timeout(REFRESH_INTERVAL, self.change_signal.notified()).await,
+                Ok(record) => {
+                    stored_time = record.use_time;
+                    _ = timeout(REFRESH_INTERVAL, self.change_signal.notified()).await;
+                }
                 Err(error) => {
                     tracing::debug!(%error, "cannot store the witness record");
                     sleep(RETRY_DELAY).await;

@@ -2,7 +2,8 @@
 
 use pagestore_manifest::get_manifest_key;
 use pagestore_recovery::{Finding, Outcome};
-use pagestore_types::{DatabaseId, ErrorCode, Lsn, VersionQuery};
+use pagestore_store_identity::{WITNESS_RECORD_KEY, WitnessRecord};
+use pagestore_types::{DatabaseId, ErrorCode, Lsn, VersionQuery, envelope::StoredFormat};
 use tokio::time::{Duration, sleep};
 
 use super::{CLEANUP_DURATION, Objects, Snapshot, copy_objects};
@@ -263,4 +264,38 @@ async fn a_gap_beside_the_current_main_bucket_needs_no_acceptance_at_any_time_of
         let findings = snapshot.run_recovery(false).await.unwrap();
         assert_eq!(list_results(&findings), [(Outcome::PossibleLoss, Some(Lsn(1)))], "{delay_ms}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_next_write_of_a_controller_does_not_hide_the_age_of_an_older_copy() {
+    let cluster = Cluster::start(1).await;
+    let read_use_time = async || WitnessRecord::read(&cluster.bucket).await.unwrap().use_time;
+    sleep(Duration::from_secs(7)).await;
+    let (older_record, older_time) =
+        (cluster.store.get_object(WITNESS_RECORD_KEY).unwrap(), read_use_time().await);
+    sleep(Duration::from_secs(10)).await;
+    cluster.store.set_object(WITNESS_RECORD_KEY, older_record);
+    sleep(Duration::from_secs(5)).await;
+    assert_eq!(read_use_time().await, older_time);
+    // The store keeps accepting this controller's requests, so only that object was older.
+    sleep(Duration::from_secs(5)).await;
+    assert!(read_use_time().await > older_time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_explains_no_gap_in_a_store_that_a_running_node_has_vetoed() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    let lost_keys = cluster.store.list_keys("logs/");
+    counter.increment().await.unwrap();
+    let mut record = WitnessRecord::read(&cluster.bucket).await.unwrap();
+    let veto = serde_json::json!({"reason": "it lacks a sentinel", "lineage": record.lineage});
+    record.veto = Some(serde_json::from_value(veto).unwrap());
+    let mut snapshot = Snapshot::default();
+    snapshot.capture_state(&cluster);
+    snapshot.objects.retain(|key, _| key.ends_with("/header") || !lost_keys.contains(key));
+    snapshot.run_recovery(true).await.unwrap();
+    snapshot.objects.insert(WITNESS_RECORD_KEY.into(), record.encode());
+    let error = snapshot.run_recovery(true).await.unwrap_err();
+    assert!(error.to_string().contains("--accept-store"), "{error}");
 }
