@@ -21,7 +21,9 @@ use crate::{
     advisory_locks::AdvisoryLocks,
     budget::StoreBudget,
     catalog::{Catalog, CatalogError, CatalogStore},
-    cleanup::{ImportCleaner, LogCleaner, OrphanScanner, Purger, RetentionScanner},
+    cleanup::{
+        FormerLogEraser, ImportCleaner, LogCleaner, OrphanScanner, Purger, RetentionScanner,
+    },
     default_limits::DefaultLimitsWriter,
     fleet::Fleet,
     keyed_locks::KeyedLocks,
@@ -43,6 +45,7 @@ pub(crate) struct Leader {
     pub fleet: Arc<Fleet>,
     pub log_servers: Arc<LogServers>,
     pub witnesses: WitnessRegistry,
+    pub former_log_eraser: FormerLogEraser,
     pub reconciler: Arc<Reconciler>,
     pub routes: Arc<Routes>,
     pub servers: ServerAdministration,
@@ -86,6 +89,7 @@ impl Leader {
                 .rebalance
                 .then(|| Rebalancer::new(term.clone(), fleet.clone(), reconciler.clone())),
             witnesses: WitnessRegistry::default(),
+            former_log_eraser: FormerLogEraser::default(),
             listing_snapshots: ListingSnapshots::default(),
             usage_listings: UnfinishedListings::default(),
             change_sequencer: ChangeSequencer::new(term.environment.generate_u64()),

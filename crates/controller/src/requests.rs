@@ -15,7 +15,6 @@ use serde::Serialize;
 use tokio::time::timeout;
 
 use crate::{
-    cleanup::erase_former_logs,
     finalization::Finalization,
     fleet::FollowerCandidates,
     idempotency::{find_call_digest, needs_current_state},
@@ -257,9 +256,12 @@ impl Node {
             HasLogServer { server } => {
                 encode_result(Ok(LogServerRecord::is_registered(&leader.bucket, &server).await?))
             }
-            EraseFormerLogs { database_id, owner_log_id } => encode_result(
-                erase_former_logs(&leader.term, &leader.fleet, database_id, owner_log_id).await,
-            ),
+            EraseFormerLogs { database_id, owner_log_id } => {
+                let (eraser, term, fleet) =
+                    (&leader.former_log_eraser, &leader.term, &leader.fleet);
+                let result = eraser.erase_database(term, fleet, database_id, owner_log_id).await;
+                encode_result(Ok(result.err().map(|error| error.message)))
+            }
             FindBranchDamage { database_id } => {
                 encode_result(leader.term.find_branch_damage(database_id).await)
             }

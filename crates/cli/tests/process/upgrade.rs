@@ -5,6 +5,7 @@ use std::{fs, os::unix::fs::symlink, path::Path};
 use pagestore_local_cluster::{Node, NodeConfig, Role, Signal};
 use pagestore_types::envelope::FormatLevel;
 use serde_json::{Value, json};
+use tokio::process::Command;
 
 use crate::{
     backups::create_backup_command,
@@ -85,9 +86,17 @@ async fn start_previous_cluster(link_directory: &Path) -> TestCluster {
     .await
 }
 
+/// Runs `command` with the URLs of both controllers, either of which may be active, and returns its result.
+async fn run_with_all_controllers(cluster: &TestCluster, mut command: Command) -> Value {
+    command.env("PAGESTORE_URL", cluster.processes.list_urls(Role::Controller).join(","));
+    serde_json::from_slice(&expect_success(command.arg("--json")).await.stdout).unwrap()
+}
+
 /// Runs the commands of this release that need several nodes, on databases whose names start with `name`.
 async fn run_operator_commands(cluster: &TestCluster, name: &str) {
-    let run_command = async |text: &str| cluster.run_json_command(&text.replace('@', name)).await;
+    let run_command = async |text: &str| {
+        run_with_all_controllers(cluster, cluster.create_command(&text.replace('@', name))).await
+    };
     cluster.create_database(name, "server-0").await;
     // Each move has an earlier or a later release at one end, in some of the mixed clusters.
     for (lsn, server) in [(1, "server-1"), (2, "server-0"), (3, "server-1")] {
@@ -110,8 +119,8 @@ async fn run_operator_commands(cluster: &TestCluster, name: &str) {
     assert_eq!(reader.send_with_retries(&request_line, &Value::Null).await.status, 401);
 
     let run_backup_command = async |text: &str| {
-        let mut command = create_backup_command(cluster, cluster, &text.replace('@', name));
-        expect_success(&mut command).await;
+        let command = create_backup_command(cluster, cluster, &text.replace('@', name));
+        run_with_all_controllers(cluster, command).await;
     };
     run_backup_command("create").await;
     for command in ["db delete @-branch --purge --yes", "db delete @ --purge --yes"] {
@@ -145,7 +154,8 @@ async fn run_operator_commands(cluster: &TestCluster, name: &str) {
 async fn the_commands_of_this_release_work_in_a_mixed_cluster() {
     let links = tempfile::tempdir().unwrap();
     let cluster = start_previous_cluster(links.path()).await;
-    let upgrade_steps: [&[&str]; 3] = [&[], &["server-0"], &["controller-0", "controller-1"]];
+    // A restart leaves the other controller active, so the third step has an earlier leader beside a later standby.
+    let upgrade_steps: [&[&str]; 4] = [&[], &["server-0"], &["controller-1"], &["controller-0"]];
     for (index, node_ids) in upgrade_steps.into_iter().enumerate() {
         for node in cluster.processes.get_nodes() {
             if node_ids.contains(&node.get_id()) {
@@ -188,7 +198,8 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
         for node in cluster.processes.list_nodes(Role::Controller) {
             restart_node(node, EXECUTABLE, true).await;
         }
-        let result = cluster.run_json_command("cluster finalize").await;
+        let result =
+            run_with_all_controllers(&cluster, cluster.create_command("cluster finalize")).await;
         assert_eq!(result, json!({"previous_format_level": 4, "format_level": 4}));
         for role in [Role::Server, Role::Controller] {
             restart_node(cluster.processes.get_node(role, 0), previous, true).await;

@@ -161,6 +161,9 @@ pub(super) struct Ledger {
     pub packs: BTreeMap<u64, PackInfo>,
     pub statistics: LogStatistics,
     pub erasure_requests: ErasureRequests,
+    /// The low 16 bits of each id that has ever been in `erasure_requests`, which forgets a request even if
+    /// an outage has kept it from being fulfilled.
+    pub erased_id_suffixes: BTreeSet<u16>,
     pub erasure_waiters: Vec<ErasureWaiter>,
     pub snapshot_count: u64,
     pending_packs: BTreeSet<u64>,
@@ -181,6 +184,7 @@ impl Ledger {
             packs: BTreeMap::new(),
             statistics: LogStatistics::default(),
             erasure_requests: BTreeMap::new(),
+            erased_id_suffixes: BTreeSet::new(),
             erasure_waiters: Vec::new(),
             snapshot_count: 0,
             pending_packs: BTreeSet::new(),
@@ -259,6 +263,7 @@ impl Ledger {
     }
 
     pub fn request_erasure(&mut self, database_id: DatabaseId) {
+        self.erased_id_suffixes.insert(database_id.0 as u16);
         self.erasure_requests.insert(database_id, (self.next_pack_sequence, Instant::now()));
     }
 

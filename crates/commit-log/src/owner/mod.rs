@@ -205,11 +205,11 @@ impl CommitLog {
         self.0.shared.merger_wakeup.notify_one();
     }
 
-    /// Returns whether a database has uncovered runs, or a request of the last 30 s for its erasure.
+    /// Returns false only if a database has no uncovered run, and its erasure has never been requested.
     pub fn may_have_entries(&self, database_id: DatabaseId) -> bool {
         let runs = self.0.shared.lock_runs();
         runs.has_database(database_id)
-            || self.0.shared.ledger.lock().erasure_requests.contains_key(&database_id)
+            || self.0.shared.ledger.lock().erased_id_suffixes.contains(&(database_id.0 as u16))
     }
 
     /// Returns once no object has a covered run of a database, except in a corrupt pack. It costs two

@@ -18,14 +18,14 @@ impl LogRecovery {
     /// Overwrites with zeros the runs of each stream whose generation has ended in its manifest. That
     /// includes runs which the header does not lead to. An object with a corrupt index stays whole.
     pub async fn erase_ended_streams(&self, log_id: LogId) -> Result<(), LogError> {
-        self.erase_ended_streams_of(log_id, None).await
+        self.erase_ended_streams_of(log_id, |_| true).await
     }
 
-    /// Like [`Self::erase_ended_streams`], but with `database_id` it reads no other database's manifest.
+    /// Like [`Self::erase_ended_streams`], but only for the databases that `is_selected` accepts.
     pub async fn erase_ended_streams_of(
         &self,
         log_id: LogId,
-        database_id: Option<DatabaseId>,
+        is_selected: impl Fn(DatabaseId) -> bool,
     ) -> Result<(), LogError> {
         let bucket = &self.bucket;
         StoredHeader::read(bucket, log_id).await?.header.get_end()?;
@@ -35,7 +35,7 @@ impl LogRecovery {
                 name @ (ObjectName::Segment(_) | ObjectName::SegmentCopy(_) | ObjectName::Pack(_)),
             ) = ObjectName::parse(&object.key)
             {
-                erase_runs(bucket, log_id, name, database_id, &mut ended_streams).await?;
+                erase_runs(bucket, log_id, name, &is_selected, &mut ended_streams).await?;
             }
         }
         Ok(())
@@ -65,7 +65,7 @@ async fn erase_runs(
     bucket: &Bucket,
     log_id: LogId,
     name: ObjectName,
-    database_id: Option<DatabaseId>,
+    is_selected: impl Fn(DatabaseId) -> bool,
     ended_streams: &mut BTreeMap<StreamId, bool>,
 ) -> Result<(), LogError> {
     let key = name.get_key(log_id);
@@ -77,7 +77,7 @@ async fn erase_runs(
         return Ok(());
     }
     let mut content = object.content.to_vec();
-    for run in runs.iter().filter(|run| database_id.is_none_or(|id| id == run.stream.database_id)) {
+    for run in Vec::from_iter(runs.into_iter().filter(|run| is_selected(run.stream.database_id))) {
         if let Entry::Vacant(entry) = ended_streams.entry(run.stream) {
             entry.insert(has_stream_ended(bucket, log_id, run.stream).await?);
         }

@@ -11,7 +11,7 @@ mod retention;
 mod shared_layers;
 
 pub(crate) use self::{
-    former_logs::erase_former_logs, imports::ImportCleaner, logs::LogCleaner,
+    former_logs::FormerLogEraser, imports::ImportCleaner, logs::LogCleaner,
     origins::purge_finished_origins, orphans::OrphanScanner, purges::Purger,
     retention::RetentionScanner, shared_layers::SharedLayers,
 };

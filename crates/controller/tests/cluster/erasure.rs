@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_log_server::{JournalDisk, LogServer, SimulatedJournalDisk};
 use pagestore_manifest::get_manifest_key;
@@ -136,7 +137,7 @@ async fn a_compaction_after_a_failover_erases_a_log_that_a_damaged_database_keep
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_compaction_needs_no_controller_unless_an_earlier_attachment_has_just_ended() {
+async fn a_compaction_fails_without_a_controller_only_if_the_database_has_a_former_owner() {
     for is_moved in [false, true] {
         let mut cluster = Cluster::start(2).await;
         let mut counter = create_shared_pack(&cluster).await;
@@ -147,9 +148,64 @@ async fn a_compaction_needs_no_controller_unless_an_earlier_attachment_has_just_
         counter.increment_and_write(REDACTION).await.unwrap();
         counter.database.expire_versions(Lsn(3)).await.unwrap();
         cluster.crash_controller(CONTROLLER);
-        timeout(Duration::from_secs(1), counter.database.compact()).await.unwrap().unwrap();
+        let result = cluster.call_server(is_moved.into(), counter.id, ServerRequest::Compact).await;
+        assert_eq!(result.err().map(|error| error.is_retryable()), is_moved.then_some(true));
         assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0], "is_moved: {is_moved}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_fails_for_as_long_as_a_former_owner_cannot_erase_its_log() {
+    let cluster = Cluster::start(2).await;
+    let mut counter = create_shared_pack(&cluster).await;
+    let filter = RequestFilter::new(RequestKind::Delete, ".pack");
+    let failure = cluster
+        .store
+        .intercept_requests(filter.with_client(cluster.get_store_client(0)), Interception::Reject);
+    cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+    counter.increment_and_write(REDACTION).await.unwrap();
+    counter.database.expire_versions(Lsn(3)).await.unwrap();
+    for _ in 0..3 {
+        let error = cluster.call_server(1, counter.id, ServerRequest::Compact).await.unwrap_err();
+        assert!(error.message.contains("the commit log of a former owner"), "{error}");
+        sleep(Duration::from_secs(35)).await;
+    }
+    drop(failure);
+    counter.database.compact().await.unwrap();
+    assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_compactions_share_their_passes_over_a_sealed_log() {
+    let mut cluster = Cluster::start(2).await;
+    let mut counters = Vec::new();
+    for index in 0..10 {
+        counters.push(cluster.create_counter(&format!("orders-{index}"), 0).await);
+    }
+    create_shared_pack(&cluster).await;
+    let other_id = cluster.client.get_database(parse_name("other")).await.unwrap().id;
+    cluster.store.corrupt_object(&get_manifest_key(other_id), 20);
+    let pack_key = list_keys_with_secret(&cluster, "logs/").remove(0);
+    cluster.kill_server(0).await;
+    sleep(Duration::from_secs(20)).await;
+    for counter in &mut counters {
+        counter.increment().await.unwrap();
+        counter.database.expire_versions(Lsn(2)).await.unwrap();
+    }
+    // The first pass waits here until all requests have arrived.
+    let filter = RequestFilter::new(RequestKind::Get, &pack_key);
+    let stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    cluster.store.take_requests();
+    let compactions = try_join_all(counters.iter().map(|counter| counter.database.compact()));
+    let release_stall = async move {
+        sleep(Duration::from_secs(1)).await;
+        stall.release();
+    };
+    futures::join!(compactions, release_stall).0.unwrap();
+    let mut requests = cluster.store.take_requests();
+    requests.retain(|request| request.key == pack_key);
+    // Each of two passes reads the pack twice, and writes it.
+    assert!((3..=6).contains(&requests.len()), "{requests:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -121,7 +121,8 @@ pub enum ControllerRequest {
     /// -> `Option<String>`, the damage that keeps a search of the database's descendants from ending. Only
     /// the catalog tells a lost manifest from a pending creation.
     FindBranchDamage { database_id: DatabaseId },
-    /// -> `()`. Erases the entries of the database's ended generations from every log but its owner's.
+    /// -> `Option<String>`, the cause of a failure, which another controller's answer must not hide. Erases the
+    /// entries of the database's ended generations from every log but its owner's.
     EraseFormerLogs { database_id: DatabaseId, owner_log_id: LogId },
     /// -> [`HeartbeatReply`]. The first one registers the server.
     Heartbeat(Heartbeat),
