@@ -128,8 +128,7 @@ impl StorageConfig {
 
     /// Returns the memory for the commits of a store outage. Each is in the log's tail and in a layer.
     pub fn get_max_outage_bytes(&self) -> u64 {
-        let deficit_bytes = self.headroom_deficit_bytes.min(self.shared_memory_bytes / 2);
-        (self.shared_memory_bytes - deficit_bytes) / 3 * 2
+        self.shared_memory_bytes / 3 * 2
     }
 
     /// Returns the memory for `layer_count` open layers. A flush costs two requests however small it

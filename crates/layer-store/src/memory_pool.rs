@@ -185,7 +185,15 @@ impl MemoryPool {
         // An outage and the unflushed commits leave only a sixth of the pool.
         let attachment_excess_bytes =
             self.attachments.get_usage().saturating_sub(self.total_bytes / 6);
-        let tail_capacity = get_rest(&self.large_commits).min(config.get_max_outage_bytes());
+        // Many attachments use up the headroom of a small server, which small commits must then leave.
+        let attachment_fraction =
+            self.attachments.get_usage() as f64 / self.attachments.get_capacity().max(1) as f64;
+        let deficit_bytes = config.headroom_deficit_bytes.min(self.total_bytes / 2) / 3 * 2;
+        let deficit_bytes = (deficit_bytes as f64 * (2.0 * attachment_fraction).min(1.0)) as u64;
+        // Large commits are charged to the tail too, and must not take the room of the small ones.
+        let deficit_bytes =
+            deficit_bytes.saturating_sub(2 * self.admitted_large_commits.get_usage());
+        let tail_capacity = get_rest(&self.large_commits).saturating_sub(deficit_bytes);
         self.log_tail.set_capacity(tail_capacity.saturating_sub(attachment_excess_bytes));
         self.large_commits.set_capacity(get_rest(&self.log_tail).min(large_commit_bytes));
         self.new_files

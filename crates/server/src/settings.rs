@@ -144,3 +144,17 @@ pub struct StorageResources {
     /// For flush, compaction and downloads.
     pub background: Executor,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A full tail would suspend the commits of all databases until the next checkpoint.
+    #[test]
+    fn the_tail_of_the_smallest_server_has_room_for_all_admitted_commits() {
+        let settings = ServerSettings::new("a".parse().unwrap(), crate::MIN_MEMORY_LIMIT.0, 0);
+        let admitted_bytes =
+            settings.storage.max_unflushed_bytes + settings.log.max_awaited_bytes as u64;
+        assert!(settings.log.max_tail_bytes > admitted_bytes);
+    }
+}

@@ -732,3 +732,27 @@ async fn a_follower_is_not_ready_while_its_layers_wait_for_the_download_budget()
     wait_for_ready_follower(&counter).await;
     assert!(disk.list_files().len() >= LAYER_COUNT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_does_not_wait_for_the_follower_that_delays_an_expiry() {
+    let (cluster, mut counter, _) = start_followed_counter(2).await;
+    counter.database.flush().await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    counter.database.set_retention(Some(1)).await.unwrap();
+    cluster.network.partition_hosts("server-0", "server-1");
+    let start_time = Instant::now();
+    cluster.store.take_requests();
+    let mut upload_count = 0;
+    for _ in 0..12 {
+        counter.increment().await.unwrap();
+        counter.database.flush().await.unwrap();
+        sleep(Duration::from_millis(50)).await;
+        let requests = cluster.store.take_requests().into_iter();
+        let is_layer = |key: &str| key.ends_with(".delta") || key.ends_with(".image");
+        upload_count +=
+            requests.filter(|it| it.kind == RequestKind::Put && is_layer(&it.key)).count();
+    }
+    assert!(start_time.elapsed() < FOLLOWER_LEASE_DURATION / 2);
+    assert!(upload_count > 12, "nothing has been compacted");
+    wait_until(async || counter.database.get_status().await.unwrap().oldest_lsn > Lsn(1)).await;
+}

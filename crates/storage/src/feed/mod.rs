@@ -261,6 +261,11 @@ impl FollowerFeed {
             || !state.ended_deliveries.iter().all(Delivery::is_settled)
     }
 
+    /// Returns whether [`Self::wait_for_followers`] may wait.
+    pub(crate) fn may_delay_expiry(&self) -> bool {
+        self.has_links.load(SeqCst) || self.may_have_followers()
+    }
+
     /// Returns once every follower of the database, also of an earlier owner, has either handled all
     /// events so far or lost its lease. That takes at most [`FOLLOWER_LEASE_DURATION`].
     pub async fn wait_for_followers(&self) {

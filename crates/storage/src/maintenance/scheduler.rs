@@ -30,6 +30,7 @@ use super::{
 use crate::{
     Result,
     context::DatabaseContext,
+    feed::FollowerFeed,
     history::{branch::Branches, retention::Retention},
     ingest::{backpressure::Backpressure, flush::Flusher},
     maintenance::compaction::Jobs,
@@ -118,6 +119,8 @@ pub struct Maintenance {
     /// The map has been searched for layers of version 1, which are rewritten.
     has_checked_layer_versions: AtomicBool,
     has_cache_fill: AtomicBool,
+    has_expiry_task: AtomicBool,
+    feed: Arc<FollowerFeed>,
 }
 
 impl Maintenance {
@@ -152,6 +155,8 @@ impl Maintenance {
             is_damage_check_due: Default::default(),
             has_checked_layer_versions: Default::default(),
             has_cache_fill: Default::default(),
+            has_expiry_task: Default::default(),
+            feed: context.feed.clone(),
         })
     }
 
@@ -353,8 +358,9 @@ impl Maintenance {
             let is_erasure_due = self.is_erasure_due();
             if expiry_outcome.is_ok()
                 && (is_erasure_due
-                    || self.retention.has_expired_file()
-                    || self.manifest.has_hold_of_removed_key())
+                    || self.manifest.has_hold_of_removed_key()
+                    || (self.retention.has_expired_file()
+                        && (forced_lsn.is_some() || !self.start_separate_expiry())))
             {
                 expiry_outcome = self.retention.expire_history().await;
             }
@@ -412,6 +418,34 @@ impl Maintenance {
         }
     }
 
+    /// An expiry waits for the followers, and a compaction that waited with it would slow the commits.
+    /// Returns `false` if there is no follower.
+    fn start_separate_expiry(self: &Arc<Self>) -> bool {
+        if !self.feed.may_delay_expiry() {
+            return false;
+        }
+        if !self.has_expiry_task.swap(true, Ordering::SeqCst) {
+            let maintenance = self.clone();
+            let task = async move {
+                let oldest_lsn = maintenance.view.get_oldest_lsn();
+                if let Err(error) = maintenance.retention.expire_history().await {
+                    maintenance.tasks.record_background_error("expiry", &error);
+                }
+                maintenance.has_expiry_task.store(false, Ordering::SeqCst);
+                if maintenance.view.get_oldest_lsn() > oldest_lsn {
+                    maintenance.schedule_job(Job::Compaction);
+                }
+            };
+            self.tasks.spawn_task(
+                &self.tasks.scopes.maintenance,
+                Priority::Compaction,
+                COMPACTION_TASK,
+                task,
+            );
+        }
+        true
+    }
+
     async fn clean_up_objects(self: &Arc<Self>, is_sweep_forced: bool) -> Result<()> {
         let is_sweep_due =
             !is_sweep_forced && self.store.is_orphan_sweep_due() && self.store.claim_sweep();
@@ -427,7 +461,7 @@ impl Maintenance {
 
     /// Returns whether a job is requested or running, or has been cancelled by the shutdown.
     pub(crate) fn has_job(&self) -> bool {
-        self.jobs.iter().any(JobState::is_pending)
+        self.jobs.iter().any(JobState::is_pending) || self.has_expiry_task.load(Ordering::SeqCst)
     }
 
     /// Returns whether a job or task other than the deletion of unused objects is pending.
