@@ -13,6 +13,8 @@
   2. A purge continues beyond its round.
   3. The controller remembers the parent of each member, which never changes. The search for names omits a member that descends from an ancestor of the purged database but not through it.
      No search that deletes omits anything. The origin's layers are left alone while their known holders list them all.
+- **What failed:** the first version had one map of parents for all families. A tester of the fixes, a model, restored a family whose branch named the former id of its undeleted parent. The edges from before the restore
+  made it look unrelated, and the parent's purge did not name it. Each family now has its own edges. The test is `a_purge_names_the_restored_branches_of_an_id_that_the_same_term_has_purged`.
 - **Rejected:** shortening the stored chain, which a recovery follows. A cache in a server that outlasts one request: a server can outlive the acceptance of an older store, in which a purged database is live again.
 - **Cost:** up to 32 MiB of tombstones in the controller. A purge no longer notices damage to a tombstone that its term has already read; it gives the right names instead of `data_corrupt`.
   `a_purge_names_an_indirect_branch_or_fails` therefore restarts the controller after the damage. A new leader reads a chain once, one round trip per tombstone.

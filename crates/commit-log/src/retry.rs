@@ -18,9 +18,9 @@ const DEFAULT_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// and sending each of them twice would make that worse.
 const MAX_CONCURRENT_HEDGES: usize = 2;
 
-/// A second request that has taken this long, and twice the hedge delay, is replaced by another. If both
-/// hung until their timeout, the stall would look like a fault of this server.
-const MIN_HEDGE_TIMEOUT: Duration = Duration::from_millis(400);
+/// While both requests are pending, a third is sent and replaced at this interval, or at twice the hedge
+/// delay. If both hung until their timeout, the stall would look like a fault of this server.
+const MIN_REPETITION_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The factor by which one sample moves the estimate of the median latency.
 const MEDIAN_STEP: f64 = 1.03;
@@ -47,7 +47,7 @@ impl Hedge {
         Self::new(Some(DEFAULT_HEDGE_DELAY))
     }
 
-    /// Runs the idempotent `operation`, at most twice at a time, and returns the first result.
+    /// Runs the idempotent `operation`, at most three times at once, and returns the first result.
     pub async fn run_request<T, F: Future<Output = T>>(
         &self,
         operation: impl Fn() -> F,
@@ -59,11 +59,20 @@ impl Hedge {
             sleep(delay).await;
             let _permit = self.permits.acquire().await.expect("the semaphore is never closed");
             was_hedged = true;
-            loop {
-                let attempt = Box::pin(operation());
-                if let Ok(value) = timeout(MIN_HEDGE_TIMEOUT.max(2 * delay), attempt).await {
-                    return value;
+            let interval = MIN_REPETITION_INTERVAL.max(2 * delay);
+            let repetitions = async {
+                sleep(interval).await;
+                loop {
+                    if let Ok(value) = timeout(interval, Box::pin(operation())).await {
+                        return value;
+                    }
                 }
+            };
+            // The second request stays, because the store may have become slower than `interval`.
+            tokio::select! {
+                biased;
+                value = Box::pin(operation()) => value,
+                value = repetitions => value,
             }
         };
         let value = tokio::select! {

@@ -17,8 +17,9 @@ use crate::term::Term;
 /// [`KnownParents`] is emptied above this size.
 const MAX_KNOWN_PARENT_COUNT: usize = 1 << 18;
 
-/// The parents of the branches that searches from a former id have read.
-pub(crate) type KnownParents = OrdMap<DatabaseId, DatabaseId>;
+/// The parents of the branches that searches have read, by the first id of the search and the branch.
+/// A restored branch can name an id from before the restore, whose ancestry says nothing about this family.
+pub(crate) type KnownParents = OrdMap<(DatabaseId, DatabaseId), DatabaseId>;
 
 #[derive(Default)]
 struct Descendants {
@@ -72,7 +73,8 @@ impl Term {
 
         // After a restore, the first id is that of the layers which the whole family shares.
         let known_parents = self.known_parents.lock().clone();
-        let get_known_parent = |id: &DatabaseId| known_parents.get(id).copied();
+        let get_known_parent =
+            |id: &DatabaseId| known_parents.get(&(first.database_id, *id)).copied();
         let iter_known = |id| successors(id, get_known_parent).take(known_parents.len() + 1);
         let known_ancestor_ids = BTreeSet::from_iter(iter_known(own_parent_id));
         // Such a database descends from an ancestor of the purged one, but not through the purged one.
@@ -83,7 +85,7 @@ impl Term {
         };
         let Descendants { mut unpurged_ids, parent_ids } =
             self.read_descendants(&first, |id| !is_unrelated(id)).await?;
-        self.record_parents(&parent_ids);
+        self.record_parents(first.database_id, &parent_ids);
 
         let get_parent = |id: &DatabaseId| *parent_ids.get(id)?;
         let iter_ancestors = |id| successors(id, get_parent).take(parent_ids.len() + 1);
@@ -97,11 +99,16 @@ impl Term {
     }
 
     /// It omits a database without a parent, which an unfinished restore may yet give one.
-    fn record_parents(&self, parent_ids: &BTreeMap<DatabaseId, Option<DatabaseId>>) {
+    fn record_parents(
+        &self,
+        first_id: DatabaseId,
+        parent_ids: &BTreeMap<DatabaseId, Option<DatabaseId>>,
+    ) {
         let mut known_parents = self.known_parents.lock();
         if known_parents.len() > MAX_KNOWN_PARENT_COUNT {
             known_parents.clear();
         }
-        known_parents.extend(parent_ids.iter().filter_map(|(&id, &parent)| Some((id, parent?))));
+        known_parents
+            .extend(parent_ids.iter().filter_map(|(&id, &parent)| Some(((first_id, id), parent?))));
     }
 }

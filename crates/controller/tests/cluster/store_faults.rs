@@ -522,6 +522,17 @@ fn start_of_random_timeouts_of_log_writes_causes_no_failover() {
     assert_eq!(failovers, []);
 }
 
+#[tokio::test(start_paused = true)]
+async fn hedge_finishes_although_the_latency_of_the_store_has_risen() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    sleep(Duration::from_secs(30)).await;
+    cluster.store.set_extra_latency(&cluster.get_store_client(0), Duration::from_millis(450));
+    let filter = RequestFilter::new(RequestKind::Put, ".segment").with_max_match_count(1);
+    let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
+    assert_eq!(timeout(Duration::from_secs(3), counter.increment()).await, Ok(Ok(())));
+}
+
 /// A known issue: an upload that times out says nothing about its size, since the link may be slow.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the database cannot flush")]

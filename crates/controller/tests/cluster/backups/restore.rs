@@ -297,6 +297,26 @@ async fn the_purge_of_a_restored_branch_seldom_reads_its_siblings_and_names_its_
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_purge_names_the_restored_branches_of_an_id_that_the_same_term_has_purged() {
+    let (cluster, backups) = (Cluster::start(1).await, Backups::new());
+    let mut id = cluster.create_counter("root", 0).await.id;
+    for name in ["tenant", "copy", "leaf"] {
+        id = create_branch(&cluster, id, name, None).await.get_id();
+    }
+    for name in ["root", "tenant"].map(parse_name) {
+        cluster.client.delete_database(name.clone()).await.unwrap();
+        cluster.client.undelete_database(name, None, None).await.unwrap();
+    }
+    backups.create_backup(&cluster).await;
+    for name in ["root", "tenant", "copy", "leaf"] {
+        cluster.client.purge_database(parse_name(name)).await.unwrap();
+    }
+    assert_eq!(backups.restore_all(&cluster, "restore").await.failures, []);
+    let result = cluster.client.purge_database(parse_name("tenant")).await.unwrap();
+    assert_eq!(result.remaining_branches, ["copy", "leaf"].map(parse_name));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_purge_of_a_restored_branch_does_not_name_its_sibling() {
     let (source, backups) = (Cluster::start(1).await, Backups::new());
     let parent_id = source.create_counter("parent", 0).await.id;
