@@ -235,3 +235,32 @@ Each had 1.08 million verified pages, 3,590 deletes, 18 restarts and 9 kills. Ev
 
 In the failed run, the read p99 per 10 minutes was 0.89, 1.19, 1.11, 0.86, 1.30 and 1.27 ms. It follows the generator's own send lag (rank correlation 0.76), which
 points to the host. In the seconds with a send lag p99 below 0.06 ms, it was 0.75, 0.88, 0.79, 0.74, 0.80 and 0.72 ms.
+
+## Runs after release 0.4.0
+
+Both followed [the correction of the rules](bugs/soak-failed-by-its-own-errors.md), with seed 1 and objects in `/dev/shm`. The host had 32 vCPUs and a load average near 100, and its one disk also served builds and tests.
+**Neither passes.** Neither found a wrong page, a lost commit or a leak.
+
+| Median in the last sixth (growth) | 60 minutes at 5% of the traffic, without SQLite; nodes of 9ad502ad | 45 minutes at the full rate, with 57 SQLite rounds; d3303142 |
+|---|---|---|
+| Longest `reclaim_delay_s` | 20 | 20 |
+| Resident MiB: the server without restarts | 949 (1.00) | 949 (1.00) |
+| Resident MiB: controller | 61 (0.95) | 68 (1.05) |
+| Descriptors: the server without restarts | 1,339 (1.00) | 1,698 (1.01) |
+| Layers, MiB | 440 (1.00) | 1,473 (1.00) |
+| Catalog objects: minimum, p90 | 3, 10 | 3, 10 |
+| Catalog without call records, MiB | 0.053 (1.03) | 0.061 (1.00) |
+| Not judged: call records, MiB | 0.154 (1.67) | 0.123 (1.66) |
+| Manifests, MiB | 1.44 (**1.19**) | 1.89 (1.00) |
+| Other objects | 6 (1.00) | 7 (**1.17**; their bytes **1.90**) |
+| Read p99 of a second, ms | 8.9 (**1.40**) | 49 (0.57) |
+| Commit p99 of a second, ms | 23 (**1.28**) | 112 (0.70) |
+| Compared pages | 57,682 | 855,204 |
+| Violations | 0 | **7,765 timeouts** |
+
+| Failure | Diagnosis |
+|---|---|
+| Manifests | Each keeps the digests of its last 256 commits, which take most of its 5 KiB. At 5% of the traffic, most databases need over an hour for that many. At the full rate the size was constant from the second sixth on. |
+| Both p99 | Probably the host: the second run began in the first one's 41st minute, on the same CPUs. |
+| Other objects | Two objects of about 410 bytes appeared after 2,040 s. One vanished within 10 s of a server's kill, and the other stayed. That fits stored heartbeats, of which each running server has at most one; their keys were not recorded. The rule was wrong for those, and now judges only the ones of ended logs. No run has used it yet. |
+| Timeouts | All reads that took 30 s are from between 2,372 and 2,390 s. The recorded ones got `throttled` for their share of `disk_time_ns`, and the first server counted 121 s of a saturated disk. Five volume reproducers and a CI run used the disk then. That is the probable cause, not a proven one: the disk's own load was not sampled. |

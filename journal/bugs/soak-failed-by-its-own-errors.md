@@ -7,7 +7,7 @@
 |---|---|---|
 | The SQLite rounds deleted their databases recoverably, and the runner took those for purged. | The rounds purge them. The runner counts a database in its grace period as live. | The 60 s apply to the same databases as before. |
 | The catalog's backup counted as the catalog. | The copies of the current chunks and of the latest 17 heads are a kind of their own. | Each further copy counts as the catalog, whose bounds stay 3 and 10. |
-| So did the markers of processes, and any other key. | They are the kind `other`, with the stored heartbeats. | Its count and size are judged by the growth rule. |
+| So did the markers of processes, and any other key. | They are the kind `other`. | Its count and size are judged by the growth rule. It has each stored heartbeat whose log has ended. |
 | The catalog keeps the latest 16,384 removals and naming requests, which at the soak's rate takes hours to level off. | The runner decodes the head and the chunks, and subtracts those records. | All other bytes are judged as before. Unit tests of the catalog check the bounds. |
 
 - **Rejected:** filling those lists before the run. A leak of 15% would then be about ten times as many bytes.

@@ -27,7 +27,9 @@ pub enum ObjectKind {
     CatalogBackup,
     /// The catalog's records of recent calls, and the chunks that only they make necessary.
     CallRecord,
-    /// Any other key, such as the marker or the stored heartbeat of a process.
+    /// The stored heartbeat of a log that has not ended, and the one object of the latency probes.
+    Heartbeat,
+    /// Any other key, such as the marker of a process, or the stored heartbeat of an ended log.
     Other,
     Tombstone,
     LogHeader,
@@ -43,7 +45,7 @@ impl ObjectKind {
 
     /// Returns whether this kind has a constant upper bound, below which it may grow.
     pub fn is_bounded(self) -> bool {
-        matches!(self, Self::CatalogBackup | Self::CallRecord)
+        matches!(self, Self::CatalogBackup | Self::CallRecord | Self::Heartbeat)
     }
 }
 
@@ -88,7 +90,7 @@ impl ObjectClassifier {
         };
         let parse_purged_id =
             |id: &str| id.parse().ok().filter(|id| !content.live_ids.contains(id));
-        let mut objects_by_log = BTreeMap::<_, Vec<_>>::new();
+        let (mut objects_by_log, mut heartbeats) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         let (mut oldest_live_time_s, mut backup_head_count) = (time_s, 0);
         for object in content.objects.iter().rev() {
             let kind = match Vec::from_iter(object.key.split('/'))[..] {
@@ -106,7 +108,11 @@ impl ObjectClassifier {
                     }
                     ObjectKind::Layer
                 }
-                ["logs", "heartbeats", ..] => ObjectKind::Other,
+                ["logs", "heartbeats", "probe"] => ObjectKind::Heartbeat,
+                ["logs", "heartbeats", log_id] => {
+                    heartbeats.push((log_id, object));
+                    continue;
+                }
                 ["logs", _, "header"] => ObjectKind::LogHeader,
                 ["logs", log_id, ..] => {
                     objects_by_log.entry(log_id).or_default().push(object);
@@ -135,6 +141,11 @@ impl ObjectClassifier {
                 ["catalog-backup", ..] | ["cluster"] => ObjectKind::Catalog,
                 _ => ObjectKind::Other,
             };
+            add_totals(kind, 1, object.byte_count);
+        }
+        for (log_id, object) in heartbeats {
+            let has_ended = objects_by_log.get(log_id).is_none_or(|objects| objects.len() == 1);
+            let kind = if has_ended { ObjectKind::Other } else { ObjectKind::Heartbeat };
             add_totals(kind, 1, object.byte_count);
         }
         for objects in objects_by_log.into_values() {
@@ -192,6 +203,21 @@ mod tests {
                 (FinalSeal, 1)
             ]
         );
+    }
+
+    #[test]
+    fn stored_heartbeat_is_judged_only_after_the_end_of_its_log() {
+        let objects = create_objects(&[
+            "logs/ended/1.segment",
+            "logs/heartbeats/ended",
+            "logs/heartbeats/live",
+            "logs/heartbeats/probe",
+            "logs/live/1.segment",
+            "logs/live/2.segment",
+        ]);
+        let content = StoreContent { objects, ..StoreContent::default() };
+        let (totals, _) = ObjectClassifier::default().classify_objects(10.0, &content);
+        assert_eq!([Heartbeat, Other].map(|kind| totals[&kind].count), [2, 1]);
     }
 
     #[test]
