@@ -17,32 +17,38 @@ statementPrototype.iterate = function (...values) {
 };
 
 // An I/O error rolls a transaction back. If the program catches it, later statements must not commit.
-// The extension refuses them until the next call of admitStatements.
-const { exec: runScript, transaction: createTransaction } = Database.prototype;
-function admitStatements(connection) {
-  if (connection.inTransaction) return;
-  runScript.call(connection, "PRAGMA pagestore_rollback_state = 0");
-  connection.isTracked = true;
-}
+// isOpen tells that the program has begun a transaction, and has not ended it.
+const { prepare: prepareStatement, transaction: createTransaction } = Database.prototype;
+const ownStatements = new WeakSet();
+Database.prototype.prepare = function (sql) {
+  const statement = prepareStatement.call(this, sql);
+  ownStatements.add(statement);
+  return statement;
+};
 Database.prototype.transaction = function (body) {
   const connection = this;
   return createTransaction.call(this, function (...values) {
-    connection.depth = (connection.depth ?? 0) + 1;
-    try { return body.apply(this, values); } finally { if (--connection.depth === 0) admitStatements(connection); }
+    const isOutermost = connection.hasJustBegun;
+    try { return body.apply(this, values); } finally { if (isOutermost) connection.isOpen = connection.inTransaction; }
   });
 };
 for (const [prototype, name] of [[statementPrototype, "run"], [statementPrototype, "all"], [Database.prototype, "exec"]]) {
   const method = prototype[name];
   prototype[name] = function (...values) {
-    const connection = this.database ?? this, sql = this.source ?? values[0];
-    if (connection.depth && !connection.inTransaction) throw new Database.SqliteError("the transaction is rolled back", "SQLITE_ABORT");
-    if ((connection.isTracked ? /^\s*BEGIN\b/i : /(^|;|\n)\s*(BEGIN|SAVEPOINT)\b/i).test(sql)) admitStatements(connection);
+    const connection = this.database ?? this, sql = this.source ?? values[0], wasInTransaction = connection.inTransaction;
+    const isStart = /^\s*BEGIN\b/i.test(sql) && (this === connection || ownStatements.has(this));
+    const isEnd = /^\s*(COMMIT|END|ROLLBACK)(\s+TRANSACTION)?[\s;]*$/i.test(sql);
+    if (connection.isOpen && !wasInTransaction && !isStart && !isEnd) throw new Database.SqliteError("the transaction is rolled back", "SQLITE_ABORT");
+    let isOpen = false;
     try { return method.apply(this, values); } catch (error) {
+      const isIoError = /^SQLITE_(IOERR|FULL)/.test(error.code);
+      isOpen = (wasInTransaction || (isStart && isIoError && /;\s*\S/.test(sql))) && !isEnd && !/;\s*(COMMIT|END)[\s;]*$/i.test(sql);
       // After a failed commit in RELEASE, SQLite stays in an empty transaction.
-      if (/^SQLITE_(IOERR|FULL)/.test(error.code) && /\bRELEASE\b/i.test(sql) && connection.inTransaction) connection.exec("ROLLBACK");
+      if (isIoError && /\bRELEASE\b/i.test(sql) && connection.inTransaction) connection.exec("ROLLBACK");
       throw error;
     } finally {
-      if (/(^\s*END|(^|;)\s*(COMMIT|ROLLBACK))(\s+TRANSACTION)?[\s;]*$/i.test(sql)) admitStatements(connection);
+      connection.isOpen = isOpen || connection.inTransaction;
+      connection.hasJustBegun = !wasInTransaction && connection.inTransaction;
     }
   };
 }

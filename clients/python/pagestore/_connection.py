@@ -92,8 +92,15 @@ def _get_rollback_state(connection: sqlite3.Connection) -> int | None:
     return None if state is None else int(state)
 
 
+def _reopen_transaction(connection: sqlite3.Connection) -> None:
+    """With `autocommit=False`, the module assumes an open transaction, also after a rollback."""
+    if getattr(connection, "autocommit", None) is False and not connection.in_transaction:
+        sqlite3.Cursor(connection).execute("BEGIN").close()
+
+
 def _forget_rollback(connection: Any) -> None:
     """Admit statements again. The first call makes the VFS refuse them after a rollback."""
+    _reopen_transaction(connection)
     connection._rollback_cause, connection._has_failed_commit = None, False
     connection._reverted_savepoint = None
     _query_pragma(connection, "pagestore_rollback_state = 0")
@@ -369,7 +376,8 @@ class Connection(sqlite3.Connection):
             sqlite3.Cursor(self).execute(" ").close()
         elif state:
             # A later statement that needs no lock may have begun another transaction.
-            super().rollback()
+            if self.in_transaction:
+                super().rollback()
             self._rollback_cause = _UNSEEN_ERROR
 
     def _skips_savepoint_end(self, sql: str) -> bool:
@@ -418,6 +426,7 @@ class Connection(sqlite3.Connection):
 
     def rollback(self) -> None:
         try:
+            _reopen_transaction(self)
             super().rollback()
         finally:
             _forget_rollback(self)
@@ -427,6 +436,7 @@ class Connection(sqlite3.Connection):
             if exception_type is None:
                 self.__commit(super().__exit__, None, None, None)
             else:
+                _reopen_transaction(self)
                 super().__exit__(exception_type, exception, traceback)
         finally:
             _forget_rollback(self)

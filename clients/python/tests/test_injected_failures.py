@@ -375,3 +375,40 @@ def test_a_virtual_table_keeps_no_state_of_a_failed_read(
             assert run_transaction(reader, queries) == expected_results, count
         if remaining_count > 0:
             break
+
+
+def test_a_failed_table_does_not_disconnect_one_that_the_transaction_has_changed(
+    client, name, tmp_path
+):
+    databases = Databases(client, name, tmp_path, open_multiple_ciphers, 4096)
+    for count in itertools.count(1):
+        client.create_branch(name, f"{name}-{count}")
+        attach = f"ATTACH '{databases.uri}&mode=ro' AS base KEY 'raw:{'5a' * 48}'"
+        with databases.connect(databases.create_uri(f"{name}-{count}"), [attach]) as connection:
+            databases.arm_failpoint(count)
+            with suppress(*ERRORS):
+                fetch_rows(connection, "SELECT rowid FROM base.texts5('w1')")
+            if databases.arm_failpoint(0) > 0:
+                break
+            statements = [
+                "BEGIN",
+                "INSERT INTO main.texts4 VALUES ('new')",
+                "SELECT count(*) FROM base.items",
+                "SELECT body FROM main.texts4 WHERE texts4 MATCH 'new'",
+            ]
+            assert run_transaction(connection, statements)[-1] == [("new",)], count
+
+
+def test_an_rtree_misses_no_row_after_a_failed_read_beside_a_query(client, name, tmp_path):
+    databases = Databases(client, name, tmp_path, open_plain, 4096)
+    for count in itertools.count(1):
+        with databases.connect(databases.uri) as connection:
+            cursor = connection.execute("SELECT id FROM items")
+            connection.execute("PRAGMA shrink_memory")
+            databases.arm_failpoint(count)
+            for _ in range(3):
+                with suppress(*ERRORS):
+                    assert fetch_rows(connection, "SELECT label FROM areas WHERE id = 7") == [(7,)]
+            cursor.close()
+        if databases.arm_failpoint(0) > 0:
+            break

@@ -220,3 +220,14 @@ def test_a_commit_raises_if_an_interrupt_hides_the_rollback(connection):
     cursor.close()
     with pytest.raises(sqlite3.OperationalError, match="a nested statement has failed"):
         connection.close()
+
+
+@pytest.mark.skipif(not hasattr(sqlite3.Connection, "autocommit"), reason="it needs Python 3.12")
+def test_a_connection_without_autocommit_has_a_transaction_after_a_rollback(name, connection):
+    connection.rollback()
+    with closing(pagestore.sqlite.connect(name, autocommit=False)) as other:
+        with pytest.raises(sqlite3.OperationalError, match="disk I/O error"), other:
+            fail_execute(other)
+        other.execute("INSERT INTO items VALUES ('second')")
+        other.rollback()
+    assert list_items(connection) == []

@@ -18,8 +18,8 @@ pub enum Error {
     #[error("the schema has been discarded after a failure of a virtual table")]
     SchemaReset,
     #[error(
-        "a virtual table has failed, and cannot be connected again without the pragma \
-         writable_schema; end all statements and the transaction, or open a new connection"
+        "a virtual table has failed, and cannot be connected again now; end all statements and the \
+         transaction and query this database, or open a new connection"
     )]
     FailedVirtualTable,
     /// Its result code makes `sqlite3_blob_open` end the transaction, and start another.

@@ -43,7 +43,10 @@ impl DatabaseFile {
         }
         if connection.is_connecting_rtree() {
             self.has_failed_virtual_table = true;
-            return Error::FailedRtreeConnection(Box::new(error));
+            // The end of a failed allocation would also end the interrupt.
+            if !connection.interrupt_rtree_connection() {
+                return Error::FailedRtreeConnection(Box::new(error));
+            }
         }
         if matches!(error, Error::UnacknowledgedRollback(_)) {
             return error;
@@ -94,7 +97,12 @@ impl DatabaseFile {
         if !self.has_failed_virtual_table {
             return Ok(());
         }
-        if !is_write && !self.header.was_opaque {
+        // A changed table would be connected a second time, and both instances would write at the commit.
+        let resets_all_schemas = is_write || self.header.was_opaque;
+        if self.connection.may_have_changed_tables(resets_all_schemas) {
+            return if is_write { Err(Error::FailedVirtualTable) } else { Ok(()) };
+        }
+        if !resets_all_schemas {
             self.header.invalidate_schema();
             self.has_failed_virtual_table = false;
             return Ok(());

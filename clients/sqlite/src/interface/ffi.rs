@@ -7,6 +7,8 @@ use std::ffi::{c_char, c_int, c_void};
 pub const MIN_VERSION_NUMBER: c_int = 3_039_000;
 /// The version that added `sqlite3_is_interrupted`.
 pub const IS_INTERRUPTED_VERSION_NUMBER: c_int = 3_041_000;
+/// From this version on, an R-tree is known to keep `SQLITE_NOMEM` of its statistics query.
+pub const CHECKED_RTREE_VERSION_NUMBER: c_int = 3_045_003;
 /// From this version on, `sqlite3_serialize` is known to fail if a read does.
 pub const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
 

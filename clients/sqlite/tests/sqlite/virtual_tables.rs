@@ -343,3 +343,14 @@ fn an_integrity_check_that_fails_beside_a_query_and_an_rtree_corrupts_no_memory(
         assert_eq!(query_value::<u8>(&connection, "SELECT count(*) FROM areas"), 1);
     }
 }
+
+#[test]
+fn a_blob_opens_after_a_violated_constraint_beside_an_unfinished_pragma() {
+    let cluster = TestCluster::start(1);
+    let [connection, _] = open_connections(&cluster);
+    let read_after_failure = |_: &rusqlite::Row<'_>| {
+        connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
+        Ok(read_blob(&connection))
+    };
+    assert_eq!(connection.query_row("PRAGMA table_info(counter)", [], read_after_failure), Ok(0));
+}

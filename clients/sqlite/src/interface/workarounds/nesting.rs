@@ -62,6 +62,25 @@ impl Connection {
         self.list_running_statements().any(|(sql, _)| sql.is_empty() || is_module_query(sql))
     }
 
+    /// Returns whether an explicit transaction has written to `temp`, or with `is_any_database` to any database.
+    pub fn may_have_changed_tables(self, is_any_database: bool) -> bool {
+        let schema = if is_any_database { std::ptr::null() } else { c"temp".as_ptr() };
+        // SAFETY: the name is NUL-terminated, and null selects the highest state of all databases.
+        let state = unsafe { self.host.api.txn_state()(self.pointer, schema) };
+        state == ffi::SQLITE_TXN_WRITE && !self.is_autocommit()
+    }
+
+    /// An earlier version keeps that R-tree without its statements until the next lock, which a query would postpone.
+    /// An interrupt lasts beside that query, and fails the connection of the table. Returns whether it has set one.
+    pub fn interrupt_rtree_connection(self) -> bool {
+        let is_needed = self.host.version_number < ffi::CHECKED_RTREE_VERSION_NUMBER
+            && self.has_paused_table_query();
+        if is_needed {
+            self.interrupt_statements();
+        }
+        is_needed
+    }
+
     /// Discards all schemas, unless the authorizer denies that, or the current lock is not that of a statement
     /// of the application. SQLite must then prepare that statement again.
     pub fn reset_schemas(self) -> bool {
@@ -109,7 +128,8 @@ impl Connection {
 
     /// Returns whether one of those may read a table, by its keywords.
     pub fn has_paused_table_query(self) -> bool {
-        self.list_paused_queries().any(has_table_keyword)
+        self.list_paused_queries()
+            .any(|sql| has_table_keyword(sql) || starts_with_keyword(sql, "pragma"))
     }
 
     /// Returns whether a statement besides the paused queries and the blob handles is running.

@@ -18,8 +18,8 @@ const CLASS_EXPRESSION: &CStr =
     '__module__': 'sqlite3',
     '__init__': lambda self: sqlite3.OperationalError.__init__(self, message),
     'sqlite_errorcode': code,
-    'sqlite_errorname': next(name for name, value in vars(sqlite3).items()
-        if name.startswith(('SQLITE_IOERR', 'SQLITE_FULL', 'SQLITE_BUSY')) and value == code),
+    'sqlite_errorname': next((name for name, value in vars(sqlite3).items()
+        if name.startswith(('SQLITE_IOERR', 'SQLITE_FULL', 'SQLITE_BUSY')) and value == code), None),
 }))(__import__('sqlite3'))";
 
 /// # Safety

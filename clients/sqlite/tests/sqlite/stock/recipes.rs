@@ -160,7 +160,7 @@ fn node_does_not_repeat_the_release_of_a_failed_commit() {
         + "database.exec('SAVEPOINT a; DELETE FROM notes; PRAGMA pagestore_failpoint = 1');
            for (const _ of [1, 2]) try { database.exec('RELEASE a'); } catch (error) { console.log(error.code); }";
     let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
-    let expected_output = "1 notes\nSQLITE_IOERR_WRITE\nSQLITE_ERROR\n";
+    let expected_output = "1 notes\nSQLITE_IOERR_WRITE\nSQLITE_ABORT\n";
     assert_eq!(String::from_utf8_lossy(&output.stdout), expected_output);
 }
 
@@ -172,11 +172,29 @@ fn node_stores_nothing_between_begin_and_commit_after_a_read_error() {
     let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()
         + "for (const [begin, end] of [['SAVEPOINT a', 'ROLLBACK'], ['BEGIN', 'COMMIT']]) {
              const connection = new Database('file:notes?vfs=pagestore', { timeout: 120000 });
-             const statements = [begin, 'PRAGMA pagestore_failpoint = 1', 'DELETE FROM notes',
+             const statements = ['SELECT * FROM notes', begin, 'PRAGMA pagestore_failpoint = 1', 'DELETE FROM notes',
                'INSERT INTO notes VALUES (2)', end, 'INSERT INTO notes VALUES (3)'];
              for (const sql of statements) try { connection.prepare(sql).run(); } catch {}
            }
            console.log(database.prepare('SELECT text FROM notes').pluck().all().join());";
     let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\nhello,3,3\n");
+}
+
+#[test]
+#[cfg(debug_assertions)]
+#[ignore = "requires Node.js and better-sqlite3"]
+fn node_stores_nothing_of_transaction_functions_between_begin_and_commit() {
+    let cluster = TestCluster::start(1);
+    let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()
+        + "const run = database.transaction((sql) => database.exec(sql));
+           database.exec('/* comment */ BEGIN');
+           try { run('PRAGMA pagestore_failpoint = 1; DELETE FROM notes'); } catch {}
+           try { run('INSERT INTO notes VALUES (2)'); } catch {}
+           for (const sql of ['INSERT INTO notes VALUES (3)', 'COMMIT']) try { database.exec(sql); } catch {}
+           try { run('PRAGMA pagestore_failpoint = 1; DELETE FROM notes'); } catch {}
+           run('INSERT INTO notes VALUES (4)');
+           console.log(database.prepare('SELECT text FROM notes').pluck().all().join());";
+    let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\nhello,4\n");
 }
