@@ -412,3 +412,27 @@ def test_an_rtree_misses_no_row_after_a_failed_read_beside_a_query(client, name,
             cursor.close()
         if databases.arm_failpoint(0) > 0:
             break
+
+
+@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 41), reason="it needs SQLite 3.39 or 3.40")
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+@pytest.mark.parametrize(
+    ("parameters", "statements"),
+    [("&immutable=1", []), ("", ["BEGIN", "INSERT INTO temp.scratch VALUES (1)"])],
+)
+def test_an_rtree_misses_no_row_after_a_failed_read_if_the_schema_stays(
+    client, name, tmp_path, parameters, statements
+):
+    """A known issue: the connection takes no lock, or a new schema would disconnect `temp` too."""
+    databases = Databases(client, name, tmp_path, open_plain, 4096)
+    query = "SELECT label FROM areas WHERE id = 7"
+    settings = ["CREATE TEMP TABLE scratch(value)", "SELECT 1 FROM items", "PRAGMA shrink_memory"]
+    for count in itertools.count(1):
+        with databases.connect(databases.uri + parameters, settings) as connection:
+            databases.arm_failpoint(count)
+            with suppress(*ERRORS):
+                fetch_rows(connection, query)
+            if databases.arm_failpoint(0) > 0:
+                break
+            with suppress(*ERRORS):
+                assert run_transaction(connection, [*statements, query])[-1] == [(7,)]

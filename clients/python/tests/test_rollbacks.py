@@ -226,6 +226,7 @@ def test_a_commit_raises_if_an_interrupt_hides_the_rollback(connection):
 def test_a_connection_without_autocommit_has_a_transaction_after_a_rollback(name, connection):
     connection.rollback()
     with closing(pagestore.sqlite.connect(name, autocommit=False)) as other:
+        assert list_items(other) == []
         with pytest.raises(sqlite3.OperationalError, match="disk I/O error"), other:
             fail_execute(other)
         other.execute("INSERT INTO items VALUES ('second')")
