@@ -21,4 +21,4 @@ acknowledged the commit and the server had crashed before the release. That comm
 | Store the refusal in an object of its own. | That is one more copy of the manifest, which the same loss or restore removes. |
 | Flush the refused commits too. | This removes the cause. But a layer could then have a commit that is in no log, which attaches and recoveries of release 0.4.0 take for proof of an outdated manifest. It needs a format level. |
 
-The expected failure is `a_refused_commit_does_not_return_if_only_the_lost_manifest_had_the_refusal`.
+[A later fix](refusal-only-in-the-manifest.md) closes that.
