@@ -11,6 +11,6 @@
 - **Rejected:** a longer timeout while the server's own probes succeed, which delays the failover of a server whose gateway fails only segments. More probes by the peers, which load a failing store in a large cluster.
 - **Cost:** while the store hangs, each of a log's hedges is sent 2.5 times a second, on a new connection.
 - **Remains:** no finite observation tells ten unlucky requests from a fault of one server, so a failover by chance stays possible.
-- **Result:** in runs of 30 s on two servers, with probabilities from 0.1 to 0.7, 30 of 140 had a failover before, and none of 280 with the first version.
+- **Result:** in runs of 30 s on two servers, with probabilities from 0.1 to 0.7, 30 of 140 had a failover before, and none of 280 with the first version, and none of 140 with the final one.
 - **Tests:** `store_that_lets_a_fraction_of_all_log_writes_time_out_causes_no_failover` and `start_of_random_timeouts_of_log_writes_causes_no_failover`. Both run every probability and report all failovers.
   A server now notices the end of an outage sooner, so in `check_retry_after_store_outage` a rename can finish after its HTTP call has timed out. A retry by the former name alone then rightly finds nothing, and the test checks the renamed database instead.
