@@ -159,6 +159,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 
 ## Accepted limits
 
+- [The manual's caveats and contradictions after 0.4.0](caveats-after-0.4.0.md)
 - [Offline guesses of the admin token, and unencrypted data](limit-admin-token-and-encryption.md)
 - [A misplaced catalog object of format level 1](limit-catalog-identity-at-level-1.md)
 - [A copy of the store from the moment of a disk failure](limit-copy-at-a-disk-failure.md)
