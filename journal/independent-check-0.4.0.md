@@ -90,7 +90,7 @@ The round on `54d59638` was short: 110 s per run, with one run each of SQLite an
 
 - **Earlier P3 findings with followers were wrong.** The script took a follower's new directory on the source for the attachment's. It now counts a directory only if that was in use between two statuses of one generation.
   With every call shifted by 500 ms, it still reports dozens. It had also taken a backup's uploads for the database's.
-- **Two calls up to 4 ms after a deletion** were probably already under way, because `strace` stamps a call when the tracer gets to run. They did not recur.
+- **Two calls up to 4 ms after a deletion** were probably already under way, because `strace` stamps a call when the tracer gets to run. They did not recur, also not in a later trace of 60 deletions with 1,799 calls.
 - **A reported violation of P1 was a wrong inference.** Another writer had fenced the epoch of a reservation before its response, so `durable_lsn` was not the start of `opened_epoch`. The protocol page now says so.
   Likewise, a late duplicate of a conditional `open_writer` returns the present LSN, and not `expected_lsn`.
 - **Clusters that never started** had got no `cluster init`, because the harness recognized the executable by its name.
