@@ -17,3 +17,5 @@ Finding them would take the status of every database. The lookup by id keeps a r
 **Release 0.4.0.** Its controller answered any retry with success if the id was purged, also if another call had done that. A controller now answers only from its own record of the call, which 0.4.0 does not write.
 After such a controller has run a purge and restarted, the stored state is the same as if another call had purged the database, and for that `a_retried_purge_of_an_id_that_it_has_not_purged_fails` requires an error.
 No later release can tell the two apart, so this is a step in the upgrade notes and no open bug.
+
+That test was removed with the support for that release.

@@ -4,6 +4,7 @@ use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
+    time::Duration,
 };
 
 use pagestore_bucket::MemoryStore;
@@ -31,6 +32,8 @@ pub(crate) struct Context {
     pub has_lost_witness: Cell<bool>,
     /// A fault has been injected after which the controller may fail a server over.
     pub may_have_failed_over: Cell<bool>,
+    /// The sum of the sizes of all jumps of wall clocks.
+    pub total_clock_jump: Cell<Duration>,
     /// The store has been restored or damaged on purpose, so the operator accepts it for any reason.
     pub is_store_replaced: Cell<bool>,
     /// No host with one of these roles restarts.
@@ -65,6 +68,7 @@ impl Context {
             has_intact_witnesses: Cell::new(false),
             has_lost_witness: Cell::new(false),
             may_have_failed_over: Cell::new(false),
+            total_clock_jump: Cell::default(),
             is_store_replaced: Cell::new(false),
             stopped_roles: watch::Sender::default(),
             ended_token_generations: RefCell::default(),

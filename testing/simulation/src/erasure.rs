@@ -65,6 +65,12 @@ pub(crate) async fn wait_for_erasure(
     }
 }
 
+/// Returns whether an object or a journal that the search for erased data covers has `marker`.
+pub(crate) fn is_marker_stored(context: &Context, cluster: &Cluster, marker: Marker) -> bool {
+    let has_marker = |content: &Bytes| content.windows(marker.len()).any(|it| it == marker);
+    list_contents(context, cluster).iter().any(|(_, _, content)| has_marker(content))
+}
+
 /// Returns the location and the content of all stored data, and whether that is a layer.
 fn list_contents(context: &Context, cluster: &Cluster) -> Vec<(String, bool, Bytes)> {
     let mut contents = Vec::new();

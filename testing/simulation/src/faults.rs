@@ -241,7 +241,11 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
         Fault::LongPartition => partition_nodes(context, cluster, duration).await,
         Fault::ConnectionReset => network.reset_connections(name),
         Fault::ClockJump => {
-            network.shift_wall_clock(name, random.generate_in_range(-60_000..60_000))
+            let shift_ms: i64 = random.generate_in_range(-60_000..60_000);
+            network.shift_wall_clock(name, shift_ms);
+            context
+                .total_clock_jump
+                .update(|it| it + Duration::from_millis(shift_ms.unsigned_abs()));
         }
         Fault::StoreOutage => {
             store.set_outage(true);

@@ -2,7 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
-use futures::{FutureExt, TryFutureExt, future::try_join_all};
+use futures::{FutureExt, future::try_join_all};
 use pagestore_protocol::control::ServerState;
 use tokio::{
     task::spawn_local,
@@ -130,12 +130,8 @@ async fn check_erasure(
     if let Some(database) = context.random.choose_element(databases)
         && context.random.generate_bool(0.5)
     {
-        let mut is_erased = false;
-        let erasure = erase_history(database).map_ok(|result| is_erased = result);
-        run_check(context, "history expires", erasure).await?;
-        if !is_erased {
-            return Ok(());
-        }
+        let duration = RECOVERY_TIMEOUT + context.total_clock_jump.get();
+        run_check_within(context, "history expires", duration, erase_history(database)).await?;
         let markers = database.list_markers("expired");
         let result = wait_for_erasure(context, cluster, &markers, EXPIRED_LAYER_TIMEOUT).await;
         result.map_err(|violation| format!("a compaction erases: {violation}"))?;
@@ -165,9 +161,18 @@ pub(crate) async fn run_check(
     name: &str,
     check: impl Future<Output = Result<(), Violation>>,
 ) -> Result<(), Violation> {
+    run_check_within(context, name, RECOVERY_TIMEOUT, check).await
+}
+
+async fn run_check_within(
+    context: &Context,
+    name: &str,
+    duration: Duration,
+    check: impl Future<Output = Result<(), Violation>>,
+) -> Result<(), Violation> {
     context.recorder.record_event("final check", format_args!("{name}"));
-    let result = timeout(RECOVERY_TIMEOUT, run_until_damage_report(context, None, check)).await;
-    let result = result.unwrap_or_else(|_| Err(format!("timeout after {RECOVERY_TIMEOUT:?}")));
+    let result = timeout(duration, run_until_damage_report(context, None, check)).await;
+    let result = result.unwrap_or_else(|_| Err(format!("timeout after {duration:?}")));
     result.map_err(|violation| format!("{name}: {violation}"))
 }
 

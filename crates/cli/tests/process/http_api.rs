@@ -4,6 +4,7 @@ use pagestore_local_cluster::{Role, Signal};
 use pagestore_types::ErrorCode;
 use serde_json::{Value, json};
 
+use crate::stall_probe::StallProbe;
 use crate::support::{
     Api, PAGE_SIZE, TestCluster, create_counter_page, create_increment, encode_base64, wait_until,
 };
@@ -261,6 +262,7 @@ async fn object_store_outage_is_a_retryable_error_and_loses_nothing() {
     // The controller resolves names only for the 2 s of its lease, which a stalled machine can miss.
     wait_until("both requests have arrived within the controller's lease", async || {
         lsn += 1;
+        let stall_probe = StallProbe::start(&std::env::temp_dir());
         let commit = create_increment(cluster.get_writer_epoch("a").await, lsn);
         object_server.send_signal(Signal::STOP).unwrap();
         let (reply, (page, text)) = tokio::join!(cluster.send(COMMIT, &commit), async {
@@ -273,13 +275,15 @@ async fn object_store_outage_is_a_retryable_error_and_loses_nothing() {
         object_server.send_signal(Signal::CONT).unwrap();
         cluster.increment_counter("a", lsn).await;
         cluster.assert_counter("a", lsn).await;
-        if page.status != 200 {
-            println!("{}", page.expect_error(ErrorCode::Unavailable));
+        let is_explained =
+            text.contains(&format!("commits through LSN {lsn} wait for the object store"));
+        let has_stalled = !stall_probe.measure_stall_time().is_zero();
+        if has_stalled && (page.status != 200 || !is_explained) {
             return None;
         }
-        assert_eq!(page.body, create_counter_page(1));
-        println!("{text}");
-        text.contains(&format!("commits through LSN {lsn} wait for the object store")).then_some(())
+        assert_eq!(page.into_success(), create_counter_page(1));
+        assert!(is_explained, "{text}");
+        Some(())
     })
     .await;
 }

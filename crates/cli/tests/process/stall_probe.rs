@@ -39,9 +39,13 @@ impl StallProbe {
         Self { stop_sender, thread }
     }
 
+    pub fn measure_stall_time(self) -> Duration {
+        drop(self.stop_sender);
+        self.thread.join().unwrap()
+    }
+
     /// Returns the longest time that a request may have taken: 30 s in which the machine has worked.
     pub fn compute_latency_limit_ms(self) -> f64 {
-        drop(self.stop_sender);
-        (REQUEST_TIMEOUT + self.thread.join().unwrap()).as_secs_f64() * 1e3
+        (REQUEST_TIMEOUT + self.measure_stall_time()).as_secs_f64() * 1e3
     }
 }

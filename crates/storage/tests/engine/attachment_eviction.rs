@@ -370,6 +370,25 @@ async fn nothing_is_evicted_while_the_store_refuses_one_kind_of_request_that_an_
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "the database is unavailable in the outage")]
+async fn a_database_stays_available_in_an_outage_that_begins_during_its_release() {
+    let (cluster, a, _, database) = start_cluster(create_config(1)).await;
+    sleep(Duration::from_secs(2)).await;
+    let stall = cluster.intercept(&a, RequestKind::Put, "/manifest", Interception::Stall);
+    let wait_for_release = async {
+        while database.attachment.is_active() {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(600), wait_for_release).await.unwrap();
+    cluster.store.set_outage(true);
+    drop(stall);
+    let attach = a.engine.attach(database.id, AttachMode::OnDemand);
+    let result = timeout(Duration::from_secs(30), attach).await;
+    assert!(matches!(result, Ok(Ok(_))), "the database is unavailable in the outage");
+}
+
+#[tokio::test(start_paused = true)]
 async fn deletes_that_fail_or_stall_delay_no_attach() {
     for interception in [Interception::Fail, Interception::Stall] {
         let (cluster, a, _, _database) = start_cluster(create_config(16)).await;

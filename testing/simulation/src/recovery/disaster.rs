@@ -59,8 +59,8 @@ pub(super) enum Buckets {
     Logs,
 }
 
-/// Returns the flushed LSN of an older manifest, if the other damage is the removal of a layer with later
-/// commits. Once the log is trimmed, no object may then show that those have existed.
+/// Returns the flushed LSN of an older manifest, if the other damage is the removal of a layer that can
+/// have later commits. Once the log is trimmed, no object may then show that those have existed.
 pub(super) fn find_rollback(
     context: &Context,
     id: DatabaseId,

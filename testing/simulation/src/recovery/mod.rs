@@ -22,6 +22,7 @@ use tokio::{
 use crate::{
     cluster::{ADMIN_TOKEN, Cluster, Role},
     context::Context,
+    erasure::{is_marker_stored, iter_markers},
     faults::inject_faults,
     model::Existence,
     phases::{activate_servers, run_check},
@@ -117,7 +118,14 @@ pub(crate) async fn run_disaster(
     {
         let id = survivor.database.info.id;
         damaged_keys = damage_objects(context, id, &copy.objects);
-        rollback = find_rollback(context, id, &damaged_keys).map(|lsn| (id, lsn));
+        let is_evidence_lost = |&lsn: &u64| {
+            let model = survivor.database.get_model();
+            let later_commits = model.history.get_commits().iter().filter(|it| it.lsn > lsn);
+            let marker = later_commits.flat_map(iter_markers).next();
+            marker.is_none_or(|marker| !is_marker_stored(context, cluster, marker))
+        };
+        rollback =
+            find_rollback(context, id, &damaged_keys).filter(is_evidence_lost).map(|lsn| (id, lsn));
     }
 
     let findings = run_recovery(context).await?;

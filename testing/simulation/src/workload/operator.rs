@@ -13,7 +13,7 @@ use crate::{cluster::get_server_id, faults::Fault, model::Existence, report::Vio
 
 /// It exceeds the retention of 1 s, and the 10 s after a restart in which nothing expires.
 const EXPIRY_DELAY: Duration = Duration::from_secs(15);
-/// A rewind or backup that was interrupted keeps its version for this long.
+/// A rewind or backup that was interrupted keeps its version for this long, and clock jumps add to that.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,9 +130,8 @@ async fn set_retention(
     handle.set_retention(retention_s).await
 }
 
-/// Removes all pages, lets every earlier version expire, and compacts the database. Returns `false` if a
-/// clock jump keeps a version held.
-pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<bool, Violation> {
+/// Removes all pages, lets every earlier version expire, and compacts the database.
+pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Violation> {
     let handle = database.open_handle();
     while let Err(error) = set_retention(database, &handle, Some(1)).await {
         database.check_error("set_retention", &error)?;
@@ -142,15 +141,12 @@ pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<bool, Vi
     // A jump can have dated commits in the future.
     if database.context.scenario.faults.contains(&Fault::ClockJump) {
         let lsn = Lsn(database.get_knowledge().durable_lsn);
-        let deadline = Instant::now() + MAX_HOLD_DURATION;
+        let deadline = Instant::now() + MAX_HOLD_DURATION + database.context.total_clock_jump.get();
         while let Err(error) = handle.expire_versions(lsn).await {
-            if !error.message.contains("the held LSN") {
-                database.check_error("expire_versions", &error)?;
-            } else if Instant::now() < deadline {
+            if error.message.contains("the held LSN") && Instant::now() < deadline {
                 sleep(Duration::from_secs(1)).await;
             } else {
-                // A jump has also dated the end of that hold in the future.
-                return Ok(false);
+                database.check_error("expire_versions", &error)?;
             }
         }
     }
@@ -158,7 +154,7 @@ pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<bool, Vi
         database.check_error("compact", &error)?;
     }
     database.record_event("history erased", format_args!(""));
-    Ok(true)
+    Ok(())
 }
 
 /// Retries until the deletion is acknowledged.
