@@ -28,8 +28,12 @@ Database.prototype.prepare = function (sql) {
 Database.prototype.transaction = function (body) {
   const connection = this;
   return createTransaction.call(this, function (...values) {
-    const isOutermost = connection.hasJustBegun;
-    try { return body.apply(this, values); } finally { if (isOutermost) connection.isOpen = connection.inTransaction; }
+    const isOutermost = connection.hasJustBegun, wasInFunction = connection.isInFunction;
+    connection.isInFunction = true;
+    try { return body.apply(this, values); } finally {
+      connection.isInFunction = wasInFunction;
+      if (isOutermost) connection.isOpen = connection.inTransaction;
+    }
   });
 };
 for (const [prototype, name] of [[statementPrototype, "run"], [statementPrototype, "all"], [Database.prototype, "exec"]]) {
@@ -43,6 +47,8 @@ for (const [prototype, name] of [[statementPrototype, "run"], [statementPrototyp
     try { return method.apply(this, values); } catch (error) {
       const isIoError = /^SQLITE_(IOERR|FULL)/.test(error.code);
       isOpen = (wasInTransaction || (isStart && isIoError && /;\s*\S/.test(sql))) && !isEnd && !/;\s*(COMMIT|END)[\s;]*$/i.test(sql);
+      // The program has asked for the rollback of OR ROLLBACK or RAISE(ROLLBACK).
+      isOpen &&= connection.isInFunction || !/^SQLITE_CONSTRAINT/.test(error.code);
       // After a failed commit in RELEASE, SQLite stays in an empty transaction.
       if (isIoError && /\bRELEASE\b/i.test(sql) && connection.inTransaction) connection.exec("ROLLBACK");
       throw error;

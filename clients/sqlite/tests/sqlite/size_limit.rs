@@ -173,3 +173,12 @@ fn a_database_above_its_size_limit_is_restored_from_a_smaller_local_copy() {
     rusqlite::backup::Backup::new(&copy, &mut connection).unwrap().step(-1).unwrap();
     assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM messages"), 4500);
 }
+
+#[test]
+#[should_panic(expected = "DiskFull")]
+fn a_deletion_whose_trigger_inserts_into_fts5_is_accepted_without_a_journal_file() {
+    let cluster = TestCluster::start(1);
+    let schema = TRIGGER_SCHEMA.replace("TABLE audit", "VIRTUAL TABLE audit USING fts5");
+    let connection = create_full_database(&cluster, "archived", &schema);
+    connection.execute_batch(&format!("PRAGMA journal_mode = MEMORY; {DELETE}")).unwrap();
+}

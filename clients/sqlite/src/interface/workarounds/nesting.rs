@@ -74,7 +74,8 @@ impl Connection {
     /// An interrupt lasts beside that query, and fails the connection of the table. Returns whether it has set one.
     pub fn interrupt_rtree_connection(self) -> bool {
         let is_needed = self.host.version_number < ffi::CHECKED_RTREE_VERSION_NUMBER
-            && self.has_paused_table_query();
+            && (self.list_paused_queries())
+                .any(|sql| has_table_keyword(sql) || starts_with_keyword(sql, "pragma"));
         if is_needed {
             self.interrupt_statements();
         }
@@ -128,8 +129,7 @@ impl Connection {
 
     /// Returns whether one of those may read a table, by its keywords.
     pub fn has_paused_table_query(self) -> bool {
-        self.list_paused_queries()
-            .any(|sql| has_table_keyword(sql) || starts_with_keyword(sql, "pragma"))
+        self.list_paused_queries().any(has_table_keyword)
     }
 
     /// Returns whether a statement besides the paused queries and the blob handles is running.

@@ -198,3 +198,23 @@ fn node_stores_nothing_of_transaction_functions_between_begin_and_commit() {
     let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
     assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\nhello,4\n");
 }
+
+#[test]
+#[ignore = "requires Node.js and better-sqlite3"]
+fn node_continues_after_a_constraint_has_rolled_a_transaction_back() {
+    let cluster = TestCluster::start(1);
+    let script = fs::read_to_string(get_example_path("sqlite/notes.js")).unwrap()
+        + "const duplicate = 'INSERT OR ROLLBACK INTO notes(rowid) VALUES (1)';
+           database.exec('BEGIN');
+           try { database.exec(duplicate); } catch { if (database.inTransaction) database.exec('ROLLBACK'); }
+           database.exec('INSERT INTO notes VALUES (2)');
+           const run = database.transaction(() => {
+             try { database.exec(duplicate); } catch {}
+             database.exec('INSERT INTO notes VALUES (3)');
+           });
+           try { run(); } catch {}
+           database.exec('INSERT INTO notes VALUES (4)');
+           console.log(database.prepare('SELECT text FROM notes').pluck().all().join());";
+    let output = create_command(&cluster, "node").args(["-e", &script]).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "1 notes\nhello,2,4\n");
+}
