@@ -83,3 +83,68 @@ A [sampler](where-the-time-goes.md#method) read `/proc` once per second beside b
 - The longer pauses of moves in `reference-disk` did not recur: this time 0.4.0 had them in every run.
 - Which thresholds failed was not recorded, so these runs do not show that `reference-resident` or `synchronous-writers` passes. In the former, the p99 of small commits is at its limit of 12 ms with both commits.
 - 0.4.0 itself took 40 µs per operation in `reference-resident`, against 35 µs in the first measurement. The runs cannot tell the other host from the sampler as the cause.
+
+## Third measurement
+
+Commit daa69cd9 ran alternately with 0.4.0 by the same method, without the sampler, on a virtual machine with 32 AMD EPYC vCPUs that ran nothing else.
+
+**In `reference-disk`, two of the three runs of daa69cd9 had timeouts: 19,491 and 66,085. 0.4.0 had none.** A timeout is a violation, so this is a bug. Its cause is unknown.
+No run had another kind of violation or a killed server.
+
+Latencies are p99 in ms, in the order of the runs.
+
+| Workload | Figure | 0.4.0 | daa69cd9 |
+|---|---|---|---|
+| `reference-resident` | Thresholds held, of 16 | 11, 13, 16 | 16, 16, 16 |
+| | Timeouts | 0, 0, 0 | 0, 0, 0 |
+| | Reads | 1.24, 0.581, 0.570 | 0.552, 0.379, 0.475 |
+| | Reads of large databases (`large_reads`) | 1.11, 0.534, 0.513 | 0.493, 0.334, 0.423 |
+| | Reads of small databases (`small_reads`) | 1.32, 0.621, 0.603 | 0.593, 0.408, 0.496 |
+| | Commits | 32.4, 32.1, 31.6 | 34.1, 29.8, 29.8 |
+| | Small commits (`medium_commits`) | 14.7, 12.3, 12.0 | 11.8, 11.5, 11.9 |
+| | Bulk commits (`busy_commits`) | 34.4, 34.2, 33.7 | 38.1, 32.0, 32.1 |
+| | Longest pause of a medium database's move, ms | 37.3, 44.1, 39.7 | 42.6, 17.6, 37.1 |
+| | Pause of the busy database's move, ms | 98.3, 196, 143 | 80.2, 123, 118 |
+| | Longest pause of a create, ms | 17.1, 15.5, 14.4 | 13.9, 23.2, 16.1 |
+| | Longest pause of a delete, ms | 11.3, 11.4, 13.3 | 10.8, 14.0, 10.7 |
+| | Server CPU per operation, µs | 45.0, 39.6, 38.9 | 39.3, 35.0, 38.3 |
+| | Steal time, s | 6.91, 0.46, 1.46 | 0.74, 0.29, 0.43 |
+| `reference-disk` | Thresholds held, of 16 | 4, 2, 2 | 2, 1, 3 |
+| | Timeouts | 0, 0, 0 | **19,491**, **66,085**, 0 |
+| | Reads | 546, 4,134, 2,812 | 23,107, 28,578, 199 |
+| | Reads of large databases (`large_reads`) | 1,005, 4,911, 4,199 | 24,086, 30,000, 508 |
+| | Reads of small databases (`small_reads`) | 5.73, 31.4, 10.3 | 83.3, 4,249, 9.07 |
+| | Commits | 518, 1,791, 5,625 | 13,176, 5,767, 979 |
+| | Small commits (`medium_commits`) | 12.9, 13.1, 12.7 | 42.5, 15.6, 12.6 |
+| | Bulk commits (`busy_commits`) | 634, 1,936, 5,887 | 13,499, 6,422, 1,280 |
+| | Longest pause of a medium database's move, ms | 72.6, 1,460, 109 | 1,652, 7,293, 84.2 |
+| | Pause of the busy database's move, ms | 1,004, 934, 840 | 13,425, 1,961, 764 |
+| | Longest pause of a create, ms | 14.2, 32.8, 15.0 | 230, 74.3, 18.2 |
+| | Longest pause of a delete, ms | 18.1, 12.7, 13.3 | 20.5, 3,391, 15.2 |
+| | Server CPU per operation, µs | 49.7, 51.0, 49.4 | 52.0, 49.1, 49.9 |
+| | Steal time, s | 2.13, 0.68, 0.34 | 35.0, 0.23, 0.79 |
+| `synchronous-writers` | Thresholds held, of 7 | 6, 6, 6 | 5, 6, 5 |
+| | Timeouts | 0, 0, 0 | 0, 0, 0 |
+| | Reads | 0.248, 0.217, 0.236 | 0.365, 0.199, 0.215 |
+| | Commits | 4.17, 4.09, 4.36 | 4.34, 4.00, 4.34 |
+| | Server CPU per operation, µs | 56.0, 54.0, 55.1 | 58.8, 51.9, 54.6 |
+| | Steal time, s | 1.28, 0.88, 1.05 | 4.09, 0.24, 0.25 |
+
+The medians of daa69cd9 compare with the range of 0.4.0's runs as follows:
+
+| Workload | Worse than the range | Within it | Better than the range |
+|---|---|---|---|
+| `reference-resident` | None | Thresholds held, pauses of the busy move and of creates | Every p99, pauses of medium moves and of deletes, CPU time |
+| `reference-disk` | Timeouts, every p99, every pause | Thresholds held, CPU time | None |
+| `synchronous-writers` | Thresholds held | Commit p99, CPU time | Read p99, by 1% |
+
+- In `reference-disk`, the first two runs of daa69cd9 were worse than every run of 0.4.0 in every p99 and pause. The median read p99 was 23.1 s against 2.8 s.
+  The first had 35 s of steal time, but **the second had the most timeouts with only 0.23 s**, so steal time alone does not explain them. The third had the lowest read p99 of all six runs.
+- Three runs each cannot show whether the changes since 0.4.0 caused the timeouts. 0.4.0 had none in its nine runs of `reference-disk` in this file, but [0.3.0 had 436 in one run](cost-of-the-restructuring.md).
+- In `reference-resident`, daa69cd9 held all thresholds in three runs, and 0.4.0 in one. Each of its runs had a lower p99 of reads and of small commits than any run of 0.4.0, but 0.4.0 had more steal time in each pair of runs.
+  Only the gains in the median p99 of commits (2.3 ms) and of bulk commits (2.1 ms) exceed the width of 0.4.0's range, and in both the first run of daa69cd9 was the worst of all six.
+  Its second run had the longest pauses of a create and of a delete. The busy move's pause of 216 ms in the second measurement did not recur.
+- In `synchronous-writers`, no run passed, and daa69cd9 held one threshold fewer in two runs. One had 4.09 s of steal time, and the highest read p99 and CPU time of all six. The other had 0.25 s.
+- In the other direction, the medians of 0.4.0 are worse than the range of daa69cd9 in `reference-resident` for thresholds held, the three read p99s, small commits, the busy move's pause and CPU time.
+  They are better than that range in `reference-disk` for the pauses of creates and deletes. All others are within it.
+- The seeds, which thresholds failed, which operations timed out, the longest read and the writers' rates were not recorded.

@@ -321,3 +321,20 @@ async fn a_log_server_erases_a_log_without_a_header_only_if_the_catalog_lacks_it
         assert_eq!(has_secret_in_journal(&disk).await, is_in_catalog);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the late segment stays")]
+async fn a_purge_erases_a_segment_that_lands_late_in_an_idle_log() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.increment_and_write(SECRET).await.unwrap();
+    let key = list_keys_with_secret(&cluster, "logs/").pop().unwrap();
+    let segment = cluster.store.get_object(&key).unwrap();
+    cluster.client.purge_database(counter.id).await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    assert_eq!(list_keys_with_secret(&cluster, "logs/"), [""; 0]);
+    // An earlier attempt of that write takes effect now.
+    cluster.store.set_object(&key, segment);
+    sleep(Duration::from_secs(120)).await;
+    assert_eq!(list_keys_with_secret(&cluster, "logs/"), [""; 0], "the late segment stays");
+}
