@@ -373,3 +373,18 @@ fn a_blob_opens_after_a_violated_constraint_beside_an_unfinished_pragma() {
     };
     assert_eq!(connection.query_row("PRAGMA table_info(counter)", [], read_after_failure), Ok(0));
 }
+
+#[test]
+#[should_panic(expected = "no such table")]
+fn a_new_table_exists_after_an_interrupted_commit_of_two_virtual_tables() {
+    let cluster = TestCluster::start(1);
+    let [mut connection, writer] = open_connections(&cluster);
+    let changes = "BEGIN; INSERT INTO texts VALUES ('second'); INSERT INTO areas VALUES (2, 1, 2)";
+    connection.execute_batch(changes).unwrap();
+    // FTS5 writes its index during the commit.
+    let handle = connection.get_interrupt_handle();
+    connection.update_hook(Some(move |_, _: &str, _: &str, _| handle.interrupt())).unwrap();
+    connection.execute_batch("COMMIT").unwrap_err();
+    store_value(&writer, 1);
+    connection.execute_batch("SELECT * FROM table_1").unwrap();
+}

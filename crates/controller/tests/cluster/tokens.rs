@@ -7,6 +7,7 @@ use axum::{
     http::{Request, StatusCode, header},
 };
 use futures::future::join_all;
+use pagestore_bucket::MemoryFaults;
 use pagestore_client::{Access, CreateOptions, ErrorCode, IssuedPrefixToken, PrefixRights};
 use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_protocol::control::ControllerRequest;
@@ -124,4 +125,28 @@ async fn http_calls_with_a_prefix_token_on_many_databases_reuse_their_connection
     assert!(opened_count < 10, "{opened_count} connections for {DATABASE_COUNT} calls");
     cluster.client.revoke_prefix_token(issued.info.id).await.unwrap();
     read_pages(StatusCode::UNAUTHORIZED).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the prefix token is refused")]
+async fn a_valid_prefix_token_is_not_refused_during_a_purge() {
+    let cluster = Cluster::start(1).await;
+    let client =
+        create_client(&cluster.network, issue_prefix_token(&cluster, 3600).await.token.expose());
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(5)));
+    cluster.network.set_latency_ms(3..=3);
+    for delay_ms in 0..100 {
+        let id = cluster.create_counter(&format!("orders-{delay_ms}"), 0).await.id;
+        let database = client.open_database(id).await.unwrap();
+        database.get_status().await.unwrap();
+        // This ends the database token for which the client has exchanged its own.
+        cluster.client.revoke_tokens(id).await.unwrap();
+        let get_status = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            get_error_code(database.get_status().await)
+        };
+        let (purge, code) = tokio::join!(cluster.client.purge_database(id), get_status);
+        purge.unwrap();
+        assert_ne!(code, Some(ErrorCode::Unauthenticated), "the prefix token is refused");
+    }
 }

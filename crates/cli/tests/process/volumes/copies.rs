@@ -254,3 +254,19 @@ async fn volume_is_no_copy_after_a_rewind_across_two_undeletes() {
     let target = node.run_script("data", "basename $(readlink mount/pg_wal)").await;
     assert_eq!(target, "local\n", "the original counts as a copy");
 }
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+#[should_panic = "No space left on device"]
+async fn copy_of_a_full_volume_starts_with_an_empty_settings_file() {
+    let cluster = start_cluster().await;
+    cluster.run_command("volume create full").await;
+    cluster.run_command("db update full --max-size 32MiB").await;
+    let node = ComputeNode::new(&cluster);
+    let script =
+        "cd mount; touch PG_VERSION postgresql.conf postgresql.auto.conf a b; mkdir global base
+        cat /dev/zero > a || true; while head -c 8192 /dev/zero >> b; do :; done";
+    node.run_script("full", script).await;
+    cluster.run_command("db branch full branch").await;
+    node.run_script("branch", "true").await;
+}
