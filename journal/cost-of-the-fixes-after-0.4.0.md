@@ -148,3 +148,59 @@ The medians of daa69cd9 compare with the range of 0.4.0's runs as follows:
 - In the other direction, the medians of 0.4.0 are worse than the range of daa69cd9 in `reference-resident` for thresholds held, the three read p99s, small commits, the busy move's pause and CPU time.
   They are better than that range in `reference-disk` for the pauses of creates and deletes. All others are within it.
 - The seeds, which thresholds failed, which operations timed out, the longest read and the writers' rates were not recorded.
+
+## Fourth measurement
+
+Commit 3f3ef061 ran `reference-disk` alternately with 9ad502ad, which follows ed613505 of the second measurement, three times each, on a virtual machine with 32 AMD EPYC vCPUs that ran nothing else.
+The workload and the settings were unchanged. Each run had a random seed and its objects on tmpfs, and there was no warm-up run.
+
+**No run had a timeout or another violation, so the timeouts of daa69cd9 were not reproduced. Their cause is still unknown.**
+**The median read p99 of 3f3ef061 was worse: 1,981 ms against 103 ms.** No run passed.
+
+Latencies are p99 in ms, in the order of the runs. The rows from "Refusals" on are those of the first server, on which all databases start. Sizes and followers are those at the end of the run.
+
+| Figure | 9ad502ad | 3f3ef061 |
+|---|---|---|
+| Seed | 471296141, 800588110, 41577842 | 998942464, 667756761, 993898288 |
+| Steal time, s | 2.29, 0.63, 0.80 | 1.81, 0.44, 0.29 |
+| Thresholds held, of 16 | 2, 6, 3 | 2, 4, 4 |
+| Timeouts | 0, 0, 0 | 0, 0, 0 |
+| Reads | 553, 36.7, 103 | 1,996, 1,981, 204 |
+| Reads of large databases (`large_reads`) | 923, 215, 371 | 2,779, 3,210, 511 |
+| Reads of small databases (`small_reads`) | 10.7, 3.42, 5.33 | 8.74, 7.89, 6.14 |
+| Reads due from 47 to 48 s | 15.7, 17.8, 4.68 | 2.19, 2.62, 12.4 |
+| Reads due from 53 to 54 s | 336, 2,242, 2,970 | 6,454, 7,046, 2,358 |
+| Reads due from 59 to 60 s | 1,352, 2.06, 17.0 | 1,048, 1,604, 1.12 |
+| Longest read, ms | 2,944, 3,774, 4,559 | 7,619, 8,012, 3,080 |
+| Commits | 345, 147, 160 | 283, 224, 71.5 |
+| Small commits (`medium_commits`) | 17.0, 12.1, 12.3 | 12.2, 12.2, 12.5 |
+| Bulk commits (`busy_commits`) | 423, 251, 203 | 360, 257, 87.0 |
+| Longest commit, ms | 1,189, 719, 608 | 756, 471, 493 |
+| Longest pause of a medium database's move, ms | 40.2, 99.1, 1,048 | 1,115, 1,219, 195 |
+| Pause of the busy database's move, ms | 904, 1,014, 683 | 714, 698, 917 |
+| Longest pause of a create, ms | 25.9, 20.8, 15.2 | 12.3, 15.0, 14.6 |
+| Longest pause of a delete, ms | 10.7, 9.34, 11.5 | 11.1, 12.9, 11.9 |
+| Server CPU per operation, µs | 50.1, 47.9, 49.1 | 49.6, 48.1, 46.2 |
+| Refusals for `disk_time_ns` | 116,391, 65,200, 97,167 | 215,577, 269,449, 90,384 |
+| Refusals for `reactor_cpus` | 140,317, 41,643, 55,237 | 109,131, 59,787, 66,044 |
+| Saturation of `disk_time_ns`, s | 3.21, 3.79, 5.10 | 7.43, 8.09, 4.20 |
+| Saturation of `reactor_cpus`, s | 17.7, 11.2, 13.4 | 16.6, 12.9, 9.25 |
+| Saturation of `executor_cpus`, s | 38.2, 31.2, 36.0 | 37.5, 32.3, 26.8 |
+| Cache, MiB | 1,294, 1,354, 1,353 | 1,297, 1,281, 1,384 |
+| Hit rate (successful reads without I/O), % | 70.6, 72.1, 71.4 | 71.5, 71.2, 71.0 |
+| Mean time in the server of an uncached read, ms | 2.45, 1.72, 2.43 | 3.30, 3.14, 2.26 |
+| Block reads from the local disk, millions | 3.03, 2.84, 2.89 | 2.96, 2.94, 2.91 |
+| Block reads from object storage | 10, 31, 5 | 5, 20, 66 |
+| Disk reads, MiB | 33,781, 30,608, 30,941 | 30,633, 31,085, 32,711 |
+| Disk writes, MiB | 11,468, 11,366, 11,723 | 11,190, 11,313, 11,406 |
+| Followers on this server | 28, 28, 24 | 28, 28, 26 |
+| Followers on the second server | 1,971, 1,972, 1,976 | 1,972, 1,971, 1,973 |
+| Commits sent to followers, GB | 12.6, 12.3, 12.4 | 12.3, 12.3, 12.3 |
+
+- The medians of 3f3ef061 are worse than the range of 9ad502ad's runs for the p99 of reads and of large reads, the longest read, the pauses of medium moves and of deletes, the refusals and saturation of `disk_time_ns`, and the time of an uncached read.
+  They are better than that range for the longest commit and the pause of creates. Thresholds held, the p99 of small reads and of all three kinds of commits, the busy move's pause and CPU time are within it.
+- Three runs each do not establish a regression. The ranges overlap, the seeds differ, and 0.4.0 had read p99s of 546 to 4,134 ms in the third measurement. 3f3ef061 had the higher read p99 and less steal time in each pair of runs.
+- The read p99 was printed for every sixth second. In all six runs it was at most 133 ms in the eight such seconds up to 48 s, and 336 to 7,046 ms from 53 to 54 s.
+  The busy database's move starts at 52 s. No run without that move was made, so it is not shown to be the cause.
+- The two slow runs of 3f3ef061 had about twice the refusals for `disk_time_ns` of 9ad502ad's worst run, with a similar hit rate and similar disk traffic. No resource but the two above refused a request on the first server, and no commit to a follower was dropped.
+- Which thresholds failed, when the refusals occurred, the disk's own latency and the second server's counters were not recorded.
