@@ -20,9 +20,9 @@ The expiry was a pragma, which an interrupt or an authorizer refuses, and the fa
 
 **Cost.** One connection in memory for each unfinished query with `FROM` or `IN`, only in a rollback beside a blob handle. Not timed.
 
-## What no VFS can fix
+## What this fix left open
 
-A local file in WAL mode is stale in all of these cases, also in SQLite 3.55 (`a_local_file_keeps_its_snapshot_after_a_violated_constraint_of_a_temporary_rtree`). Two remain here, with tests that are expected to fail.
+A local file in WAL mode is stale in all of these cases, also in SQLite 3.55 (`a_local_file_keeps_its_snapshot_after_a_violated_constraint_of_a_temporary_rtree`). Two remained here, until [a later fix](sqlite-leak-without-a-vfs-call.md).
 
 **The R-tree is temporary or local, and the pagestore database is only read.** By SQLite's source, the rollback of a read transaction only closes cursors, a temporary database has no open file, and the next statement finds its pages in the cache.
 

@@ -308,6 +308,28 @@ def test_a_violated_constraint_of_an_rtree_releases_its_snapshot(
 
 
 @pytest.mark.parametrize("open_connection", DRIVERS)
+@pytest.mark.parametrize("table", ["areas", "temp.copy"])
+def test_a_violated_constraint_beside_a_view_without_a_table_releases_its_snapshot(
+    client, name, tmp_path, open_connection, table
+):
+    databases = Databases(client, name, tmp_path, open_connection, 4096)
+    settings, query = ["PRAGMA busy_timeout = 120000"], "SELECT rank FROM items WHERE id = 1"
+    with (
+        databases.connect(databases.uri, settings) as connection,
+        databases.connect(databases.uri, settings) as writer,
+    ):
+        connection.execute("CREATE TEMP VIEW numbers AS VALUES (1), (2), (3)")
+        connection.execute("CREATE VIRTUAL TABLE temp.copy USING rtree(id, min_x, max_x, +label)")
+        for rank in 100, 101:
+            rows = connection.execute("SELECT * FROM numbers")
+            with pytest.raises(ERRORS, match="constraint failed"):
+                connection.execute(f"INSERT INTO {table} SELECT 999, 0, 1, 0 FROM items")
+            assert list(rows) == [(1,), (2,), (3,)]
+            writer.execute(f"UPDATE items SET rank = {rank}")
+            assert fetch_rows(connection, query) == [(rank,)]
+
+
+@pytest.mark.parametrize("open_connection", DRIVERS)
 @pytest.mark.parametrize("has_cursor", [False, True])
 def test_a_violated_constraint_of_an_rtree_aborts_no_other_query(
     client, name, tmp_path, open_connection, has_cursor

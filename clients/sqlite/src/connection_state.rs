@@ -19,7 +19,9 @@ use pagestore_session::Credentials;
 
 use crate::{
     error::{Error, Result},
-    interface::{Connection, LocalFileObserver, OtherDatabase, ScheduledRollback, ffi},
+    interface::{
+        Connection, LocalFileObserver, OtherDatabase, RollbackObserver, ScheduledRollback, ffi,
+    },
     virtual_file::Operation,
 };
 
@@ -82,6 +84,10 @@ struct Inner {
     rollback_state: RollbackState,
     /// `None` after a rollback for which no callback could be arranged.
     scheduled_rollback: Option<Arc<ScheduledRollback>>,
+    /// It exists while a file has a `SHARED` lock.
+    rollback_observer: Weak<RollbackObserver>,
+    /// The count of scheduled rollbacks when the first of those locks was taken.
+    observed_rollback_count: u64,
 }
 
 pub struct ConnectionState {
@@ -164,9 +170,38 @@ impl ConnectionState {
         self.inner.lock().unreported_failure.take().map_or(Ok(()), Err)
     }
 
-    pub fn set_scheduled_rollback(&self, rollback: Option<Arc<ScheduledRollback>>) {
+    /// Arranges the end of the read transaction that the current rollback leaks.
+    pub fn schedule_rollback(&self, connection: Connection) {
+        connection.expire_statements();
+        let rollback = connection.schedule_rollback();
         self.inner.lock().scheduled_rollback = rollback;
         self.scheduled_rollback_count.fetch_add(1, Relaxed);
+    }
+
+    /// Until the result is dropped, a leak is also detected if no file of this VFS has been rolled back.
+    pub fn observe_rollbacks(&self, connection: Connection) -> Option<Arc<RollbackObserver>> {
+        let observer = self.inner.lock().rollback_observer.upgrade();
+        observer.or_else(|| {
+            let observer = Arc::new(connection.observe_rollbacks(Self::handle_rollback)?);
+            let mut inner = self.inner.lock();
+            inner.rollback_observer = Arc::downgrade(&observer);
+            inner.observed_rollback_count = self.count_scheduled_rollbacks();
+            Some(observer)
+        })
+    }
+
+    fn handle_rollback(connection: Connection) {
+        if !connection.has_leaked_transaction() {
+            return;
+        }
+        let state = STATES.lock().get(&connection.get_id()).map(|entry| entry.state.clone());
+        let Some(state) = state.and_then(|state| state.upgrade()) else { return };
+        let earlier_count = state.inner.lock().observed_rollback_count;
+        if !state.has_pending_rollback(earlier_count) {
+            connection.load_schemas();
+            state.schedule_rollback(connection);
+            connection.release_cached_pages();
+        }
     }
 
     pub fn count_scheduled_rollbacks(&self) -> u64 {

@@ -31,8 +31,7 @@ impl DatabaseFile {
             && self.connection.can_leak_read_transaction()
             && !self.connection.has_table_query()
         {
-            self.connection.expire_statements();
-            self.connection_state.set_scheduled_rollback(self.connection.schedule_rollback());
+            self.connection_state.schedule_rollback(self.connection);
         }
         !self.has_unscheduled_leak()
     }

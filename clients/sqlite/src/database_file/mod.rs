@@ -38,7 +38,7 @@ use crate::{
     error::{Error, Result, SessionError},
     failpoint::check_failpoint,
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
-    interface::{Connection, NewDatabase, raise_after_call},
+    interface::{Connection, NewDatabase, RollbackObserver, raise_after_call},
     options::OpenOptions,
     prefetch::SnapshotReader,
     virtual_file::{Operation, PageSizeStep, PragmaResult, VirtualFile},
@@ -130,6 +130,7 @@ pub struct DatabaseFile {
     databases_to_clear: Vec<NewDatabase>,
     /// The connection's count of scheduled rollbacks at the last lock.
     scheduled_rollback_count: u64,
+    rollback_observer: Option<Arc<RollbackObserver>>,
     /// The result code and message of a failed commit in a reset, which Python must raise after the rollback.
     python_exception: Option<(c_int, String)>,
     /// Whether a statement of a virtual table has failed since the schema was last discarded.
@@ -335,6 +336,9 @@ impl VirtualFile for DatabaseFile {
             self.write_state = WriteState::Unlocked;
         }
         result.map(|()| self.register_read_transaction())?;
+        if !self.options.has_fixed_version() {
+            self.rollback_observer = self.connection_state.observe_rollbacks(self.connection);
+        }
         self.raise_commit_lsn_to_schema(|it| {
             !it.is_autocommit() || it.is_running_schema_statement()
         });
@@ -436,7 +440,7 @@ impl VirtualFile for DatabaseFile {
         for database in std::mem::take(&mut self.databases_to_clear) {
             self.connection.clear_database(&database);
         }
-        self.is_header_read = false;
+        (self.is_header_read, self.rollback_observer) = (false, None);
         (self.snapshot_copy, self.first_page_copy) = (None, None);
         if !self.options.is_immutable {
             self.read_transaction = None;

@@ -68,6 +68,11 @@ impl Connection {
         Self { file, busy_handler, ..self }
     }
 
+    /// Returns a value that stays valid after this file is closed.
+    pub(super) fn without_file(self) -> Self {
+        Self { file: ptr::null(), busy_handler: None, ..self }
+    }
+
     /// Returns a number that no other open connection has.
     pub fn get_id(self) -> usize {
         self.pointer.addr()

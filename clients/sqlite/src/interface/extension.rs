@@ -3,6 +3,7 @@
 use std::{
     ffi::{CStr, c_char, c_int, c_void},
     ptr,
+    sync::OnceLock,
 };
 
 use pagestore_platform::sync::Mutex;
@@ -55,9 +56,12 @@ unsafe extern "C" fn sqlite3_extension_init(
         if api.auto_extension()(initialize_connection) != ffi::SQLITE_OK {
             return refuse_load(c"sqlite3_auto_extension failed");
         }
+        let is_new_host = find_host(api).is_none();
         let host = find_host(api).unwrap_or_else(|| {
             let is_shell = is_shell_connection(api, connection);
-            let host = Box::leak(Box::new(Host { api, version_number, system_vfs, is_shell }));
+            let connection_layout = OnceLock::new();
+            let host = Host { api, version_number, system_vfs, is_shell, connection_layout };
+            let host = &*Box::leak(Box::new(host));
             host_addresses.push(ptr::from_ref(host).addr());
             api.vfs_register()(Box::leak(Box::new(create_vfs(host))), 0);
             observe_deletions(host);
@@ -65,6 +69,11 @@ unsafe extern "C" fn sqlite3_extension_init(
             host
         });
         register_functions(host, connection);
+        // The measurement opens a connection, into which an automatic extension may load this one again.
+        drop(host_addresses);
+        if is_new_host && let Some(layout) = Connection::new(host, connection).measure_layout() {
+            host.connection_layout.get_or_init(|| layout);
+        }
     }
     ffi::SQLITE_OK_LOAD_PERMANENTLY
 }

@@ -94,6 +94,7 @@ pub type EntryPoint = unsafe extern "C" fn(*mut Sqlite, *mut *mut c_char, ApiRou
 pub type SqlFunction = unsafe extern "C" fn(*mut Context, c_int, *mut *mut Value);
 pub type DeleteFunction = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int) -> c_int;
 pub type Destructor = unsafe extern "C" fn(*mut c_void);
+pub type RollbackHook = unsafe extern "C" fn(*mut c_void);
 type Text = *const c_char;
 pub type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Text) -> c_int;
 
@@ -191,6 +192,7 @@ declare_routines! {
     80 => fn result_error(*mut Context, *const c_char, c_int);
     83 => fn result_int64(*mut Context, i64);
     85 => fn result_text(*mut Context, *const c_char, c_int, isize);
+    90 => fn rollback_hook(*mut Sqlite, Option<RollbackHook>, *mut c_void) -> *mut c_void;
     91 => fn set_authorizer(*mut Sqlite, Authorizer, *mut c_void) -> c_int;
     94 => fn step(*mut Statement) -> c_int;
     109 => fn value_text(*mut Value) -> *const c_char;
@@ -222,6 +224,7 @@ declare_routines! {
     187 => fn uri_boolean(*const c_char, *const c_char, c_int) -> c_int;
     189 => fn uri_parameter(*const c_char, *const c_char) -> *const c_char;
     192 => fn auto_extension(EntryPoint) -> c_int;
+    198 => fn msize(*mut c_void) -> u64;
     215 => fn expanded_sql(*mut Statement) -> *mut c_char;
     245 => fn uri_key(*const c_char, c_int) -> *const c_char;
     251 => fn database_file_object(*const c_char) -> *mut File;

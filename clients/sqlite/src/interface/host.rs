@@ -6,9 +6,10 @@ use std::{
     ffi::{CStr, CString, c_char, c_int},
     io::{self, Write},
     panic::{AssertUnwindSafe, catch_unwind},
+    sync::OnceLock,
 };
 
-use super::ffi;
+use super::{ffi, workarounds::ConnectionLayout};
 use crate::error::{Error, Result};
 
 /// The copies of SQLite in one process that get callbacks without client data.
@@ -39,6 +40,8 @@ pub struct Host {
     /// Whether the program is the `sqlite3` shell. It replaces a database that fails to open by one
     /// in memory, so there the open succeeds and every statement fails.
     pub is_shell: bool,
+    /// It is set at the end of the first load, unless its measurement fails.
+    pub connection_layout: OnceLock<ConnectionLayout>,
 }
 
 // SAFETY: the pointers lead to static structures, which SQLite itself shares between threads.

@@ -12,6 +12,6 @@ mod workarounds;
 pub use connection::Connection;
 pub use host::get_last_error;
 pub use workarounds::{
-    LocalFileObserver, Nesting, NewDatabase, OtherDatabase, ScheduledRollback, can_cause_rollback,
-    cancel_exception, raise_after_call,
+    LocalFileObserver, Nesting, NewDatabase, OtherDatabase, RollbackObserver, ScheduledRollback,
+    can_cause_rollback, cancel_exception, raise_after_call,
 };

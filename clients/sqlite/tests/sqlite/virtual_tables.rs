@@ -1,6 +1,6 @@
 //! Failures beside the blob handle that an R-tree keeps during a write transaction.
 
-use std::time::Duration;
+use std::{ffi::c_void, ptr, time::Duration};
 
 use rusqlite::{
     Connection, ErrorCode, MAIN_DB,
@@ -126,9 +126,7 @@ fn a_violated_constraint_beside_a_query_without_a_table_releases_the_snapshot() 
     }
 }
 
-/// A known issue: an expiry would abort the query if its view did read a table.
 #[test]
-#[should_panic(expected = "the query has the old version")]
 fn a_violated_constraint_beside_a_query_of_a_view_without_a_table_releases_the_snapshot() {
     let cluster = TestCluster::start(1);
     let [connection, writer] = open_connections(&cluster);
@@ -193,13 +191,97 @@ fn read_after_failure_of_temporary_rtree([connection, writer]: [Connection; 2]) 
     query_value(&connection, SELECT)
 }
 
-/// A known issue: the VFS gets no call if its database is only read.
 #[test]
-#[should_panic(expected = "the query has the old version")]
 fn a_violated_constraint_of_a_temporary_rtree_releases_the_snapshot() {
     let cluster = TestCluster::start(1);
     let value = read_after_failure_of_temporary_rtree(open_connections(&cluster));
     assert_eq!(value, 1, "the query has the old version");
+}
+
+#[test]
+fn a_failed_write_to_an_rtree_of_another_database_releases_the_snapshot() {
+    let cluster = TestCluster::start(1);
+    let [connection, writer] = open_connections(&cluster);
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("local.db");
+    let attach = format!("ATTACH 'file:{}?vfs=unix' AS local", path.display());
+    connection.execute_batch(&format!("{attach}; ATTACH ':memory:' AS memory")).unwrap();
+    let duplicates = "SELECT * FROM areas UNION ALL SELECT * FROM areas";
+    let readers: [&dyn Fn(u8) -> u8; 4] = [
+        &|_| query_value(&connection, SELECT),
+        &|_| query_value(&connection, "PRAGMA user_version"),
+        &|value| query_value(&connection, &format!("SELECT * FROM table_{value}")),
+        &|_| read_blob(&connection),
+    ];
+    let mut value = 0;
+    for schema in ["temp", "local", "memory"] {
+        let format_creation =
+            |name| format!("CREATE VIRTUAL TABLE {schema}.{name} USING rtree(id, a, b)");
+        connection.execute_batch(&format_creation("copy")).unwrap();
+        let creation = format_creation("new");
+        let scripts = [
+            format!("INSERT INTO {schema}.copy {duplicates}"),
+            format!("BEGIN; {SELECT}; INSERT OR ROLLBACK INTO {schema}.copy {duplicates}"),
+            format!("BEGIN; {creation}; INSERT OR ROLLBACK INTO {schema}.new {duplicates}"),
+        ];
+        for script in &scripts {
+            for (index, read_value) in readers.iter().enumerate() {
+                // The reader's statements are prepared, and its pages are cached.
+                store_value(&writer, value + 1);
+                assert_eq!(read_value(value + 1), value + 1);
+                value += 2;
+                let error = connection.execute_batch(script).unwrap_err();
+                assert!(error.to_string().contains("constraint failed"), "{error}");
+                store_value(&writer, value);
+                assert_eq!(read_value(value), value, "reader {index} after {script}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_application_keeps_its_rollback_hook_and_the_argument_of_that() {
+    unsafe extern "C" fn count_rollback(argument: *mut c_void) {
+        // SAFETY: the argument is the counter below, which outlives the hook.
+        unsafe { *argument.cast::<u32>() += 1 };
+    }
+    let cluster = TestCluster::start(1);
+    let [connection, writer] = open_connections(&cluster);
+    let mut rollback_count = 0_u32;
+    let argument = (&raw mut rollback_count).cast();
+    let set_hook = |hook, argument| {
+        // SAFETY: the connection is open.
+        unsafe { rusqlite::ffi::sqlite3_rollback_hook(connection.handle(), hook, argument) }
+    };
+    connection.execute_batch("CREATE VIRTUAL TABLE temp.copy USING rtree(id, a, b)").unwrap();
+    connection.execute_batch(&format!("BEGIN; {SELECT}")).unwrap();
+    assert_eq!(set_hook(Some(count_rollback), argument), ptr::null_mut());
+    connection.execute_batch("ROLLBACK").unwrap();
+
+    let sql = "INSERT INTO copy SELECT * FROM areas UNION ALL SELECT * FROM areas";
+    connection.execute_batch(sql).unwrap_err();
+    store_value(&writer, 1);
+    assert_eq!(query_value::<u8>(&connection, SELECT), 1);
+
+    connection.execute_batch(&format!("BEGIN; {SELECT}; ROLLBACK; BEGIN; {SELECT}")).unwrap();
+    assert_eq!(set_hook(None, ptr::null_mut()), argument);
+    connection.execute_batch(&format!("ROLLBACK; BEGIN; {SELECT}; ROLLBACK")).unwrap();
+    assert_eq!(rollback_count, 3);
+}
+
+/// A known issue: the application's hook replaces that of the extension until the next lock.
+#[test]
+#[should_panic(expected = "the query has the old version")]
+fn a_transaction_that_has_set_a_rollback_hook_releases_the_snapshot() {
+    let cluster = TestCluster::start(1);
+    let [mut connection, writer] = open_connections(&cluster);
+    connection.execute_batch("CREATE VIRTUAL TABLE temp.copy USING rtree(id, a, b)").unwrap();
+    connection.execute_batch(&format!("BEGIN; {SELECT}")).unwrap();
+    connection.rollback_hook(Some(|| {})).unwrap();
+    let sql = "INSERT OR ROLLBACK INTO copy SELECT * FROM areas UNION ALL SELECT * FROM areas";
+    connection.execute_batch(sql).unwrap_err();
+    store_value(&writer, 1);
+    assert_eq!(query_value::<u8>(&connection, SELECT), 1, "the query has the old version");
 }
 
 /// If this fails, SQLite has fixed the leak, and the workaround is needed only for earlier versions.
@@ -362,16 +444,26 @@ fn a_blob_is_never_stale_after_a_violated_constraint_beside_an_unfinished_pragma
     }
 }
 
-#[test]
-#[should_panic(expected = "SchemaChanged")]
-fn a_blob_opens_after_a_violated_constraint_beside_an_unfinished_pragma() {
+fn open_blob_after_violated_constraint(unfinished_query: &str) {
     let cluster = TestCluster::start(1);
     let [connection, _] = open_connections(&cluster);
     let read_after_failure = |_: &rusqlite::Row<'_>| {
         connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
         Ok(read_blob(&connection))
     };
-    assert_eq!(connection.query_row("PRAGMA table_info(counter)", [], read_after_failure), Ok(0));
+    assert_eq!(connection.query_row(unfinished_query, [], read_after_failure), Ok(0));
+}
+
+#[test]
+fn a_blob_opens_after_a_violated_constraint_beside_an_unfinished_pragma() {
+    open_blob_after_violated_constraint("PRAGMA table_info(counter)");
+}
+
+/// A known issue: beside another statement, SQLite repeats the open in the same transaction.
+#[test]
+#[should_panic(expected = "SchemaChanged")]
+fn a_blob_opens_after_a_violated_constraint_beside_a_query_that_reads_no_database() {
+    open_blob_after_violated_constraint("PRAGMA compile_options");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 //! A rollback keeps the `SHARED` lock while another statement reads. It closes an R-tree's blob handle only
 //! afterwards, so the next statement would read the old snapshot without a call of the VFS.
 //!
-//! The application owns all of SQLite's hooks. But SQLite disconnects a virtual table whose module has been
+//! No hook precedes a statement's first read. But SQLite disconnects a virtual table whose module has been
 //! dropped at the start of the next `sqlite3_prepare`, and prepares each expired statement again.
 //!
 //! Invariant: no table waits for its disconnection while a query can open a table. Earlier versions of SQLite
@@ -65,6 +65,23 @@ impl Connection {
     /// Returns whether a running query reads a table. Its end also ends the transaction, so nothing can leak.
     pub fn has_table_query(self) -> bool {
         self.list_running_queries().any(|sql| self.may_open_table(sql))
+    }
+
+    /// Is called after a rollback. Returns whether it has kept a read transaction that nothing will end.
+    pub fn has_leaked_transaction(self) -> bool {
+        // SAFETY: null selects the highest state of all databases.
+        let state = unsafe { self.host.api.txn_state()(self.pointer, ptr::null()) };
+        // The one reader is the statement that has rolled back. If that is a `ROLLBACK` or a query of an
+        // explicit transaction, its end commits or rolls back once more.
+        state == ffi::SQLITE_TXN_READ
+            && self.count_readers() == Some(1)
+            && (self.is_autocommit()
+                || self.list_running_statements().any(|(_, is_read_only)| !is_read_only))
+    }
+
+    /// Loads the schemas that a finished rollback has discarded, which [`Self::schedule_rollback`] needs.
+    pub fn load_schemas(self) {
+        self.look_up_missing_blob(c"main", &format_module_name(TABLE_COUNT));
     }
 
     /// Makes each prepared statement pass through `sqlite3_prepare` again.

@@ -2,6 +2,7 @@
 //! so check it against each new version. Prefer a refusal to a further workaround.
 
 mod call_stack;
+mod connection_layout;
 pub mod default_vfs;
 mod journal_handle;
 mod leaked_transaction;
@@ -10,13 +11,16 @@ mod multiple_ciphers;
 mod nesting;
 mod other_databases;
 mod python;
+mod rollback_hook;
 pub mod shell;
 mod statements;
 pub mod super_journal;
 
+pub use connection_layout::ConnectionLayout;
 pub use journal_handle::JournalHandle;
 pub use leaked_transaction::ScheduledRollback;
 pub use local_files::LocalFileObserver;
 pub use nesting::{Nesting, can_cause_rollback};
 pub use other_databases::{NewDatabase, OtherDatabase};
 pub use python::{cancel_exception, raise_after_call};
+pub use rollback_hook::RollbackObserver;

@@ -127,9 +127,12 @@ impl Connection {
         self.list_statements_by_row(true).filter_map(select_application_query)
     }
 
-    /// Returns whether one of those may read a table, by its keywords.
+    /// Returns whether one of those accesses a database. Without the count of readers, its keywords decide.
     pub fn has_paused_table_query(self) -> bool {
-        self.list_paused_queries().any(has_table_keyword)
+        match self.count_readers() {
+            Some(reader_count) => reader_count > self.count_executing_statements(),
+            None => self.list_paused_queries().any(has_table_keyword),
+        }
     }
 
     /// Returns whether a statement besides the paused queries and the blob handles is running.
