@@ -9,7 +9,7 @@
 - **Cost:** a download of the log for each pass. If the manifest of an erased database is lost too, `cluster recover` takes the zeros for damage: it salvages the log, and
   reports a possible loss although it keeps every commit.
 - **A damaged log** has no list of its databases, so its pass is repeated every 45 s (`purged_database_is_erased_from_a_log_that_lacks_a_segment`). An object whose own index is corrupt stays whole,
-  because nothing says whose bytes it has. A log that cannot be sealed is not changed, and the purge of its databases answers `data_corrupt`.
+  because nothing says whose bytes it has. A log that cannot be sealed was not changed, until [a later fix](unsealable-log-kept-erased-data.md).
 - **Tried and reverted:** after 45 s the controller copied the damaged databases' entries into a final checkpoint, and deleted the other objects.
   A tester, a model, found two losses. The deleted segments and watermarks were the proof of the log's length, so an older header then emptied the log without an error.
   And `cluster recover` no longer joined a restored segment with the commits after it. The copy was also impossible if one of the entries was corrupt.

@@ -38,8 +38,9 @@ use crate::{
 /// A new destination that has not received the tail by then is tried again after a checkpoint.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 const FAILURE_BACKOFF: Duration = Duration::from_millis(100);
-/// The bounds of the intervals at which an idle log deletes objects whose PUT has landed late.
-const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(45);
+/// The bounds of the intervals at which an idle log deletes objects whose PUT has landed late. The first two
+/// end within the 45 s that a purge allows. The minimum exceeds the checkpoint interval, so a busy log has no sweep.
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_SWEEP_INTERVAL: Duration = Duration::from_secs(60 * 60);
 
 /// A stored header, the packs that it or a later one may need, and the number of its snapshot.

@@ -1,4 +1,4 @@
-//! Erases obsolete entries from a sealed log that a damaged database keeps from being trimmed.
+//! Erases obsolete entries from an ended log that damage or a damaged database keeps from being trimmed.
 //!
 //! Only the content of runs is overwritten. Every object keeps its key, size and index, so the other
 //! streams, cached scans, and all evidence of the log's length stay as they are.
@@ -11,12 +11,14 @@ use pagestore_types::{DatabaseId, Generation, LogId};
 use super::{LogRecovery, sealed_log::read_coverage};
 use crate::{
     Coverage, LogError,
-    format::{Container, ObjectName, StoredHeader, StreamId, get_log_prefix},
+    format::{Container, ObjectName, StreamId, get_log_prefix},
 };
 
 impl LogRecovery {
     /// Overwrites with zeros the runs of each stream whose generation has ended in its manifest. That
     /// includes runs which the header does not lead to. An object with a corrupt index stays whole.
+    ///
+    /// The log must be sealed, or have ended with damage that prevents its seal. A sealer reads only indexes.
     pub async fn erase_ended_streams(&self, log_id: LogId) -> Result<(), LogError> {
         self.erase_ended_streams_of(log_id, |_| true).await
     }
@@ -28,7 +30,6 @@ impl LogRecovery {
         is_selected: impl Fn(DatabaseId) -> bool,
     ) -> Result<(), LogError> {
         let bucket = &self.bucket;
-        StoredHeader::read(bucket, log_id).await?.header.get_end()?;
         let mut ended_streams = BTreeMap::new();
         for object in bucket.list(&get_log_prefix(log_id)).await? {
             if let Some(

@@ -121,10 +121,11 @@ async fn stalled_segment_is_hedged_and_its_late_copy_is_deleted() {
 
     advance_until_idle().await;
     drop(stall);
-    advance_until_idle().await;
+    sleep(LATENCY).await;
     assert_eq!(fixture.list_keys(".segment"), [fixture.get_segment_key(1)]);
     fixture.write_commits(FIRST, 3..=3).await;
-    advance_until_idle().await;
+    // The next checkpoint deletes it, before a sweep does.
+    sleep(LogConfig::default().checkpoint_interval + Duration::from_secs(1)).await;
     assert!(fixture.list_keys(".segment").is_empty());
     assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=3));
 }

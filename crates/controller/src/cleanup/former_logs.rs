@@ -56,15 +56,12 @@ impl FormerLogEraser {
         }
         let log_ids = term.catalog.get_state().retired_logs.clone();
         for log_id in log_ids {
-            let erasure = async {
-                term.recovery.seal(log_id).await?;
-                term.recovery.erase_ended_streams_of(log_id, |id| requests.contains_key(&id)).await
-            };
-            match erasure.await {
-                // Only `cluster recover` changes a damaged log that cannot be sealed.
-                Ok(()) | Err(LogError::Corrupt { .. }) => {}
+            match term.recovery.seal(log_id).await {
+                // A damaged log may stay unsealed until `cluster recover`.
+                Ok(_) | Err(LogError::Corrupt { .. }) => {}
                 Err(error) => return Err(error),
             }
+            term.recovery.erase_ended_streams_of(log_id, |id| requests.contains_key(&id)).await?;
         }
         self.pending_requests.lock().retain(|id, number| requests.get(id) != Some(number));
         Ok(())

@@ -71,14 +71,16 @@ impl LogCleaner {
         erasure: &mut ErasureState,
     ) -> Result<(), ApiError> {
         let Term { catalog, recovery, .. } = &self.term;
-        self.term.ensure_log_sealed(log_id).await?;
-        let server = recovery.get_header(log_id).await?.server_id;
-        let ids = self.run_scan(0, recovery.list_databases(log_id)).await;
+        let ids = match recovery.seal(log_id).await {
+            Ok(_) => self.run_scan(0, recovery.list_databases(log_id)).await,
+            Err(error) => Err(error),
+        };
         // Nothing lists the databases of a damaged log, so any of them may have been purged since.
         if matches!(ids, Err(LogError::Corrupt { .. })) && Instant::now() >= erasure.due_time {
             self.erase_ended_streams(log_id, 0, erasure).await?;
         }
         let ids = ids?;
+        let server = recovery.get_header(log_id).await?.server_id;
         // An erasure needs no server, so it does not wait for those of the other databases.
         while timeout_at(erasure.due_time, self.wait_for_live_servers(ids.clone())).await.is_err() {
             let scan = self.run_scan(ids.len(), recovery.list_uncovered_databases(log_id));

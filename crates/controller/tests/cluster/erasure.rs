@@ -8,9 +8,12 @@ use pagestore_log_server::{JournalDisk, LogServer, SimulatedJournalDisk};
 use pagestore_manifest::get_manifest_key;
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::Lsn;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{damage::snapshot::copy_objects, harness::*};
+use crate::{
+    damage::snapshot::{Snapshot, copy_objects},
+    harness::*,
+};
 
 const SECRET: &str = "secret content";
 const REDACTION: &str = "--------------";
@@ -323,18 +326,56 @@ async fn a_log_server_erases_a_log_without_a_header_only_if_the_catalog_lacks_it
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the late segment stays")]
 async fn a_purge_erases_a_segment_that_lands_late_in_an_idle_log() {
-    let cluster = Cluster::start(1).await;
-    let mut counter = cluster.create_counter("orders", 0).await;
-    counter.increment_and_write(SECRET).await.unwrap();
-    let key = list_keys_with_secret(&cluster, "logs/").pop().unwrap();
-    let segment = cluster.store.get_object(&key).unwrap();
-    cluster.client.purge_database(counter.id).await.unwrap();
-    sleep(Duration::from_secs(20)).await;
-    assert_eq!(list_keys_with_secret(&cluster, "logs/"), [""; 0]);
-    // An earlier attempt of that write takes effect now.
-    cluster.store.set_object(&key, segment);
-    sleep(Duration::from_secs(120)).await;
-    assert_eq!(list_keys_with_secret(&cluster, "logs/"), [""; 0], "the late segment stays");
+    for delay in [6, 12, 18, 24, 30].map(Duration::from_secs) {
+        let cluster = Cluster::start(1).await;
+        let mut counter = cluster.create_counter("orders", 0).await;
+        let filter = RequestFilter::new(RequestKind::Put, ".segment").with_max_match_count(1);
+        let first_attempt = cluster.store.intercept_requests(filter, Interception::StallThenApply);
+        counter.increment_and_write(SECRET).await.unwrap();
+        cluster.client.purge_database(counter.id).await.unwrap();
+        let deadline = Instant::now() + Duration::from_secs(45);
+        sleep(delay).await;
+        assert_eq!(list_keys_with_secret(&cluster, "logs/"), [""; 0]);
+        drop(first_attempt);
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(list_keys_with_secret(&cluster, "logs/").len(), 1);
+        sleep_until(deadline).await;
+        assert_eq!(list_keys_with_secret(&cluster, "logs/"), [""; 0], "delay: {delay:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_and_a_purge_erase_a_former_log_that_cannot_be_sealed() {
+    for (is_purge, is_header_restored) in [(false, false), (false, true), (true, false)] {
+        let mut cluster = Cluster::start(2).await;
+        let mut counter = create_shared_pack(&cluster).await;
+        let other_id = cluster.client.get_database(parse_name("other")).await.unwrap().id;
+        let header_key = format!("logs/{}/header", cluster.list_processes().await[0].1);
+        cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+        cluster.kill_server(0).await;
+        let header = cluster.store.get_object(&header_key).unwrap();
+        cluster.store.remove_object(&header_key);
+        sleep(Duration::from_secs(20)).await;
+        assert!(!list_keys_with_secret(&cluster, "logs/").is_empty());
+        if is_purge {
+            cluster.client.purge_database(counter.id).await.unwrap();
+            sleep(Duration::from_secs(50)).await;
+        } else {
+            counter.increment_and_write(REDACTION).await.unwrap();
+            counter.database.expire_versions(Lsn(3)).await.unwrap();
+            counter.database.compact().await.unwrap();
+        }
+        assert_eq!(list_keys_with_secret(&cluster, ""), [""; 0], "is_purge: {is_purge}");
+
+        let mut snapshot = Snapshot::default();
+        snapshot.capture_state(&cluster);
+        if is_header_restored {
+            snapshot.objects.insert(header_key, header);
+        } else {
+            let findings = snapshot.run_recovery(false).await.unwrap();
+            assert!(findings.iter().all(|it| it.database_id != Some(counter.id)), "{findings:?}");
+        }
+        assert_eq!(snapshot.read_version(other_id).await, Ok(1));
+    }
 }
