@@ -51,6 +51,8 @@ pub(crate) struct DatabaseModel {
     pub min_retention: Option<Duration>,
     /// The rewinds that have returned, including those of the ancestors.
     pub rewind_lsns: BTreeSet<u64>,
+    /// When the undelete that created this database had returned.
+    pub undelete_time: Option<Instant>,
     /// Earlier versions belong to an ancestor, or are reported as lost.
     branch_lsn: u64,
     /// The LSN at which each opened epoch started.
@@ -69,6 +71,7 @@ impl DatabaseModel {
             history: History::new(page_size),
             min_retention: None,
             rewind_lsns: BTreeSet::new(),
+            undelete_time: None,
             branch_lsn: 0,
             start_lsns: BTreeMap::new(),
             final_lsns: BTreeMap::new(),
@@ -118,7 +121,8 @@ impl DatabaseModel {
         check_backup_is_included(self.knowledge, status.durable_lsn.0)?;
         // A late acknowledgement of a commit that the undeleted database lacks then fails its check.
         self.start_lsns.insert(WriterEpoch(u64::MAX), status.durable_lsn.0);
-        self.derive_model(self.branch_lsn, status)
+        let model = self.derive_model(self.branch_lsn, status)?;
+        Ok(Self { undelete_time: Some(Instant::now()), ..model })
     }
 
     fn derive_model(&self, branch_lsn: u64, status: &DatabaseStatus) -> Result<Self, Violation> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagestore_client::{Client, Database};
 use pagestore_types::{ApiError, ErrorCode, Lsn};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     TrackedDatabase, branching, create_client, lease::spawn_lease_check, writer::remove_all_pages,
@@ -13,6 +13,8 @@ use crate::{cluster::get_server_id, faults::Fault, model::Existence, report::Vio
 
 /// It exceeds the retention of 1 s, and the 10 s after a restart in which nothing expires.
 const EXPIRY_DELAY: Duration = Duration::from_secs(15);
+/// No version of an undeleted database expires for this long, whatever its retention.
+const UNDELETE_EXPIRY_DELAY: Duration = Duration::from_secs(60);
 /// A rewind or backup that was interrupted keeps its version for this long, and clock jumps add to that.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(120);
 
@@ -137,6 +139,10 @@ pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Viol
         database.check_error("set_retention", &error)?;
     }
     remove_all_pages(database).await?;
+    let undelete_time = database.get_model().undelete_time;
+    if let Some(undelete_time) = undelete_time {
+        sleep_until(undelete_time + UNDELETE_EXPIRY_DELAY).await;
+    }
     sleep(EXPIRY_DELAY).await;
     // A jump can have dated commits in the future.
     if database.context.scenario.faults.contains(&Fault::ClockJump) {

@@ -1,0 +1,8 @@
+# The simulation's check of erasure compacted a database in the minute after its undelete
+
+- **Found by** a long run of the simulation at commit 3f3ef061: `backups` seed 93004809 and `branching` seed 93003379.
+- **Symptom:** 45 s after a compaction, a pack of the log had "expired" data.
+- **Cause:** an error of the check. The databases had been undeleted 44 s and 16 s before the compaction, and no history expires in the first minute after that, as documented.
+  So the data was retained, and the compaction rightly left the log alone. It was rare because the search skips layers in runs with branches, and a pack without an unflushed commit of another database is deleted anyway.
+- **Fix:** the check waits until that minute has passed. Its search and its deadlines are unchanged.
+- **Test:** both seeds pass with this change alone.
