@@ -44,6 +44,9 @@ pub(crate) struct ManifestIndex {
 
 impl ManifestIndex {
     fn insert(&mut self, id: DatabaseId, repair: DatabaseRepair, catalog: &CatalogRecovery) {
+        if repair.is_unproven() {
+            self.unproven_ids.insert(id);
+        }
         for (stream, bounds) in repair.lsn_bounds {
             self.lsn_bounds
                 .entry(stream.log_id)
@@ -53,12 +56,10 @@ impl ManifestIndex {
         for (stream, max_lsn) in repair.cuts {
             self.cuts.entry(stream.log_id).or_default().insert((id, stream.generation), max_lsn);
         }
-        match &repair.manifest {
-            Some(Manifest { ownership: Ownership::Owned { log_id, .. }, generation, .. }) => {
-                self.owned_streams.entry(*log_id).or_default().insert((id, *generation));
-            }
-            Some(_) => {}
-            None => _ = self.unproven_ids.insert(id),
+        if let Some(Manifest { ownership: Ownership::Owned { log_id, .. }, generation, .. }) =
+            &repair.manifest
+        {
+            self.owned_streams.entry(*log_id).or_default().insert((id, *generation));
         }
         let is_current = repair.manifest.is_some();
         let Some(manifest) = repair.manifest.or(repair.outdated_manifest) else { return };

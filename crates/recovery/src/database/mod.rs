@@ -105,6 +105,15 @@ pub(crate) struct DatabaseRepair {
     /// The highest LSN that each stream with discarded entries keeps, if any.
     pub cuts: Vec<(LogStream, Option<Lsn>)>,
     is_truncated: bool,
+    /// The database has no manifest yet, and all its log entries are in `cuts`.
+    is_uncreated: bool,
+}
+
+impl DatabaseRepair {
+    /// Returns whether nothing shows which log entries the database needs.
+    pub fn is_unproven(&self) -> bool {
+        self.manifest.is_none() && !self.is_uncreated
+    }
 }
 
 pub(crate) struct DatabaseRecovery<'a> {
@@ -121,7 +130,7 @@ impl DatabaseRecovery<'_> {
         counters: &LostCounters,
     ) -> Result<DatabaseRepair, RecoveryError> {
         let repair = self.repair_manifest(counters).await?;
-        self.update_unreported_damage(repair.manifest.is_some()).await.map(|()| repair)
+        self.update_unreported_damage(!repair.is_unproven()).await.map(|()| repair)
     }
 
     async fn repair_manifest(

@@ -107,7 +107,7 @@ impl DatabaseRecovery<'_> {
 
     /// For a database that the controller has yet to create, in a store that is older than its log entries.
     pub(super) async fn discard_all_streams(&self) -> Result<DatabaseRepair, RecoveryError> {
-        let mut repair = DatabaseRepair::default();
+        let mut repair = DatabaseRepair { is_uncreated: true, ..DatabaseRepair::default() };
         for stream in self.logs.list_streams(self.id) {
             self.ensure_log_is_abandoned(stream.log_id)?;
             self.logs.keep_copy(self.cluster, stream.log_id).await?;

@@ -155,6 +155,38 @@ async fn the_entries_of_a_database_that_is_newer_than_the_copy_leave_the_log() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn one_recovery_discards_the_entries_of_an_unfinished_creation() {
+    for is_log_damaged in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let counter = cluster.create_counter("orders", 0).await;
+        let pause = cluster.pause_at("create.before_manifest", None);
+        let copy_store = async {
+            sleep(Duration::from_millis(500)).await;
+            let objects = copy_objects(&cluster.store);
+            drop(pause);
+            objects
+        };
+        let (mut later, older_objects) =
+            tokio::join!(cluster.create_counter("later", 0), copy_store);
+        // The log drops the first commit, so no manifest can be rebuilt from it.
+        later.database.flush().await.unwrap();
+        sleep(Duration::from_secs(6)).await;
+        later.increment().await.unwrap();
+        let mut snapshot = restore_main_bucket(&cluster, older_objects);
+        snapshot.objects.retain(|key, _| !(is_log_damaged && key.ends_with("/header")));
+        let findings = snapshot.accept_and_recover(false).await;
+        let finding = findings.iter().find(|it| it.database_id == Some(later.id)).unwrap();
+        assert!(finding.detail.contains("unfinished creation"), "{finding:?}");
+
+        let objects = snapshot.objects.clone();
+        assert_eq!(snapshot.accept_and_recover(false).await, []);
+        assert!(snapshot.objects.keys().eq(objects.keys()));
+        assert!(!objects.keys().any(|key| key.starts_with("unreported-log-damage/")));
+        assert_eq!(snapshot.read_version(counter.id).await, Ok(1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_that_nobody_has_accepted_does_not_cost_the_current_store_a_commit() {
     let cluster = Cluster::start(2).await;
     let mut counter = cluster.create_counter("orders", 0).await;
