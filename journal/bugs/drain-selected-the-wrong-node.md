@@ -14,4 +14,5 @@
 - **Fix:** the command also asks for the log server's record in the store. `node remove` stores a marker for that incarnation, which frees the id.
 - **Rejected:** deleting the record, which a sealer and a recovery still use.
 - **Cost:** one or two GETs per command. An id that 0.4.0 has removed counts as that of a log server until `DELETE /v1/log-servers/ID` is repeated.
+  The tester of upgrades, a model, found that neither the refusal nor the changelog said so. Both do now. The store cannot tell that state from a log server that is down.
 - **Tests:** the same, and `every_leader_knows_a_log_server_from_its_start_until_its_removal`.

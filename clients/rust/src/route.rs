@@ -367,8 +367,8 @@ impl Route {
                     let message = format!("an exchanged token is refused: {}", error.message);
                     error = ApiError::unavailable(message);
                 }
-                Err(cause) if cause.is_retryable() => error = cause,
-                _ => {}
+                Err(cause) => error = cause,
+                Ok(_) => {}
             }
         }
         if error.code == ErrorCode::Throttled {
@@ -572,14 +572,20 @@ impl Route {
         let request = Request::Controller(Box::new(request));
         let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
         let token = self.get_controller().connector.get_token();
-        let response = retry.try_each_controller(self.get_controller(), &request).await;
-        let mut refusal =
-            response.as_ref().err().filter(|error| error.code == ErrorCode::Unauthenticated);
-        if refusal.is_some()
-            && self.get_controller().renew_token().await.unwrap_or_else(|it| it.is_retryable())
-        {
-            refusal = None;
+        let mut response = retry.try_each_controller(self.get_controller(), &request).await;
+        let mut is_refused =
+            response.as_ref().is_err_and(|it| it.code == ErrorCode::Unauthenticated);
+        if is_refused {
+            match self.get_controller().renew_token().await {
+                Ok(false) => {}
+                Err(cause) if !cause.is_retryable() => {
+                    is_refused = cause.code != ErrorCode::DatabaseNotFound;
+                    response = Err(cause);
+                }
+                Ok(true) | Err(_) => is_refused = false,
+            }
         }
+        let refusal = response.as_ref().err().filter(|_| is_refused);
 
         let mut state = self.state.lock();
         state.is_lookup_running = false;

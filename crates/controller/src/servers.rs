@@ -7,7 +7,7 @@ use pagestore_protocol::control::{
     ClusterInfo, DatabaseRates, DefaultsUpdate, RebalanceState, ServerInfo, ServerLoad, ServerState,
 };
 use pagestore_types::{ApiError, LogId, ProcessId, ServerId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     catalog::{CatalogState, Change, ProcessState, ServerRecord},
@@ -91,7 +91,11 @@ impl ServerAdministration {
                 || state.get_server(id).is_ok_and(|server| !server.is_drained)
         };
         loop {
-            self.term.catalog.wait_until(is_finished).await;
+            let drain = self.term.catalog.wait_until(is_finished);
+            if timeout(OWNERSHIP_POLL_INTERVAL, drain).await.is_err() {
+                self.check_drain_damage(id).await?;
+                continue;
+            }
             let may_own_database = self.routes.may_own_misrouted_database(id).await;
             let state = self.term.catalog.get_state();
             let server = state.get_server(id)?;
@@ -104,6 +108,29 @@ impl ServerAdministration {
             drop(state);
             sleep(OWNERSHIP_POLL_INTERVAL).await;
         }
+    }
+
+    /// Fails once every database that the drained server `id` still has needs a damaged object.
+    async fn check_drain_damage(&self, id: &ServerId) -> Result<(), ApiError> {
+        let state = self.term.catalog.get_state();
+        let list_ids = || state.hosted.iter(id).chain(state.incoming.iter(id));
+        let Some(database_id) = list_ids().next() else { return Ok(()) };
+        if !list_ids().all(|it| self.reconciler.has_damage(it)) {
+            return Ok(());
+        }
+        // The object may have been repaired since the last attempt.
+        let repair = async {
+            while self.reconciler.has_damage(database_id) {
+                sleep(OWNERSHIP_POLL_INTERVAL).await;
+            }
+        };
+        let database_count = state.count_assigned(id);
+        self.reconciler.wait_unless_damaged(database_id, repair).await.map_err(|error| {
+            ApiError::data_corrupt(format!(
+                "server {id} keeps {database_count} databases that need a damaged object; {}",
+                error.message
+            ))
+        })
     }
 
     pub async fn activate_server(

@@ -1,17 +1,18 @@
 //! Checks that an idle, healthy cluster releases everything that it no longer needs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use pagestore_client::Client;
 use pagestore_manifest::{
     LayerCatalog, LayerList, Manifest, get_layer_prefix, get_manifest_key, parse_copy_version,
     read_manifest,
 };
-use pagestore_types::DatabaseId;
+use pagestore_protocol::control::DeletionMode;
+use pagestore_types::{DatabaseId, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    cluster::Cluster,
+    cluster::{Cluster, Host},
     context::Context,
     faults::{Fault, MAX_UPLOAD_DELAY_MS},
     model::Existence,
@@ -30,11 +31,23 @@ pub(crate) async fn wait_for_cleanup(
     // Sweeps become rarer with the time since an upload has failed.
     let has_late_uploads = context.scenario.faults.contains(&Fault::LateUploads);
     let sweep_interval_ms = if has_late_uploads { 4 * MAX_UPLOAD_DELAY_MS } else { 0 };
-    let (client, deadline) = (create_client(context), Instant::now() + CLEANUP_TIMEOUT);
-    let sweep_deadline = deadline + Duration::from_millis(sweep_interval_ms.into());
+    let (client, mut deadline) = (create_client(context), Instant::now() + CLEANUP_TIMEOUT);
+    // A grace period ends by the slowest clock, and the jumps of a clock add up.
+    let max_grace_end_time = Instant::now() + context.total_clock_jump.get();
+    let get_controller_time = |host: &Rc<Host>| host.get_process().environment.get_wall_time();
     loop {
+        let sweep_deadline = deadline + Duration::from_millis(sweep_interval_ms.into());
         let (result, deadline) = match find_leak(context, cluster, workload, &client).await {
-            Ok(()) => (find_orphan(context, workload).await, sweep_deadline),
+            Ok(()) => match find_orphan(context, workload).await {
+                Ok(Some((purge_time, id))) => {
+                    let earliest_time = cluster.controllers.iter().map(get_controller_time).min();
+                    if Some(purge_time) > earliest_time && Instant::now() < max_grace_end_time {
+                        deadline = Instant::now() + CLEANUP_TIMEOUT;
+                    }
+                    (Err(format!("database {id} is not purged")), sweep_deadline)
+                }
+                result => (result.map(drop), sweep_deadline),
+            },
             leak => (leak, deadline),
         };
         if result.is_ok() || Instant::now() >= deadline {
@@ -96,10 +109,14 @@ async fn find_leak(
     Ok(())
 }
 
-/// Checks that the stored layers are exactly those that some manifest lists.
-async fn find_orphan(context: &Context, workload: &Workload) -> Result<(), Violation> {
+/// Checks that the stored layers are exactly those that some manifest lists. Returns the database
+/// whose short grace period ends first among those that are not purged, and that time.
+async fn find_orphan(
+    context: &Context,
+    workload: &Workload,
+) -> Result<Option<(Timestamp, DatabaseId)>, Violation> {
     let databases = workload.list_databases();
-    let mut listed_keys = BTreeSet::new();
+    let (mut listed_keys, mut pending_purges) = (BTreeSet::new(), BTreeSet::new());
     // A creation whose client has stopped leaves a database that the workload does not know.
     let stored_ids = context
         .store
@@ -119,14 +136,20 @@ async fn find_orphan(context: &Context, workload: &Workload) -> Result<(), Viola
             None if manifest.is_purged() => {}
             None => listed_keys.extend(own_keys.find(|key| parse_copy_version(key).is_some())),
         }
-        let is_purge_due = databases.iter().any(|it| it.info.id == id && it.is_purge_due());
-        ensure!(manifest.is_purged() || !is_purge_due, "database {id} is not purged");
+        let due_database = databases.iter().find(|it| it.info.id == id && it.is_purge_due());
+        match (due_database, &manifest.deletion) {
+            (None, _) => {}
+            (Some(database), Some(deletion)) if database.deletion_mode != DeletionMode::Purge => {
+                pending_purges.insert((deletion.purge_time, id));
+            }
+            _ => ensure!(manifest.is_purged(), "database {id} is not purged"),
+        }
     }
     for key in context.store.list_keys("databases/") {
         ensure!(listed_keys.remove(&key), "no manifest lists {key}");
     }
     ensure!(listed_keys.is_empty(), "these listed objects do not exist: {listed_keys:?}");
-    Ok(())
+    Ok(pending_purges.pop_first())
 }
 
 async fn list_referenced_objects(

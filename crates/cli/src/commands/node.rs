@@ -98,7 +98,8 @@ async fn is_log_server(client: &Client, id: &ServerId) -> Result<bool> {
     ensure!(
         !(is_server && is_log_server),
         "{id} is the id of both a server and a log server; make the call under \
-         /v1/servers/{id} or /v1/log-servers/{id} of the HTTP API, and give each node its own id"
+         /v1/servers/{id} or /v1/log-servers/{id} of the HTTP API, and give each node its own id. If \
+         that log server was removed before release 0.5.0, repeat DELETE /v1/log-servers/{id}"
     );
     Ok(is_log_server)
 }

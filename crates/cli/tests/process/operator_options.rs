@@ -125,6 +125,12 @@ async fn node_commands_refuse_an_id_that_a_server_and_a_log_server_share() {
     controller.start().await.unwrap();
     controller.wait_until_healthy().await.unwrap();
     expect_refusals().await;
+
+    // A removal by release 0.4.0 leaves the same state.
+    let mut command = cluster.create_command("node activate server-0");
+    expect_failure(&mut command, "repeat DELETE /v1/log-servers/server-0").await;
+    cluster.call("DELETE /v1/log-servers/server-0", Value::Null).await;
+    expect_success(&mut command).await;
 }
 
 #[tokio::test]

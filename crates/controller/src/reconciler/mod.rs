@@ -117,6 +117,11 @@ impl Reconciler {
         self.table.lock().find_routable_destination(id)
     }
 
+    /// Returns whether the operation of the database keeps failing because of a damaged object.
+    pub fn has_damage(&self, id: DatabaseId) -> bool {
+        self.table.lock().find_damage(id).is_some()
+    }
+
     /// Waits for `outcome`, unless the operation of the database needs an object that is damaged.
     pub async fn wait_unless_damaged<T>(
         &self,

@@ -118,6 +118,25 @@ async fn damaged_databases_do_not_stop_the_drain_of_the_others() {
     let ids = create_idle_databases(&cluster, 180, 0).await;
     ids[..80].iter().for_each(|&id| cluster.store.set_object(&get_manifest_key(id), "damaged"));
     let drain = cluster.client.drain_server(get_server_id(0));
-    assert!(timeout(Duration::from_secs(30), drain).await.is_err());
+    let result = timeout(Duration::from_secs(30), drain).await.expect("the drain reports nothing");
+    assert_eq!(get_error_code(result), Some(ErrorCode::DataCorrupt));
     assert_eq!(cluster.list_database_counts().await, [80, 100]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_names_a_damaged_manifest_and_succeeds_directly_after_its_repair() {
+    let cluster = Cluster::start(2).await;
+    let key = get_manifest_key(create_idle_databases(&cluster, 3, 0).await[1]);
+    let content = cluster.store.get_object(&key).unwrap();
+    cluster.store.set_object(&key, "damaged");
+    for _ in 0..2 {
+        let drain = timeout(Duration::from_secs(10), cluster.client.drain_server(get_server_id(0)));
+        let error = drain.await.expect("the drain reports nothing").unwrap_err();
+        assert!(error.code == ErrorCode::DataCorrupt && error.message.contains(&key), "{error}");
+        assert_eq!(cluster.list_database_counts().await, [1, 2]);
+        sleep(Duration::from_secs(5)).await;
+    }
+    cluster.store.set_object(&key, content);
+    cluster.client.drain_server(get_server_id(0)).await.unwrap();
+    assert_eq!(cluster.list_database_counts().await, [0, 3]);
 }

@@ -12,7 +12,7 @@ use pagestore_client::{Access, CreateOptions, ErrorCode, IssuedPrefixToken, Pref
 use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_protocol::control::ControllerRequest;
 use pagestore_types::{CommitInfo, Lsn};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tower::ServiceExt;
 
 use crate::harness::*;
@@ -128,7 +128,6 @@ async fn http_calls_with_a_prefix_token_on_many_databases_reuse_their_connection
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the prefix token is refused")]
 async fn a_valid_prefix_token_is_not_refused_during_a_purge() {
     let cluster = Cluster::start(1).await;
     let client =
@@ -148,5 +147,29 @@ async fn a_valid_prefix_token_is_not_refused_during_a_purge() {
         let (purge, code) = tokio::join!(cluster.client.purge_database(id), get_status);
         purge.unwrap();
         assert_ne!(code, Some(ErrorCode::Unauthenticated), "the prefix token is refused");
+    }
+}
+
+/// The owner is down, so it is the controller that refuses the exchanged token.
+#[tokio::test(start_paused = true)]
+async fn a_valid_prefix_token_is_not_refused_by_a_lookup_during_a_purge() {
+    for delay_ms in (0..60).step_by(3) {
+        let mut cluster = Cluster::start(1).await;
+        let token = issue_prefix_token(&cluster, 3600).await.token;
+        let client = create_client(&cluster.network, token.expose());
+        let id = cluster.create_counter("orders", 0).await.id;
+        let database = client.open_database(id).await.unwrap();
+        database.get_status().await.unwrap();
+        cluster.client.revoke_tokens(id).await.unwrap();
+        let failpoint = cluster.pause_at("delete.before_catalog", Some(id));
+        _ = timeout(Duration::from_secs(1), cluster.client.purge_database(id)).await;
+        cluster.kill_server(0).await;
+        cluster.network.set_latency_ms(3..=3);
+        let finish_purge = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            drop(failpoint);
+        };
+        let code = get_error_code(tokio::join!(finish_purge, database.get_status()).1);
+        assert_eq!(code, Some(ErrorCode::DatabaseNotFound), "delay_ms {delay_ms}");
     }
 }

@@ -1,0 +1,9 @@
+# A drain waited silently for a damaged database
+
+- **Found by** a review of the open leads, by a model, and confirmed by a test.
+- **Symptom:** with a damaged manifest, `node drain` moved the other databases and then waited until its timeout. Only the cluster's list of operations had the cause.
+- **Cause:** moves and deletions report the damage that blocks their operation, but a drain only counted the server's databases.
+- **Fix:** once every remaining database keeps failing with `data_corrupt`, the call returns that error. It waits for a new failure first, so a call directly after the repair succeeds. The drain itself stays in effect.
+- **Rejected:** failing at the first damaged database, after which an operator might stop a server whose healthy databases are still moving.
+- **Tests:** `a_drain_names_a_damaged_manifest_and_succeeds_directly_after_its_repair`. `damaged_databases_do_not_stop_the_drain_of_the_others` had asserted the timeout, and now asserts the error.
+  The simulation's profile `damage` accepts that error from a drain if it names a damaged object of any database.
