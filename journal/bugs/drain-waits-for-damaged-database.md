@@ -1,6 +1,6 @@
 # A drain waited silently for a damaged database
 
-- **Found by** a review of the open leads, by a model, and confirmed by a test.
+- **Found by** a model, as a suspicion that a test then confirmed.
 - **Symptom:** with a damaged manifest, `node drain` moved the other databases and then waited until its timeout. Only the cluster's list of operations had the cause.
 - **Cause:** moves and deletions report the damage that blocks their operation, but a drain only counted the server's databases.
 - **Fix:** once every remaining database keeps failing with `data_corrupt`, the call returns that error. It waits for a new failure first, so a call directly after the repair succeeds. The drain itself stays in effect.

@@ -1,6 +1,6 @@
 # A first start on MinIO took 10 to 35 s (a fault of the test's proxy)
 
-- **Found by** runs of the reproducers for MinIO, with this release and with 0.4.0.
+- **Found by** a model that started clusters on MinIO, with this release and with 0.4.0. Its set-up is not recorded, but that of the reproducers gives the same symptom.
 - **Symptom:** the start-up check of concurrent writes took a multiple of 4 s.
 - **Cause:** MinIO closes a connection after status 412 without announcing it, and resets it if the next request has arrived. The reproducers' proxy forwarded a close, but not a reset.
   The read after the conflict then waited for its timeout of 4 s. The check causes 14 conflicts.
