@@ -11,4 +11,4 @@
 - **Tests:** `copy_uses_neither_the_wal_archive_nor_the_replication_slot_of_its_original`, `settings_of_a_copy_are_overridden_once_whatever_its_configuration_file_is`.
 - **Follow-up, found by the tester of this fix, a model:** an option of the command, as containers use, overrides that file, and the branch archived again. From PostgreSQL 15 on, the file also names a missing `archive_library`, which replaces
   `archive_command`. Such a copy logs the archiver's failures and keeps its WAL. Test: `copy_archives_nothing_although_the_options_of_its_command_turn_archiving_on`.
-  The guide had suggested `ALTER SYSTEM RESET`, which also removes the original's own value. No setting stops `DROP SUBSCRIPTION`, or an option that sets `max_logical_replication_workers`; the guide names both.
+  The guide had suggested `ALTER SYSTEM RESET`, which also removes the original's own value. `DROP SUBSCRIPTION` has [its own fix](volume-copy-dropped-the-slot-of-its-original.md).

@@ -10,7 +10,7 @@
 | An undelete disabled the original's links. | It assigns a new id, by which a copy is recognized. | The status has `former_id`. | `undeleted_volume_is_a_copy_only_if_it_was_one_before` |
 
 - **Cost:** the first start of a copy, and each start of a past version, reads every directory outside the data directories.
-- **Left:** the replay needs the logged directory, as on any standby; a path that does not exist reaches no file system. After two undeletes without a start between them, a volume counts as a copy.
+- **Left:** the replay needs the logged directory, as on any standby; a path that does not exist reaches no file system. Two undeletes have [their own fix](volume-undeleted-twice-counted-as-a-copy.md).
 - **What that missed,** found by the tester of this fix, a model: the search entered no target of a link, so a link below a linked `pg_tblspc` or `base`, or inside a tablespace, stayed. It follows those within the volume
   (`links_of_a_copy_are_isolated_below_linked_directories_and_in_tablespaces`).
 - **Later:** it entered no data directory inside another. [That has its own fix](volume-copy-missed-nested-links.md).

@@ -9,4 +9,4 @@
 - **Cost:** none.
 - **Test:** `key_of_the_terminal_reaches_the_command_once`.
 - **Follow-up, found by the tester of this fix, a model:** the first version tested any descendant, so a helper in the group kept the signal from a command outside it. The test has that case.
-- **Open,** from the same tester: in 9 of 2,200 runs, with and without this fix, the supervisor took the signal that had ended the command for a request to interrupt the last sync. No fix was tried, and no test can force that order.
+- **Later,** from the same tester: [one Ctrl-C could also interrupt the last sync](volume-ctrl-c-interrupted-the-last-sync.md).

@@ -7,7 +7,7 @@ use pagestore_types::{
     Timestamp, WriterEpoch, WriterEpochStart, WriterToken,
 };
 
-use crate::{LayerDescriptor, LayerOrigin, Manifest, RESTORED_GENERATION, VersionHold};
+use crate::{LayerDescriptor, LayerOrigin, Manifest, VersionHold};
 
 /// Each one adds 16 bytes to every write of the parent's manifest.
 pub const MAX_BRANCH_COUNT: usize = 10_000;
@@ -95,13 +95,10 @@ impl Manifest {
         if let Some(point) = branch_point {
             manifest.earlier_ids = (layers.iter())
                 .filter(|layer| layer.end_lsn <= point.lsn && self.is_own_layer(layer))
-                // `origin_id` identifies the other layers of the last former id.
-                .filter(|layer| {
-                    layer.origin.is_some() || layer.name.generation == RESTORED_GENERATION
-                })
                 .map(|layer| layer.get_database_id(self.database_id))
                 .collect();
         }
+        manifest.earlier_ids.extend(self.earlier_ids.iter().chain([&self.database_id]));
         // A database token is invalid for the new id, so its holds end.
         manifest.version_holds.retain(|hold| {
             hold.id != self.get_undelete_hold_id()
@@ -141,7 +138,7 @@ mod tests {
     use pagestore_types::{LogId, PageSize};
 
     use super::*;
-    use crate::{Extent, LayerId, LayerKind, ObjectName};
+    use crate::{Extent, LayerId, LayerKind, ObjectName, RESTORED_GENERATION};
 
     #[test]
     fn a_restored_branch_owns_the_same_layers_after_undeletes() {

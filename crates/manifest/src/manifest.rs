@@ -186,8 +186,8 @@ pub struct Manifest {
     pub hold_token_generations: BTreeMap<u64, u64>,
     /// In ascending order.
     pub durability_marks: Vec<DurabilityMark>,
-    /// The former ids of an undeleted branch with layers that end at or below its branch point, unless
-    /// `origin_id` identifies those.
+    /// The former ids of an undeleted database. An undelete by 0.4.0 keeps only those of a branch with layers
+    /// that end at or below its branch point, unless `origin_id` identifies those.
     pub earlier_ids: BTreeSet<DatabaseId>,
     /// Rises with every call that sets `retention_s`.
     pub retention_version: u64,

@@ -24,9 +24,9 @@ pub struct DatabaseStatus {
     pub limits: DatabaseLimits,
     pub writer_epoch: WriterEpoch,
     pub branch_point: Option<BranchPoint>,
-    /// The id that an undeleted database had before its last deletion.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub former_id: Option<DatabaseId>,
+    /// The ids that an undeleted database had before its deletions, in no particular order.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_ids: Vec<DatabaseId>,
     /// Rises before each rename.
     pub name_version: u64,
 }

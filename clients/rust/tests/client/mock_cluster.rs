@@ -143,7 +143,7 @@ impl Model {
             }
             Request::GetStatus { .. } => Ok(Response::encode_json(&DatabaseStatus {
                 branch_point: None,
-                former_id: None,
+                former_ids: Vec::new(),
                 name_version: 0,
                 id: DATABASE_ID,
                 generation: Generation(1),

@@ -64,6 +64,8 @@ pub struct FileSystem {
     /// The result of the last transaction.
     superblock: Superblock,
     max_page_count: u64,
+    /// A page count that the server allows although it exceeds the size limit, or 0.
+    allowed_page_count: u64,
     references: FxHashMap<InodeNumber, Reference>,
     last_generation: u32,
     open_commit_sizes: FxHashMap<InodeNumber, usize>,
@@ -89,6 +91,7 @@ impl FileSystem {
             cache,
             superblock: Superblock::default(),
             max_page_count: MAX_PAGE_COUNT,
+            allowed_page_count: 0,
             references: FxHashMap::default(),
             // A file handle can outlive the mount.
             last_generation: rand::random(),
@@ -176,7 +179,18 @@ impl FileSystem {
 
     pub fn set_size_limit(&mut self, max_size_bytes: Option<u64>) {
         let page_count = max_size_bytes.unwrap_or(u64::MAX) / PAGE_SIZE as u64;
+        let page_count = page_count.max(self.allowed_page_count);
         self.max_page_count = MAX_PAGE_COUNT.min(page_count - page_count % PAGES_PER_EXTENT);
+    }
+
+    /// Returns the page count at which a full volume has one more extent.
+    pub fn compute_next_page_count(&self) -> u64 {
+        self.max_page_count.max(get_first_page(self.superblock.extent_count)) + PAGES_PER_EXTENT
+    }
+
+    pub fn set_allowed_page_count(&mut self, page_count: u64) {
+        self.allowed_page_count = page_count;
+        self.max_page_count = self.max_page_count.max(page_count);
     }
 
     pub fn get_space_usage(&self) -> SpaceUsage {

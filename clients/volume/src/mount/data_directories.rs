@@ -16,6 +16,7 @@ use pagestore_client::volume_instance::hash_database_id;
 use super::{
     inherited_links::{DirectoryKind, MAX_CONCURRENT_DIRECTORY_COUNT, isolate_links},
     inherited_settings::{VERSION_FILE, override_settings},
+    inherited_tables::REDO_LOG_FILE,
 };
 use crate::{
     file_system::{
@@ -26,10 +27,11 @@ use crate::{
 };
 
 /// The files by which a data directory is recognized. That of each database of PostgreSQL counts as one too.
-const MARKERS: [(&[u8], DirectoryKind); 3] = [
+const MARKERS: [(&[u8], DirectoryKind); 4] = [
     (VERSION_FILE, DirectoryKind::PostgresqlData),
     (b"aria_log_control", DirectoryKind::MariadbData),
     (b"ibdata1", DirectoryKind::MariadbData),
+    (REDO_LOG_FILE, DirectoryKind::InnodbLog),
 ];
 const LOCK_FILE: &[u8] = b"postmaster.pid";
 /// Covers layouts such as `postgresql/15/main`. The first start of a copy searches without a limit.
@@ -41,9 +43,23 @@ pub async fn prepare_directories(
     mount_point: &Path,
     record: Option<InstanceRecord>,
 ) -> RequestResult<()> {
+    // A full copy must start, so that its command can delete files. No step changes anything twice.
+    loop {
+        let result = adapt_directories(volume, mount_point, record).await;
+        if result != Err(Errno::ENOSPC) || volume.allow_extra_extent().await.is_err() {
+            return result;
+        }
+    }
+}
+
+async fn adapt_directories(
+    volume: &Volume,
+    mount_point: &Path,
+    record: Option<InstanceRecord>,
+) -> RequestResult<()> {
     let previous_hash = volume.execute(|it| it.read_instance_record()).await?.database_hash;
     let is_copy = record.is_none_or(|record| record.database_hash != previous_hash)
-        && volume.backend.former_id.map(hash_database_id) != Some(previous_hash);
+        && volume.backend.former_ids.iter().all(|&id| hash_database_id(id) != previous_hash);
     let data_directories =
         find_data_directories(volume, if is_copy { usize::MAX } else { MAX_DEPTH }).await?;
     for (directory, path, _) in

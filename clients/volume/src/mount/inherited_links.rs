@@ -22,7 +22,10 @@ use nix::{
 use rustc_hash::FxHashSet;
 use tokio::task::block_in_place;
 
-use super::mount_point::identify_file;
+use super::{
+    inherited_tables::{REDO_LOG_FILE, TABLE_LINK_EXTENSION, isolate_tables},
+    mount_point::identify_file,
+};
 use crate::{
     file_system::{
         NewFile, Outcome, Transaction,
@@ -48,6 +51,8 @@ pub enum DirectoryKind {
     PostgresqlData,
     MariadbData,
     MariadbDatabase,
+    /// It has the redo log, and can have other programs' files too.
+    InnodbLog,
     /// `pg_tblspc`
     TablespaceLinks,
     /// The location of a tablespace, which can have other programs' files too.
@@ -67,6 +72,7 @@ impl DirectoryKind {
                 (true, None)
             }
             Self::MariadbDatabase => (false, None),
+            Self::InnodbLog => (name == REDO_LOG_FILE, None),
             // Configuration files and certificates, which the server only reads, have an extension.
             Self::PostgresqlData | Self::MariadbData if name.contains(&b'.') => (false, None),
             Self::MariadbData => (true, Some(Self::MariadbDatabase)),
@@ -90,7 +96,11 @@ pub async fn isolate_links(
     mount_point: &Path,
     data_directories: Vec<(InodeNumber, PathBuf, DirectoryKind)>,
 ) -> RequestResult<()> {
+    let may_have_log = |kind| matches!(kind, DirectoryKind::MariadbData | DirectoryKind::InnodbLog);
+    let log_directories =
+        Vec::from_iter(data_directories.iter().filter(|it| may_have_log(it.2)).map(|it| it.0));
     let (mut level, mut visited_directories) = (data_directories, FxHashSet::default());
+    let mut table_links = Vec::new();
     while !level.is_empty() {
         level.retain(|&(directory, _, kind)| visited_directories.insert((directory, kind)));
         let list_directory =
@@ -101,7 +111,11 @@ pub async fn isolate_links(
             .map(list_directory)
             .buffer_unordered(MAX_CONCURRENT_DIRECTORY_COUNT)
             .map_ok(|(directory, path, kind, mut entries)| {
-                entries.retain(|it| it.file_type != S_IFREG || it.name == TABLESPACE_MAP);
+                entries.retain(|it| {
+                    it.file_type != S_IFREG
+                        || it.name == TABLESPACE_MAP
+                        || it.name.ends_with(TABLE_LINK_EXTENSION)
+                });
                 (directory, path, kind, entries)
             })
             .try_collect()
@@ -117,6 +131,11 @@ pub async fn isolate_links(
                         let child = find_directory(volume, mount_point, &child_path).await?;
                         level.extend(child.zip(child_kind).map(|(it, kind)| (it.0, it.1, kind)));
                     }
+                    S_IFREG if entry.name != TABLESPACE_MAP => {
+                        table_links.extend(
+                            (kind == DirectoryKind::MariadbDatabase).then_some(entry.inode),
+                        );
+                    }
                     S_IFREG if kind == DirectoryKind::PostgresqlData => {
                         let path = path.join(TABLESPACE_DIRECTORY);
                         isolate_tablespace_map(volume, mount_point, &path, entry.inode).await?;
@@ -126,7 +145,7 @@ pub async fn isolate_links(
             }
         }
     }
-    Ok(())
+    isolate_tables(volume, mount_point, &table_links, &log_directories).await
 }
 
 /// Returns the directory of this volume that `path` leads to, and its path without links.
@@ -213,14 +232,20 @@ async fn isolate_tablespace_map(
     if new_content == content { Ok(()) } else { volume.execute(replace_content).await }
 }
 
-/// Returns `None` if the link `name` in `directory_path` may keep its target, `content`.
-async fn select_new_target(
+/// Where a path leads, through all links.
+pub enum Destination {
+    OwnMount,
+    /// The mount of another volume, at a path from its root directory that this volume has too.
+    OtherMount(PathBuf),
+    /// Any other absolute path.
+    Foreign(PathBuf),
+}
+
+pub async fn find_destination(
     volume: &Volume,
     mount_point: &Path,
-    (directory_path, name): (&Path, &[u8]),
-    content: &[u8],
-) -> RequestResult<Option<PathBuf>> {
-    let mut target = mount_point.join(directory_path).join(OsStr::from_bytes(content));
+    mut target: PathBuf,
+) -> RequestResult<Destination> {
     let mut has_left_mount = false;
     for _ in 0..MAX_LINK_COUNT {
         let (root, path) = match target.strip_prefix(mount_point) {
@@ -233,15 +258,31 @@ async fn select_new_target(
         has_left_mount |= root != mount_point;
         match volume.execute(|it| resolve_path(it, &root, &path)).await? {
             Resolution::Link(next_target) => target = next_target,
-            _ if !has_left_mount => return Ok(None),
+            _ if !has_left_mount => return Ok(Destination::OwnMount),
             Resolution::Missing => break,
-            Resolution::Found(_, path) => {
-                let parents = directory_path.iter().map(|_| Component::ParentDir);
-                let components = [Component::CurDir].into_iter().chain(parents);
-                return Ok(Some(components.chain(path.components()).collect()));
-            }
+            Resolution::Found(_, path) => return Ok(Destination::OtherMount(path)),
         }
     }
+    Ok(Destination::Foreign(target))
+}
+
+/// Returns `None` if the link `name` in `directory_path` may keep its target, `content`.
+async fn select_new_target(
+    volume: &Volume,
+    mount_point: &Path,
+    (directory_path, name): (&Path, &[u8]),
+    content: &[u8],
+) -> RequestResult<Option<PathBuf>> {
+    let target = mount_point.join(directory_path).join(OsStr::from_bytes(content));
+    let target = match find_destination(volume, mount_point, target).await? {
+        Destination::OwnMount => return Ok(None),
+        Destination::OtherMount(path) => {
+            let parents = directory_path.iter().map(|_| Component::ParentDir);
+            let components = [Component::CurDir].into_iter().chain(parents);
+            return Ok(Some(components.chain(path.components()).collect()));
+        }
+        Destination::Foreign(target) => target,
+    };
     if content.ends_with(DISABLED_SUFFIX.as_bytes()) {
         return Ok(None);
     }
@@ -259,7 +300,7 @@ async fn select_new_target(
 
 /// Follows `path` until it enters the mount of a volume, and returns that mount point and the remainder. It
 /// accesses no volume, which might not answer.
-fn split_at_volume(path: &Path) -> Option<(PathBuf, PathBuf)> {
+pub fn split_at_volume(path: &Path) -> Option<(PathBuf, PathBuf)> {
     let mount_table = fs::read("/proc/self/mountinfo").unwrap_or_default();
     let mount_table = String::from_utf8_lossy(&mount_table);
     let volume_devices: Vec<&str> = (mount_table.lines())

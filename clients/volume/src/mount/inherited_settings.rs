@@ -26,6 +26,15 @@ primary_conninfo = ''
 /// its absence makes the archiver fail.
 const ARCHIVER_OVERRIDE: &str = "archive_library = 'disabled-in-copy'\n";
 const FIRST_VERSION_WITH_ARCHIVE_LIBRARY: u32 = 15;
+/// `DROP SUBSCRIPTION` connects to the publisher and drops the slot, whatever the other settings are. It loads
+/// [`RECEIVER_LIBRARY`] first, and finds an empty file in its working directory, which is the data directory.
+const RECEIVER_OVERRIDE: &str = "dynamic_library_path = '$libdir:/proc/self/cwd'\n";
+/// PostgreSQL searches the whole path for this name before it appends `.so`.
+const RECEIVER_LIBRARY: &[u8] = b"libpqwalreceiver";
+/// Has 8 bytes of header, and then the id and the file number of each shared catalog.
+const CATALOG_MAP_FILE: &[u8] = b"pg_filenode.map";
+/// That of `pg_subscription`.
+const SUBSCRIPTION_CATALOG_ID: u32 = 6100;
 pub const VERSION_FILE: &[u8] = b"PG_VERSION";
 
 /// `path` is the absolute path of `data_directory`.
@@ -44,27 +53,63 @@ pub async fn override_settings(
     Ok(())
 }
 
+/// Returns the start of the regular file `name`, or no bytes if `directory` has none.
+fn read_file_prefix(
+    transaction: &mut Transaction<'_>,
+    directory: InodeNumber,
+    name: &[u8],
+) -> Outcome<Vec<u8>> {
+    if transaction.read_inode(directory)?.is_directory()
+        && let Some(number) = transaction.find_entry(directory, name)?
+        && transaction.read_inode(number)?.get_file_type() == S_IFREG
+    {
+        return Ok(transaction.read_file(number, 0..512)?.to_vec());
+    }
+    Ok(Vec::new())
+}
+
 fn read_major_version(
     transaction: &mut Transaction<'_>,
     directory: InodeNumber,
 ) -> Outcome<Option<u32>> {
-    let Some(number) = transaction.find_entry(directory, VERSION_FILE)? else { return Ok(None) };
-    if transaction.read_inode(number)?.get_file_type() != S_IFREG {
-        return Ok(None);
-    }
-    let content = transaction.read_file(number, 0..16)?.to_vec();
+    let content = read_file_prefix(transaction, directory, VERSION_FILE)?;
     Ok(String::from_utf8_lossy(&content).trim().parse().ok())
+}
+
+/// A catalog's file gets a page before its first row is logged.
+fn may_have_subscriptions(
+    transaction: &mut Transaction<'_>,
+    cluster_directory: InodeNumber,
+) -> Outcome<bool> {
+    let map = read_file_prefix(transaction, cluster_directory, CATALOG_MAP_FILE)?;
+    let fields = Vec::from_iter(map.as_chunks().0.iter().map(|&it| u32::from_ne_bytes(it)));
+    let mut entries = fields.as_chunks().0.iter().skip(1);
+    let Some([_, file_number]) = entries.find(|[id, _]| *id == SUBSCRIPTION_CATALOG_ID) else {
+        return Ok(false);
+    };
+    let name = file_number.to_string();
+    Ok(!read_file_prefix(transaction, cluster_directory, name.as_bytes())?.is_empty())
 }
 
 /// Returns whether it has changed the file.
 fn append_overrides(transaction: &mut Transaction<'_>, directory: InodeNumber) -> Outcome<bool> {
-    if transaction.find_entry(directory, CLUSTER_DIRECTORY)?.is_none() {
+    let Some(cluster_directory) = transaction.find_entry(directory, CLUSTER_DIRECTORY)? else {
         return Ok(false);
-    }
+    };
+    let owner = transaction.read_inode(directory)?;
+    let file =
+        NewFile { mode: S_IFREG as u16 | 0o600, user_id: owner.user_id, group_id: owner.group_id };
     let name = SETTINGS_FILE.as_bytes();
     let (mut content, mut overrides) = (Vec::new(), OVERRIDES.to_owned());
     if read_major_version(transaction, directory)? >= Some(FIRST_VERSION_WITH_ARCHIVE_LIBRARY) {
         overrides += ARCHIVER_OVERRIDE;
+    }
+    // Other copies keep their own library path.
+    if may_have_subscriptions(transaction, cluster_directory)? {
+        overrides += RECEIVER_OVERRIDE;
+        if transaction.find_entry(directory, RECEIVER_LIBRARY)?.is_none() {
+            transaction.create_file(directory, RECEIVER_LIBRARY, file)?;
+        }
     }
     if let Some(number) = transaction.find_entry(directory, name)? {
         let inode = transaction.read_inode(number)?;
@@ -87,9 +132,6 @@ fn append_overrides(transaction: &mut Transaction<'_>, directory: InodeNumber) -
         transaction.remove_file(directory, name, false)?;
     }
     content.extend(overrides.as_bytes());
-    let owner = transaction.read_inode(directory)?;
-    let file =
-        NewFile { mode: S_IFREG as u16 | 0o600, user_id: owner.user_id, group_id: owner.group_id };
     let number = transaction.create_file(directory, name, file)?;
     transaction.write_file(number, 0, &content).map(|()| true)
 }

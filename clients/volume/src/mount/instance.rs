@@ -46,7 +46,7 @@ impl Instance {
             volume,
             callers,
             writeback,
-            replayed_links: ReplayedLinks::default(),
+            replayed_links: ReplayedLinks::new(),
             notifier,
             is_closed: false.into(),
             requests: RwLock::default(),

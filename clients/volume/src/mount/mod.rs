@@ -13,11 +13,13 @@ mod fuse;
 mod guard;
 mod inherited_links;
 mod inherited_settings;
+mod inherited_tables;
 mod instance;
 mod kernel_cache;
 mod mount_point;
 mod open_files;
 mod process_tree;
+mod redo_log;
 mod replayed_links;
 mod seccomp;
 mod signals;
@@ -146,9 +148,7 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
     let mapping_result = close_mount(&instance, mount, &mut signals).await;
     let volume = &instance.volume;
     let final_record = record.map(|it| InstanceRecord { instance_id: InstanceRecord::ENDED, ..it });
-    let sync_result = signals
-        .run_until_terminated("sync the last changes", store_record(volume, final_record))
-        .await;
+    let sync_result = signals.run_last_sync(store_record(volume, final_record)).await;
     if let (Ok(()), Some(instance_lock)) = (&sync_result, instance_lock) {
         instance_lock.remove_file();
     }
@@ -165,7 +165,7 @@ async fn close_mount(instance: &Instance, mount: Mount, signals: &mut Signals) -
         let result = volume.store_deferred_pages().await;
         volume.sync_changes().await.map(|()| result)
     };
-    let result = signals.run_until_terminated("sync the last changes", finish_requests).await;
+    let result = signals.run_last_sync(finish_requests).await;
     let result = result.inspect_err(|error| volume.record_failure(error.clone()));
     block_in_place(|| {
         instance.invalidate_kernel_cache();

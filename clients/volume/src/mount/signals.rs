@@ -1,6 +1,9 @@
 //! Receives the signals that are forwarded to the command, and those that report the end of a process.
 
-use std::{future::poll_fn, io, os::unix::process::CommandExt, process::Command, ptr, task::Poll};
+use std::{
+    future::poll_fn, io, os::unix::process::CommandExt, process::Command, ptr, task::Poll,
+    time::Duration,
+};
 
 use futures::StreamExt;
 use nix::{
@@ -9,12 +12,15 @@ use nix::{
 };
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook_tokio::SignalsInfo;
+use tokio::time::{Instant, timeout_at};
 
 use crate::{Result, VolumeError};
 
 pub const TERMINATION_SIGNALS: [Signal; 3] = [Signal::SIGTERM, Signal::SIGINT, Signal::SIGQUIT];
 const OTHER_SIGNALS: [Signal; 5] =
     [Signal::SIGHUP, Signal::SIGUSR1, Signal::SIGUSR2, Signal::SIGCHLD, Signal::SIGCONT];
+/// How long the last sync continues after one termination signal.
+const LAST_SYNC_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Lets `command` ignore `SIGHUP` if this process does, as under `nohup`. Call it before
 /// [`Signals::install_handlers`], after which a child would start with the default action.
@@ -34,6 +40,7 @@ pub fn preserve_ignored_hangup(command: &mut Command) {
 pub struct Signals {
     /// In order of priority. In one stream, a signal that keeps arriving would starve the others.
     signal_streams: Vec<(Signal, SignalsInfo<WithRawSiginfo>)>,
+    last_sync_deadline: Option<Instant>,
 }
 
 impl Signals {
@@ -42,7 +49,7 @@ impl Signals {
             .map(|signal| Ok((signal, SignalsInfo::new([signal as i32])?)))
             .collect::<io::Result<_>>()
             .map_err(VolumeError::wrap_io("install the signal handlers"))?;
-        Ok(Self { signal_streams })
+        Ok(Self { signal_streams, last_sync_deadline: None })
     }
 
     /// Runs `task`, unless a termination signal arrives first.
@@ -51,13 +58,26 @@ impl Signals {
         action: &str,
         task: impl Future<Output = Result<T>>,
     ) -> Result<T> {
-        let termination =
-            async { while !TERMINATION_SIGNALS.contains(&self.receive_signal().await) {} };
-        tokio::select! {
-            biased;
-            result = task => result,
-            () = termination => Err(VolumeError::wrap_io(action)(io::ErrorKind::Interrupted)),
-        }
+        run_until_interrupted(action, task, self.wait_for_termination()).await
+    }
+
+    /// Runs `task` after the command has ended, until a second termination signal arrives, or
+    /// [`LAST_SYNC_TIMEOUT`] after the first. The first can be the one that has ended the command, because
+    /// this process can learn of that end before its own copy of a signal to the process group.
+    pub async fn run_last_sync<T>(&mut self, task: impl Future<Output = Result<T>>) -> Result<T> {
+        let interruption = async {
+            if self.last_sync_deadline.is_none() {
+                self.wait_for_termination().await;
+            }
+            let deadline =
+                self.last_sync_deadline.get_or_insert(Instant::now() + LAST_SYNC_TIMEOUT);
+            _ = timeout_at(*deadline, self.wait_for_termination()).await;
+        };
+        run_until_interrupted("sync the last changes", task, interruption).await
+    }
+
+    async fn wait_for_termination(&mut self) {
+        while !TERMINATION_SIGNALS.contains(&self.receive_signal().await) {}
     }
 
     pub async fn receive_signal(&mut self) -> Signal {
@@ -80,9 +100,23 @@ impl Signals {
     }
 }
 
+async fn run_until_interrupted<T>(
+    action: &str,
+    task: impl Future<Output = Result<T>>,
+    interruption: impl Future<Output = ()>,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        result = task => result,
+        () = interruption => Err(VolumeError::wrap_io(action)(io::ErrorKind::Interrupted)),
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use nix::sys::signal::raise;
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -100,5 +134,20 @@ mod tests {
             }
         }
         panic!("SIGUSR1 has not been received");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn last_sync_outlasts_the_signal_that_has_ended_the_command() {
+        let sync_changes = async || sleep(LAST_SYNC_TIMEOUT * 3 / 5).map(Ok).await;
+        let mut signals = Signals::install_handlers().unwrap();
+        raise(Signal::SIGINT).unwrap();
+        signals.run_last_sync(sync_changes()).await.expect("one signal has interrupted the sync");
+        signals.run_last_sync(sync_changes()).await.expect_err("the timeout has passed");
+
+        let (mut signals, start_time) = (Signals::install_handlers().unwrap(), Instant::now());
+        raise(Signal::SIGINT).unwrap();
+        raise(Signal::SIGTERM).unwrap();
+        signals.run_last_sync(sync_changes()).await.expect_err("two signals have arrived");
+        assert!(start_time.elapsed() < LAST_SYNC_TIMEOUT);
     }
 }

@@ -58,8 +58,8 @@ pub struct Backend {
     /// The start of the last request that has shown the writer epoch to be current, since boot.
     confirmation_time: Mutex<Duration>,
     pub predecessor: Option<Predecessor>,
-    /// That of the database before an undelete.
-    pub former_id: Option<DatabaseId>,
+    /// Those of the database before its undeletes.
+    pub former_ids: Vec<DatabaseId>,
     pub start_lsn: Lsn,
     pub start_page_count: u64,
     pub start_size_limit: Option<u64>,
@@ -130,7 +130,7 @@ impl Backend {
         temporary_directory: &TemporaryDirectory,
     ) -> Result<Self> {
         let (database, start_time) = (database.with_retry_budget(false), get_boot_time());
-        let (mut predecessor, mut former_id) = (None, None);
+        let (mut predecessor, mut former_ids) = (None, Vec::new());
         let (destination, start_lsn, start_page_count, start_size_limit);
         if options.version.is_some() {
             let version = HeldVersion::acquire(&database, options.version).await?;
@@ -153,7 +153,7 @@ impl Backend {
             predecessor = Predecessor::find_running(&database, &status, previous_epoch).await;
             destination = Destination::Database { connection, epoch };
             (start_lsn, start_page_count) = (status.durable_lsn, status.page_count);
-            (start_size_limit, former_id) = (status.limits.max_size_bytes, status.former_id);
+            (start_size_limit, former_ids) = (status.limits.max_size_bytes, status.former_ids);
         }
         Ok(Self {
             database,
@@ -161,7 +161,7 @@ impl Backend {
             is_token_renewable: options.is_token_renewable,
             confirmation_time: Mutex::new(start_time),
             predecessor,
-            former_id,
+            former_ids,
             start_lsn,
             start_page_count,
             start_size_limit,
@@ -257,6 +257,11 @@ impl Backend {
         }
         self.record_confirmation(start_time);
         Ok(page_count)
+    }
+
+    /// Lets the commit after `previous_lsn` have `page_count` pages although they exceed the size limit.
+    pub async fn allow_growth(&self, previous_lsn: Lsn, page_count: u64) -> Result<()> {
+        Ok(self.retry_request(|| self.database.allow_growth(previous_lsn, page_count)).await?)
     }
 
     /// Fails if this is a writer that has been fenced.

@@ -229,6 +229,15 @@ impl Volume {
         self.describe_result("sync the volume", receiver.await.unwrap_or(Err(Errno::EIO)))
     }
 
+    /// Lets a full volume allocate one extent beyond its size limit, unless another change comes first.
+    pub async fn allow_extra_extent(&self) -> Result<()> {
+        self.sync_changes().await?;
+        let page_count = self.state.lock().file_system.compute_next_page_count();
+        self.backend.allow_growth(self.get_latest_lsn(), page_count).await?;
+        self.state.lock().file_system.set_allowed_page_count(page_count);
+        Ok(())
+    }
+
     /// Fetches the content after `range` if the file is being read sequentially. Returns whether `range`
     /// is part of a long scan.
     pub fn start_read_ahead(self: &Arc<Self>, number: InodeNumber, range: &Range<u64>) -> bool {
@@ -401,6 +410,7 @@ impl Volume {
                 let State { file_system, syncs, .. } = &mut *self.state.lock();
                 file_system.cache.end_commits(lsn, page_count);
                 if page_count < requested_page_count {
+                    file_system.set_allowed_page_count(0);
                     file_system.set_size_limit(Some(page_count * PAGE_SIZE as u64));
                 }
                 syncs.drain(..syncs.partition_point(|sync| sync.0 <= lsn)).collect()

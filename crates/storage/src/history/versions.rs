@@ -97,8 +97,9 @@ impl VersionQueries {
             retention_version: manifest.retention_version,
             limits: self.limits.get_limits(),
             branch_point: manifest.branch_point,
-            former_id: (manifest.origin_id)
-                .filter(|&id| manifest.branch_point.is_none_or(|point| point.parent_id != id)),
+            former_ids: (manifest.earlier_ids.iter().copied())
+                .chain(manifest.get_former_id().filter(|id| !manifest.earlier_ids.contains(id)))
+                .collect(),
             name_version: manifest.name_version,
             writer_epoch: durable.get_writer_epoch(),
         }

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use pagestore_types::compute_checksum;
+
 use super::support::{ComputeNode, get_durable_lsn, start_cluster};
 use crate::support::expect_failure;
 
@@ -238,7 +240,6 @@ async fn links_of_a_full_volume_are_isolated_without_space() {
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
-#[should_panic = "the original counts as a copy"]
 async fn volume_is_no_copy_after_a_rewind_across_two_undeletes() {
     let cluster = start_cluster().await;
     let node = ComputeNode::new(&cluster);
@@ -257,7 +258,6 @@ async fn volume_is_no_copy_after_a_rewind_across_two_undeletes() {
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
-#[should_panic = "No space left on device"]
 async fn copy_of_a_full_volume_starts_with_an_empty_settings_file() {
     let cluster = start_cluster().await;
     cluster.run_command("volume create full").await;
@@ -268,5 +268,107 @@ async fn copy_of_a_full_volume_starts_with_an_empty_settings_file() {
         cat /dev/zero > a || true; while head -c 8192 /dev/zero >> b; do :; done";
     node.run_script("full", script).await;
     cluster.run_command("db branch full branch").await;
-    node.run_script("branch", "true").await;
+    let script = "grep -c '^archive_mode = off$' mount/postgresql.auto.conf
+        if echo content > mount/new; then echo the limit is exceeded; fi";
+    for _ in 0..2 {
+        assert_eq!(node.run_script("branch", script).await, "1\n");
+    }
+    node.run_script("branch", "rm mount/a; echo content > mount/new").await;
+}
+
+/// Returns a redo log of InnoDB whose groups start at `position` of a ring of 4,096 bytes. Each has `paths` in
+/// a record of a file, and then `row` in a record of a page.
+fn encode_redo_log(position: usize, nonce: &[u8], paths: &[String], row: &str) -> Vec<u8> {
+    let (header_size, ring_size) = (12288, 4096);
+    let mut log = vec![0; header_size + ring_size];
+    log[..4].copy_from_slice(if nonce.is_empty() { b"Phys" } else { b"\xd0hys" });
+    log[8..16].copy_from_slice(&1000_u64.to_be_bytes());
+    for (offset, lsn) in [(4096, 1000), (8192, 1000 + position as u64)] {
+        log[offset..offset + 8].copy_from_slice(&lsn.to_be_bytes());
+        let checksum = compute_checksum(&log[offset..offset + 60]);
+        log[offset + 60..offset + 64].copy_from_slice(&checksum.to_be_bytes());
+    }
+    let encode_record = |kind: u8, text: &str| {
+        // The length counts from 15, includes itself and the two ids, and has two bytes from 128 on.
+        let length = match u8::try_from(text.len() + 4 - 15) {
+            Ok(..0x80) => vec![(text.len() + 4 - 15) as u8],
+            _ => (0x8000 | (text.len() + 5 - 15 - 0x80) as u16).to_be_bytes().to_vec(),
+        };
+        [&[kind][..], &length, &[0x80, 7, 0], text.as_bytes()].concat()
+    };
+    let mut positions = position..;
+    for path in paths {
+        let kind = if path.contains('\0') { 0xa0 } else { 0xb0 };
+        let records =
+            [encode_record(kind, path), encode_record(0x30, row), encode_record(0xb0, row)];
+        let records = records.concat();
+        let end_byte = ((positions.start + records.len()) / ring_size).is_multiple_of(2).into();
+        let checksum = compute_checksum(&[&records, nonce].concat()).to_be_bytes();
+        for (byte, position) in
+            [&records, &[end_byte][..], nonce, &checksum].concat().iter().zip(&mut positions)
+        {
+            log[header_size + position % ring_size] = *byte;
+        }
+    }
+    log
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn paths_of_local_innodb_tables_are_disabled_in_their_links_and_in_the_redo_log() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let own_path = format!("{}/tables/shop/own.ibd", node.mount_point.display());
+    let encode_logs = |prefix: &str| {
+        let local_path = format!("{prefix}local/shop/orders.ibd");
+        let rename = format!("{local_path}\0{prefix}local/shop/{}.ibd", "a".repeat(200));
+        let paths = [local_path, own_path.clone(), "./shop/customers.ibd".to_owned(), rename];
+        let row = "/local/shop/orders.ibd";
+        [
+            encode_redo_log(4086, b"", &paths, row),
+            encode_redo_log(4096 + 9, b"12345678", &paths, row),
+        ]
+    };
+    // The second log is outside the data directory.
+    let names = ["plain", "encrypted"];
+    for (name, log) in names.iter().zip(encode_logs("/")) {
+        fs::write(node.directory.path().join(name), log).unwrap();
+    }
+    let script = format!(
+        "for name in plain encrypted; do mkdir mount/$name; cp $name mount/$name/ib_logfile0; done
+        cd mount/plain; mkdir shop; touch ibdata1
+        printf /local/shop/orders.ibd > shop/orders.isl; echo {own_path} > shop/own.isl"
+    );
+    node.run_script("data", &script).await;
+    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+    cluster.run_command("db branch data branch").await;
+    let script = "for name in plain encrypted; do cp mount/$name/ib_logfile0 $name; done; cat mount/plain/shop/*";
+    for (arguments, prefix) in [("branch", "#"), (&past_version, "#"), ("data", "/")] {
+        let expected_links = format!("{prefix}local/shop/orders.ibd{own_path}\n");
+        assert_eq!(node.run_script(arguments, script).await, expected_links);
+        for (name, log) in names.iter().zip(encode_logs(prefix)) {
+            assert!(
+                fs::read(node.directory.path().join(name)).unwrap() == log,
+                "{arguments}: {name}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn copy_with_an_unknown_redo_log_starts_only_without_the_local_tables_of_its_original() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "mkdir mount/shop; touch orders.ibd mount/ibdata1; printf $PWD/orders.ibd > mount/shop/orders.isl
+        printf PHYS > mount/ib_logfile0; truncate -s 1M mount/ib_logfile0";
+    node.run_script("data", script).await;
+    cluster.run_command("db branch data branch").await;
+    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+    for arguments in ["branch", &past_version] {
+        expect_failure(&mut node.create_command(arguments, "true"), "crash recovery could change")
+            .await;
+    }
+    node.run_script("data", "rm orders.ibd").await;
+    assert_eq!(node.run_script("branch", "head -c 1 mount/shop/orders.isl").await, "#");
 }

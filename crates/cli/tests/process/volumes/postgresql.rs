@@ -12,7 +12,7 @@ use tokio::{
 };
 
 use super::support::{ComputeNode, get_durable_lsn, start_cluster};
-use crate::support::{TestCluster, expect_success, wait_until};
+use crate::support::{TestCluster, expect_failure, expect_success, wait_until};
 
 /// Small buffers and frequent checkpoints make table writes concurrent with the crashes.
 const SERVER_SCRIPT: &str = "postgres -D mount/data -k \"$PWD\" -c listen_addresses= \
@@ -228,6 +228,8 @@ async fn copy_uses_neither_the_wal_archive_nor_the_replication_slot_of_its_origi
         "CREATE SUBSCRIPTION names CONNECTION 'host={host}' PUBLICATION names WITH (copy_data = false)"
     );
     original.run_query(&query).await;
+    // This changes the name of the catalog's file.
+    original.run_query("VACUUM FULL pg_subscription").await;
     original.stop_and_verify_checksums().await;
     let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
     cluster.run_command("db branch data branch").await;
@@ -239,6 +241,11 @@ async fn copy_uses_neither_the_wal_archive_nor_the_replication_slot_of_its_origi
         let copy = Server::start(&cluster, arguments).await;
         copy.run_query("CREATE TABLE other AS SELECT pg_switch_wal()").await;
         let worker_count = copy.run_query("SHOW max_logical_replication_workers").await;
+        let mut client = copy.create_client("psql");
+        expect_failure(client.args(["-Xc", "DROP SUBSCRIPTION names"]), "libpqwalreceiver").await;
+        copy.run_query("LOAD 'auto_explain'; ALTER SUBSCRIPTION names DISABLE").await;
+        copy.run_query("ALTER SUBSCRIPTION names SET (slot_name = NONE)").await;
+        copy.run_query("DROP SUBSCRIPTION names").await;
         // The shutdown archives all complete segments.
         copy.stop_and_verify_checksums().await;
         assert_eq!(count_archived_files(), archived_count, "{arguments} has archived its WAL");
@@ -256,24 +263,58 @@ async fn copy_uses_neither_the_wal_archive_nor_the_replication_slot_of_its_origi
     assert_eq!(Server::start(&cluster, "branch").await.run_query("SHOW archive_mode").await, "on");
 }
 
-#[tokio::test]
-#[ignore = "needs root, /dev/fuse and PostgreSQL"]
-#[should_panic = "the copy has changed the location"]
-async fn copy_that_replays_a_dropped_tablespace_does_not_change_its_location() {
-    let cluster = start_cluster().await;
-    let node = ComputeNode::new(&cluster);
+/// Branches `data` after the drop of a tablespace in the directory `local` of `node`. Returns the original, and
+/// the statement that has created the tablespace.
+async fn branch_after_tablespace_drop<'a>(
+    cluster: &'a TestCluster,
+    node: &ComputeNode<'_>,
+) -> (Server<'a>, String) {
     let script = "initdb --data-checksums --wal-segsize 1 --no-locale mount/data; mkdir local; \
                   echo checkpoint_timeout = 1d >> mount/data/postgresql.conf";
     node.run_script("data --user postgres", script).await;
-    let original = Server::start(&cluster, "data").await;
+    let original = Server::start(cluster, "data").await;
     let location = node.directory.path().join("local");
     let creation = format!("CREATE TABLESPACE space LOCATION '{}'", location.display());
     original.run_query(&creation).await;
     original.run_query("DROP TABLESPACE space").await;
     cluster.run_command("db branch data branch").await;
+    (original, creation)
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+async fn copy_that_replays_a_dropped_tablespace_does_not_change_its_location() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let (original, creation) = branch_after_tablespace_drop(&cluster, &node).await;
+    let count_directories = || fs::read_dir(node.directory.path().join("local")).unwrap().count();
+    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+    Server::start(&cluster, &past_version).await.stop_and_verify_checksums().await;
+    assert_eq!(count_directories(), 0, "the copy has changed the unused location");
     original.run_query(&creation).await;
-    Server::start(&cluster, "branch").await.stop_and_verify_checksums().await;
-    assert_eq!(fs::read_dir(location).unwrap().count(), 1, "the copy has changed the location");
+    for arguments in ["branch", &past_version] {
+        Server::start(&cluster, arguments).await.stop_and_verify_checksums().await;
+        assert_eq!(count_directories(), 1, "the copy has changed the location");
+    }
+    assert_eq!(node.run_script("branch", "ls mount/data/pg_tblspc").await, "");
+    original.run_query("CREATE TABLE names (name text) TABLESPACE space").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "the copy has changed the location"]
+async fn replay_of_a_dropped_tablespace_spares_one_that_is_created_after_the_start_of_the_copy() {
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    let (original, creation) = branch_after_tablespace_drop(&cluster, &node).await;
+    let script = format!("mkfifo start; sleep 0.1; echo mounted; cat start; {SERVER_SCRIPT}");
+    node.spawn_process(node.create_command("branch --user postgres", &script));
+    node.wait_for_output("mounted").await;
+    original.run_query(&creation).await;
+    expect_success(Command::new("sh").args(["-c", ": > start"]).current_dir(&node.directory)).await;
+    node.wait_for_output("ready to accept connections").await;
+    let directory_count = fs::read_dir(node.directory.path().join("local")).unwrap().count();
+    assert_eq!(directory_count, 1, "the copy has changed the location");
 }
 
 #[tokio::test]
