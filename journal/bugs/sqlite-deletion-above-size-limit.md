@@ -27,7 +27,7 @@ A finalized `UPDATE`, or an insertion into a plain table beside a virtual one, c
 | Insertions filled the pages that deletions had added, until plain use reached the bound. | The extension refuses any other commit that raises the used pages above the size before the allowances. It cannot count them in an encrypted database. |
 | A contentless table needed 2.4 times its size, and the factor was 2. | It is 4: the markers can double the index, and a merge copies both. |
 | With `journal_mode=MEMORY`, every replaced FTS5 row passed as a deletion. | The run counts of the module's own insertions show it, unless the journal has shown them to be a trigger's. |
-| A `DELETE` of 644 KB was parsed for each of 25,000 pages, which took 6 s. | Only its first 256 bytes are compared. No test measures that time. |
+| A `DELETE` of 644 KB was parsed for each of 25,000 pages, which took 6 s. | Only its first 256 bytes are compared. `a_size_limit_does_not_multiply_the_length_of_a_deletion_by_its_page_count` compares the CPU time with and without a limit. |
 
 **Cost.** A deletion that grows a database beyond its limit takes one more round trip and one manifest write, so it waits in a store outage. With a size limit, each write transaction lists the connection's statements once more,
 and a deletion does so for each changed page. Not timed. The manifest has a new tagged field. A rollback to 0.4.0 drops it, which only renews the bound.

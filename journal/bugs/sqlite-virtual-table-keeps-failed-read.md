@@ -16,6 +16,6 @@ so earlier versions now interrupt it (`test_an_rtree_misses_no_row_after_a_faile
 
 **Cost.** One load of the schema after such a failure.
 
-**Not covered.** A connection with `immutable=1` takes no locks, so with SQLite 3.40 its R-tree stays without lookups by id, as on a local file.
+A connection with `immutable=1` takes no locks, so it needed [another fix](sqlite-rtree-stays-without-statements.md).
 
 **Test.** `test_a_virtual_table_keeps_no_state_of_a_failed_read`.

@@ -75,10 +75,18 @@ def _has_schema_condition(sql: str) -> bool:
     )
 
 
+def create_plain_cursor(connection: sqlite3.Connection) -> sqlite3.Cursor:
+    """Return a cursor without the checks and the `row_factory` of `connection`."""
+    # Only this method prunes the connection's weak references to its former cursors.
+    cursor = sqlite3.Connection.cursor(connection)
+    cursor.row_factory = None
+    return cursor
+
+
 def _query_pragma(connection: sqlite3.Connection, pragma: str) -> str | None:
     """Return the value of a pragma of the VFS, or `None` if it fails or has none."""
     try:
-        with closing(sqlite3.Cursor(connection)) as cursor:
+        with closing(create_plain_cursor(connection)) as cursor:
             # The column is named after the value, and no `text_factory` converts that name.
             description = cursor.execute(f"PRAGMA main.{pragma}").description
     except sqlite3.DatabaseError:
@@ -95,7 +103,7 @@ def _get_rollback_state(connection: sqlite3.Connection) -> int | None:
 def _reopen_transaction(connection: sqlite3.Connection) -> None:
     """With `autocommit=False`, the module assumes an open transaction, also after a rollback."""
     if getattr(connection, "autocommit", None) is False and not connection.in_transaction:
-        sqlite3.Cursor(connection).execute("BEGIN").close()
+        create_plain_cursor(connection).execute("BEGIN").close()
 
 
 def _forget_rollback(connection: Any) -> None:
@@ -142,7 +150,7 @@ def _commits_on_reset(cursor: sqlite3.Cursor, sql: str) -> bool:
 def _check_commit(connection: sqlite3.Connection) -> None:
     """Raise an error that has ended a transaction, and that SQLite or `sqlite3` has discarded."""
     try:
-        sqlite3.Cursor(connection).execute("PRAGMA main.pagestore_check_commit").close()
+        create_plain_cursor(connection).execute("PRAGMA main.pagestore_check_commit").close()
     except sqlite3.DatabaseError as error:
         # The pragma also fails on a closed connection, or by an authorizer or an interrupt.
         if _DISCARDED_ERROR.search(str(error)):
@@ -196,16 +204,21 @@ class Cursor(sqlite3.Cursor):
 
     def execute(self, sql: str, parameters: Any = (), /) -> "Cursor":
         self.__run_sql(super().execute, sql, parameters)
+        self.__finish_autocommit_write(sql)
+        return self
+
+    def __finish_autocommit_write(self, sql: str) -> None:
         if _commits_on_reset(self, sql):
             row_factory, self.row_factory = self.row_factory, None
             try:
                 self.__rows = iter(sqlite3.Cursor.fetchall(self))
             finally:
                 self.row_factory = row_factory
-        return self
 
     def executemany(self, sql: str, parameters: Any, /) -> "Cursor":
         self.__run_sql(super().executemany, sql, parameters)
+        # From Python 3.12 on, the module leaves a statement with `RETURNING` at its first row.
+        self.__finish_autocommit_write(sql)
         if not self.connection.in_transaction:
             _check_commit(self.connection)
         return self
@@ -373,7 +386,7 @@ class Connection(sqlite3.Connection):
         state = _get_rollback_state(self)
         if state is None:
             # An interrupt lasts while a query is unfinished, and hides the state. This raises it.
-            sqlite3.Cursor(self).execute(" ").close()
+            create_plain_cursor(self).execute(" ").close()
         elif state:
             # A later statement that needs no lock may have begun another transaction.
             if self.in_transaction:
@@ -401,7 +414,7 @@ class Connection(sqlite3.Connection):
             ) from sqlite3.OperationalError(self._rollback_cause)
         _forget_rollback(self)
         if keyword == "rollback" and not self.in_transaction:
-            sqlite3.Cursor(self).execute("BEGIN").close()
+            create_plain_cursor(self).execute("BEGIN").close()
 
     def __commit(self, method: Callable[..., object], *arguments: object) -> None:
         self._detect_rollback()
@@ -483,7 +496,7 @@ class Connection(sqlite3.Connection):
 def _denies_check_pragmas(connection: sqlite3.Connection) -> bool:
     """Return whether the authorizer of `connection` denies or ignores `_CHECK_PRAGMAS`."""
     try:
-        with closing(sqlite3.Cursor(connection)) as cursor:
+        with closing(create_plain_cursor(connection)) as cursor:
             for name in _CHECK_PRAGMAS:
                 cursor.execute(f"PRAGMA main.{name}")
             # With any VFS, only `SQLITE_IGNORE` leaves this pragma without a column.

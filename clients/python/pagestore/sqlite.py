@@ -11,7 +11,7 @@ from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from pagestore._connection import Connection as Connection
-from pagestore._connection import add_commit_checks, combine_factory
+from pagestore._connection import add_commit_checks, combine_factory, create_plain_cursor
 
 
 class _PathString(str):
@@ -87,8 +87,7 @@ def set_token(connection: sqlite3.Connection, token: str) -> None:
 
 def get_commit_lsn(connection: sqlite3.Connection) -> int:
     """Return an LSN that has all of the connection's writes, or 0 before the first."""
-    # Unlike the cursors of `connection`, this one has no `row_factory`.
-    with closing(sqlite3.Cursor(connection)) as cursor:
+    with closing(create_plain_cursor(connection)) as cursor:
         return int(cursor.execute("SELECT pagestore_commit_lsn()").fetchall()[0][0])
 
 

@@ -318,7 +318,7 @@ def test_a_violated_constraint_beside_a_view_without_a_table_releases_its_snapsh
         databases.connect(databases.uri, settings) as connection,
         databases.connect(databases.uri, settings) as writer,
     ):
-        connection.execute("CREATE TEMP VIEW numbers AS VALUES (1), (2), (3)")
+        connection.execute("CREATE VIEW numbers AS SELECT * FROM (VALUES (1), (2), (3))")
         connection.execute("CREATE VIRTUAL TABLE temp.copy USING rtree(id, min_x, max_x, +label)")
         for rank in 100, 101:
             rows = connection.execute("SELECT * FROM numbers")
@@ -436,8 +436,6 @@ def test_an_rtree_misses_no_row_after_a_failed_read_beside_a_query(client, name,
             break
 
 
-@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 41), reason="it needs SQLite 3.39 or 3.40")
-@pytest.mark.xfail(raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
     ("parameters", "statements"),
     [("&immutable=1", []), ("", ["BEGIN", "INSERT INTO temp.scratch VALUES (1)"])],
@@ -445,7 +443,7 @@ def test_an_rtree_misses_no_row_after_a_failed_read_beside_a_query(client, name,
 def test_an_rtree_misses_no_row_after_a_failed_read_if_the_schema_stays(
     client, name, tmp_path, parameters, statements
 ):
-    """A known issue: the connection takes no lock, or a new schema would disconnect `temp` too."""
+    """The connection takes no lock, or a new schema would disconnect `temp` too."""
     databases = Databases(client, name, tmp_path, open_plain, 4096)
     query = "SELECT label FROM areas WHERE id = 7"
     settings = ["CREATE TEMP TABLE scratch(value)", "SELECT 1 FROM items", "PRAGMA shrink_memory"]
@@ -456,5 +454,60 @@ def test_an_rtree_misses_no_row_after_a_failed_read_if_the_schema_stays(
                 fetch_rows(connection, query)
             if databases.arm_failpoint(0) > 0:
                 break
-            with suppress(*ERRORS):
-                assert run_transaction(connection, [*statements, query])[-1] == [(7,)]
+            assert run_transaction(connection, [*statements, query])[-1] == [(7,)]
+
+
+def count_rows_after_interrupted_rtree_connection(databases, statements):
+    """Interrupt the statistics query of the R-tree at its start, and then insert a row."""
+    settings = ["PRAGMA busy_timeout = 120000", "SELECT 1 FROM areas_node"]
+    with databases.connect(databases.uri, settings) as connection:
+        interrupted_queries = []
+
+        def interrupt_query(sql):
+            if "SELECT stat FROM" in sql and not interrupted_queries:
+                interrupted_queries.append(sql)
+                connection.interrupt()
+
+        if isinstance(connection, apsw.Connection):
+            connection.trace_v2(apsw.SQLITE_TRACE_STMT, lambda event: interrupt_query(event["sql"]))
+        else:
+            connection.set_trace_callback(interrupt_query)
+        with suppress(*ERRORS):
+            run_transaction(connection, [*statements, "SELECT id FROM areas WHERE min_x > 5"])
+        if not interrupted_queries:
+            pytest.fail("the R-tree has not read its statistics")
+        run_transaction(connection, ["INSERT INTO areas VALUES (999, 0, 1, 'new')"])
+        return fetch_rows(connection, "SELECT count(*) FROM areas_rowid WHERE rowid = 999")[0][0]
+
+
+@pytest.mark.parametrize("open_connection", [open_plain, open_apsw])
+def test_an_rtree_stores_rows_after_an_interrupt_during_a_short_wait(
+    client, name, tmp_path, open_connection
+):
+    databases = Databases(client, name, tmp_path, open_connection, 4096)
+    assert count_rows_after_interrupted_rtree_connection(databases, []) == 1
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_an_rtree_stores_rows_after_an_interrupt_without_a_wait(client, name, tmp_path):
+    """A known issue: with its lock and its pages, SQLite does not call the VFS."""
+    databases = Databases(client, name, tmp_path, open_apsw, 4096)
+    statements = ["BEGIN", "SELECT * FROM sqlite_stat1"]
+    assert count_rows_after_interrupted_rtree_connection(databases, statements) == 1
+
+
+def test_a_shim_that_copies_the_name_of_a_journal_deletes_above_the_size_limit(client, name):
+    shim = apsw.VFS(f"shim-{name}", base="pagestore")
+    with closing(open_apsw(f"file:{name}?vfs=shim-{name}")) as connection:
+        connection.set_busy_timeout(120_000)
+        connection.execute("CREATE VIRTUAL TABLE texts USING fts5(body)")
+        connection.execute(
+            f"{NUMBERS.format(1, 5000)} INSERT INTO texts SELECT {WORDS} FROM numbers"
+        )
+        connection.execute("VACUUM")
+        page_count = connection.pragma("page_count")
+        client.open_database(name).update_limits(max_size_bytes=4096)
+        # Only the journal shows this statement to the extension.
+        connection.execute("BEGIN IMMEDIATE; DELETE FROM texts WHERE rowid % 10 = 0; COMMIT")
+        assert connection.pragma("page_count") > page_count
+    shim.unregister()

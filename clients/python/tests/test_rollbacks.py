@@ -1,6 +1,8 @@
 """Transactions that an error has rolled back, which the `sqlite3` module does not notice."""
 
+import gc
 import sqlite3
+import weakref
 from contextlib import closing, suppress
 
 import pytest
@@ -232,3 +234,14 @@ def test_a_connection_without_autocommit_has_a_transaction_after_a_rollback(name
         other.execute("INSERT INTO items VALUES ('second')")
         other.rollback()
     assert list_items(connection) == []
+
+
+def test_the_checks_of_a_commit_keep_no_memory(connection):
+    def count_weak_references():
+        return sum(type(value) is weakref.ref for value in gc.get_objects())
+
+    initial_count = count_weak_references()
+    for _ in range(2000):
+        connection.commit()
+        pagestore.sqlite.get_commit_lsn(connection)
+    assert count_weak_references() < initial_count + 1000

@@ -6,8 +6,12 @@
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeMap,
     ffi::c_int,
+    rc::Rc,
 };
+
+use pagestore_platform::sync::Mutex;
 
 use crate::{
     interface::Connection,
@@ -20,11 +24,24 @@ const DELETING_COMMANDS: [&str; 3] = ["'delete", "'optimize'", "'merge"];
 /// A statement that starts like the last deletion counts as that one, so that a long text is not parsed for each page.
 const PREFIX_BYTES: usize = 256;
 
+/// The files that are writing under a size limit, by their unique paths. `sqlite3_database_file_object` cannot
+/// replace this, because a VFS shim may pass a copy of a journal's name.
+static LIMITED_FILES: Mutex<BTreeMap<String, Connection>> = Mutex::new(BTreeMap::new());
+
+/// Lets a new journal find the detector of its database until it is dropped.
+pub struct JournalRegistration(String);
+
+impl Drop for JournalRegistration {
+    fn drop(&mut self) {
+        LIMITED_FILES.lock().remove(&self.0);
+    }
+}
+
 struct Deletions {
     /// The address and the run count of each writing statement, as of the first deletion.
     earlier_runs: Vec<(usize, c_int)>,
     last_prefix: Vec<u8>,
-    /// Whether a trigger of a deletion has added a row to a full-text table.
+    /// Whether the new rows of full-text tables, if any, come from a trigger of a deletion.
     has_inserting_trigger: bool,
 }
 
@@ -37,19 +54,30 @@ enum State {
 
 pub struct DeletionDetector {
     connection: Connection,
+    path: String,
     state: RefCell<State>,
     initial_rowid: Cell<i64>,
 }
 
 impl DeletionDetector {
-    pub fn new(connection: Connection) -> Self {
-        Self { connection, state: State::Ended.into(), initial_rowid: Cell::new(0) }
+    pub fn new(connection: Connection, path: String) -> Self {
+        Self { connection, path, state: State::Ended.into(), initial_rowid: Cell::new(0) }
     }
 
-    pub fn start_transaction(&self, has_size_limit: bool) {
+    /// Is called when SQLite opens the journal `path`, so this thread is using its connection.
+    pub fn find_by_journal(path: &str) -> Option<Rc<Self>> {
+        let connection = *LIMITED_FILES.lock().get(path.strip_suffix("-journal")?)?;
+        connection.get_deletion_detector()
+    }
+
+    pub fn start_transaction(&self, has_size_limit: bool) -> Option<JournalRegistration> {
         self.state.replace(if has_size_limit { State::NoChange } else { State::Ended });
         self.initial_rowid.set(self.connection.get_last_insert_rowid());
         self.record_change();
+        has_size_limit.then(|| {
+            LIMITED_FILES.lock().insert(self.path.clone(), self.connection);
+            JournalRegistration(self.path.clone())
+        })
     }
 
     /// Attributes a change to the running statements.
@@ -81,10 +109,13 @@ impl DeletionDetector {
                 deletions.last_prefix = last_prefix;
             } else {
                 let earlier_runs = self.connection.list_used_writes().map(|it| it.1).collect();
+                // No other statement can precede the commit, even if no journal shows the trigger.
+                let is_whole_transaction =
+                    self.connection.is_autocommit() && !contains_text(sql, "returning");
                 *state = State::OnlyDeletions(Deletions {
                     earlier_runs,
                     last_prefix,
-                    has_inserting_trigger: false,
+                    has_inserting_trigger: is_whole_transaction,
                 });
             }
         }

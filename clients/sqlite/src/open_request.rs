@@ -77,7 +77,7 @@ impl OpenRequest {
             }
         }
         let state = ConnectionState::get_or_create(connection, &self.unique_path);
-        match DatabaseFile::open(options, connection, state) {
+        match DatabaseFile::open(options, &self.unique_path, connection, state) {
             Err(error) if is_ambiguous && error.has_code(ErrorCode::DatabaseNotFound) => {
                 Err(Error::AmbiguousName { name: name.to_owned(), cause: "does not exist" })
             }

@@ -10,8 +10,11 @@ use std::ffi::c_int;
 
 use super::{DatabaseFile, WriteState};
 use crate::{
-    error::{Error, Result},
-    interface::{Nesting, can_cause_rollback, cancel_exception, ffi},
+    error::{Error, Result, SessionError},
+    interface::{
+        Nesting, can_cause_rollback, cancel_exception, fail_exit_of_interpreter, ffi,
+        record_error_message,
+    },
     virtual_file::Operation,
 };
 
@@ -45,6 +48,7 @@ impl DatabaseFile {
             self.has_failed_virtual_table = true;
             // The end of a failed allocation would also end the interrupt.
             if !connection.interrupt_rtree_connection() {
+                connection.fail_rtree_connection();
                 return Error::FailedRtreeConnection(Box::new(error));
             }
         }
@@ -60,6 +64,13 @@ impl DatabaseFile {
             let failure = Error::FailedCommitInReset { result_code, message: message.clone() };
             let is_ignored = connection.is_ending_statement()
                 || (operation == Operation::Commit && connection.has_only_writable_blob());
+            if is_ignored && error.is_routine() {
+                record_error_message(failure.to_string());
+            }
+            // The statement of a forked process belongs to its parent.
+            if is_ignored && !matches!(error, Error::Session(SessionError::InheritedConnection)) {
+                fail_exit_of_interpreter(connection);
+            }
             if is_ignored && self.is_plain_python_connection() {
                 let is_busy = result_code & 0xff == ffi::SQLITE_BUSY;
                 let result_code = if is_busy { ffi::SQLITE_IOERR_LOCK } else { result_code };

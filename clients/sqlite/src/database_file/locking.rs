@@ -204,11 +204,13 @@ impl DatabaseFile {
         self.check_write_key()?;
         let (_name_lock, write_lock) = self.acquire_locks()?;
         self.has_unknown_commit = false;
+        let mut _journal_registration = None;
         let changes = match write_lock {
             Some(lock) => {
                 let mut pages = Transaction::begin(lock, self.get_reader()?.snapshot);
                 pages.truncate(pages.get_size() - self.padding_bytes);
-                self.deletion_detector.start_transaction(pages.has_size_limit());
+                _journal_registration =
+                    self.deletion_detector.start_transaction(pages.has_size_limit());
                 Changes::Pages(pages)
             }
             None => Changes::NewFile(Default::default()),
@@ -219,6 +221,7 @@ impl DatabaseFile {
         let transaction = WriteTransaction {
             changes,
             _name_lock,
+            _journal_registration,
             registration,
             new_temporary_databases: Vec::new(),
             is_overwrite: false,

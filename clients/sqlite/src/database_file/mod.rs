@@ -34,7 +34,7 @@ use pagestore_session::{
 use self::{creation::NewFile, rekey::RekeyState};
 use crate::{
     connection_state::{ConnectionState, ReadRegistration, WriteRegistration},
-    deletion_detector::DeletionDetector,
+    deletion_detector::{DeletionDetector, JournalRegistration},
     error::{Error, Result, SessionError},
     failpoint::check_failpoint,
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
@@ -60,6 +60,7 @@ impl Changes {
 struct WriteTransaction {
     changes: Changes,
     _name_lock: Option<NameLock>,
+    _journal_registration: Option<JournalRegistration>,
     registration: WriteRegistration,
     /// The temporary databases that were empty, and that SQLite commits before this one is sent.
     new_temporary_databases: Vec<NewDatabase>,

@@ -28,6 +28,7 @@ impl DatabaseFile {
     /// Needs no controller for a database that the process knows.
     pub fn open(
         options: OpenOptions,
+        path: &str,
         connection: Connection,
         connection_state: Arc<ConnectionState>,
     ) -> Result<Self> {
@@ -50,7 +51,7 @@ impl DatabaseFile {
             checked_exclusive_pragma_count: connection_state.get_exclusive_pragma_count(),
             python_exception: None,
             has_failed_virtual_table: false,
-            deletion_detector: DeletionDetector::new(connection).into(),
+            deletion_detector: DeletionDetector::new(connection, path.to_owned()).into(),
             scheduled_rollback_count: connection_state.count_scheduled_rollbacks(),
             connection_state,
             is_main,

@@ -7,6 +7,7 @@
 use std::{
     ffi::{CStr, c_int},
     iter, ptr,
+    rc::Rc,
 };
 
 use pagestore_session::{Completion, PendingResult, WaitPolicy};
@@ -18,6 +19,7 @@ use super::{
     vfs::{LOCK_COMPLETION, VFS_NAME},
 };
 use crate::{
+    deletion_detector::DeletionDetector,
     error::{Result, SessionError},
     virtual_file::VirtualFile,
 };
@@ -124,6 +126,11 @@ impl Connection {
         let file = Some(self.get_file(schema)).filter(|file| !file.is_null())?;
         // SAFETY: the file belongs to this connection.
         unsafe { OpenFile::downcast(file) }.map(|file| file.use_content(body))
+    }
+
+    /// Returns `None` during a callback of this file.
+    pub fn get_deletion_detector(self) -> Option<Rc<DeletionDetector>> {
+        self.use_file(self.find_own_schema()?, |file| Ok(file.get_deletion_detector()))?.ok()?
     }
 
     /// Returns the schema name and file of each open database.
@@ -302,7 +309,7 @@ impl WaitPolicy for Connection {
     /// Waits for `pending`, or until the application calls `sqlite3_interrupt`.
     fn wait_interruptibly<T>(self, pending: PendingResult<T>) -> Result<T, SessionError> {
         let mut running_statement = None;
-        pending.wait_unless_interrupted(|| {
+        let mut is_interrupted = || {
             // The parser of older versions reports the flag, which stays set only while some
             // statement is running. None is while the schema is being loaded.
             self.get_interrupt_flag().unwrap_or_else(|| {
@@ -311,7 +318,16 @@ impl WaitPolicy for Connection {
                 }
                 self.start_statement(" ").result_code == ffi::SQLITE_INTERRUPT
             })
-        })
+        };
+        let result = pending.wait_unless_interrupted(&mut is_interrupted)?;
+        // An R-tree would discard the `SQLITE_INTERRUPT` that SQLite itself returns after a short wait.
+        if self.get_interrupt_flag() != Some(false)
+            && self.is_connecting_rtree()
+            && is_interrupted()
+        {
+            return Err(SessionError::Interrupted);
+        }
+        Ok(result)
     }
 
     /// Returns whether the application wants to keep waiting for a lock. SQLite's own handler

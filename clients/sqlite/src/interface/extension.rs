@@ -145,7 +145,7 @@ fn open_main_database(connection: Connection) -> Result<()> {
     Ok(())
 }
 
-extern "C" fn deny_statement(
+pub(super) extern "C" fn deny_statement(
     _: *mut c_void,
     _action: c_int,
     _: *const c_char,

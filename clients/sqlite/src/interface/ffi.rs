@@ -63,6 +63,7 @@ pub const SQLITE_FCNTL_DATA_VERSION: c_int = 35;
 
 pub const SQLITE_DBCONFIG_TRIGGER_EQP: c_int = 1008;
 pub const SQLITE_DENY: c_int = 1;
+pub const SQLITE_UPDATE: c_int = 23;
 pub const SQLITE_LIMIT_SQL_LENGTH: c_int = 1;
 pub const SQLITE_STMTSTATUS_RUN: c_int = 6;
 pub const SQLITE_TRANSIENT: isize = -1;
@@ -120,6 +121,16 @@ impl ApiRoutines {
     pub unsafe fn get_serialize_address(self) -> Option<usize> {
         // SAFETY: guaranteed by the caller.
         Some(unsafe { *self.0.add(263) }.addr()).filter(|address| *address != 0)
+    }
+
+    /// Returns whether the build has `sqlite3_set_authorizer`.
+    ///
+    /// # Safety
+    ///
+    /// The version of SQLite must be at least [`MIN_VERSION_NUMBER`].
+    pub unsafe fn has_set_authorizer(self) -> bool {
+        // SAFETY: guaranteed by the caller.
+        !unsafe { *self.0.add(91) }.is_null()
     }
 }
 
@@ -227,7 +238,6 @@ declare_routines! {
     198 => fn msize(*mut c_void) -> u64;
     215 => fn expanded_sql(*mut Statement) -> *mut c_char;
     245 => fn uri_key(*const c_char, c_int) -> *const c_char;
-    251 => fn database_file_object(*const c_char) -> *mut File;
     252 => fn txn_state(*mut Sqlite, *const c_char) -> c_int;
     264 => fn db_name(*mut Sqlite, c_int) -> *const c_char;
     266 => fn is_interrupted(*mut Sqlite) -> c_int;

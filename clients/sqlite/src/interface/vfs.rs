@@ -15,10 +15,11 @@ use pagestore_session::{Completion, TemporaryFile};
 use super::{
     ffi,
     host::{Host, copy_string},
-    io_methods::{Content, FILE_STRUCT_SIZE, OpenFile, initialize_file},
+    io_methods::{Content, FILE_STRUCT_SIZE, initialize_file},
 };
 use crate::{
     connection_state::ConnectionState,
+    deletion_detector::DeletionDetector,
     error::Error,
     journal::Journal,
     open_request::{OpenRequest, create_unique_path},
@@ -90,16 +91,8 @@ unsafe extern "C" fn open_file(
             _ if flags & ffi::SQLITE_OPEN_WAL != 0 => {
                 return Err(Error::Unsupported("journal_mode WAL is not supported"));
             }
-            Some(_) if flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 => {
-                // SAFETY: `path` names a journal, whose database is an open file of this thread's connection.
-                let database = unsafe {
-                    OpenFile::downcast(OpenFile::unwrap_shims(host.api.database_file_object()(
-                        path,
-                    )))
-                };
-                let detector = database
-                    .and_then(|it| it.use_content(|it| Ok(it.get_deletion_detector())).ok());
-                Content::Open(Box::new(Journal::new(detector.flatten())))
+            Some(name) if flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 => {
+                Content::Open(Box::new(Journal::new(DeletionDetector::find_by_journal(&name))))
             }
             Some(name) if flags & ffi::SQLITE_OPEN_MAIN_DB != 0 => {
                 // SAFETY: `path` names a database.

@@ -174,11 +174,52 @@ fn a_database_above_its_size_limit_is_restored_from_a_smaller_local_copy() {
     assert_eq!(query_value::<i64>(&connection, "SELECT count(*) FROM messages"), 4500);
 }
 
-#[test]
-#[should_panic(expected = "DiskFull")]
-fn a_deletion_whose_trigger_inserts_into_fts5_is_accepted_without_a_journal_file() {
+fn delete_into_fts5_without_a_journal_file(sql: &str) {
     let cluster = TestCluster::start(1);
     let schema = TRIGGER_SCHEMA.replace("TABLE audit", "VIRTUAL TABLE audit USING fts5");
     let connection = create_full_database(&cluster, "archived", &schema);
-    connection.execute_batch(&format!("PRAGMA journal_mode = MEMORY; {DELETE}")).unwrap();
+    connection.execute_batch(&format!("PRAGMA journal_mode = MEMORY; {sql}")).unwrap();
+}
+
+#[test]
+fn a_deletion_whose_trigger_inserts_into_fts5_is_accepted_without_a_journal_file() {
+    delete_into_fts5_without_a_journal_file(DELETE);
+}
+
+/// A known issue: no callback tells the trigger's insertion from a later statement's.
+#[test]
+#[should_panic(expected = "DiskFull")]
+fn a_transaction_whose_trigger_inserts_into_fts5_is_accepted_without_a_journal_file() {
+    delete_into_fts5_without_a_journal_file(&format!("BEGIN; {DELETE}; COMMIT"));
+}
+
+fn get_thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` is writable.
+    assert_eq!(unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) }, 0);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+/// It compares two CPU times of one thread, so neither the speed nor the load of the host matters.
+#[test]
+fn a_size_limit_does_not_multiply_the_length_of_a_deletion_by_its_page_count() {
+    let cluster = TestCluster::start(1);
+    let setup = "PRAGMA page_size = 512; CREATE TABLE messages(body);
+        WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids LIMIT 40000)
+        INSERT INTO messages SELECT zeroblob(100) FROM ids";
+    let sql = format!("{DELETE} OR rowid % 4 = 0 /* {} */ OR 0", "text ".repeat(2_000_000));
+    let measure_deletion = |name, max_size_bytes| {
+        let connection = cluster.open_connection(name, "");
+        connection.busy_timeout(Duration::from_secs(120)).unwrap();
+        connection.execute_batch(setup).unwrap();
+        let update = LimitsUpdate { max_size_bytes: Some(max_size_bytes), ..Default::default() };
+        cluster.runtime.block_on(cluster.open_database(name).update_limits(update)).unwrap();
+        let start_time = get_thread_cpu_time();
+        connection.execute_batch(&sql).unwrap();
+        get_thread_cpu_time() - start_time
+    };
+    let unlimited_time = measure_deletion("unlimited", None);
+    let limited_time = measure_deletion("limited", Some(1 << 30));
+    println!("{limited_time:?} with a limit, {unlimited_time:?} without");
+    assert!(limited_time < 30 * unlimited_time);
 }

@@ -1,9 +1,12 @@
-//! Finds two fields of `struct sqlite3` that no routine returns. Their offsets depend on the version and
+//! Finds the fields of `struct sqlite3` that no routine returns. Their offsets depend on the version and
 //! the build options, so they are measured on an empty connection.
 
-use std::{ffi::c_int, ptr};
+use std::{
+    ffi::{c_int, c_void},
+    ptr,
+};
 
-use crate::interface::{Connection, ffi};
+use crate::interface::{Connection, extension::deny_statement, ffi};
 
 /// Offsets in bytes.
 #[derive(Clone, Copy)]
@@ -12,19 +15,47 @@ pub struct ConnectionLayout {
     reader_count_offset: usize,
     /// `xRollbackCallback`.
     rollback_hook_offset: usize,
+    /// `xAuth`, which `pAuthArg` follows. Only the versions that need it are measured.
+    authorizer_offset: Option<usize>,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub(super) struct AuthorizerFields {
+    pub function: Option<ffi::Authorizer>,
+    pub argument: *mut c_void,
 }
 
 impl Connection {
     /// Returns `None` unless exactly one field has the behavior of each.
     pub fn measure_layout(self) -> Option<ConnectionLayout> {
         let mut layout = None;
-        self.use_empty_database(|empty| {
-            layout = empty.find_reader_count().zip(empty.find_rollback_hook());
-        });
-        layout.map(|(reader_count_offset, rollback_hook_offset)| ConnectionLayout {
-            reader_count_offset,
-            rollback_hook_offset,
+        self.use_empty_database(|empty| layout = empty.find_fields());
+        layout
+    }
+
+    fn find_fields(self) -> Option<ConnectionLayout> {
+        Some(ConnectionLayout {
+            reader_count_offset: self.find_reader_count()?,
+            rollback_hook_offset: self.find_rollback_hook()?,
+            authorizer_offset: self.find_authorizer(),
         })
+    }
+
+    fn find_authorizer(self) -> Option<usize> {
+        // SAFETY: every supported version has this entry.
+        let has_authorizer = unsafe { self.host.api.has_set_authorizer() };
+        if !has_authorizer || self.host.version_number >= ffi::CHECKED_RTREE_VERSION_NUMBER {
+            return None;
+        }
+        let argument = ptr::from_ref(self.host).cast_mut().cast::<c_void>();
+        // SAFETY: the connection is open, and the function ignores its argument.
+        unsafe { self.host.api.set_authorizer()(self.pointer, deny_statement, argument) };
+        let [mut offsets, mut argument_offsets] = [(); 2].map(|()| self.list_offsets::<usize>());
+        self.retain_offsets(&mut offsets, deny_statement as ffi::Authorizer as usize);
+        self.retain_offsets(&mut argument_offsets, argument.addr());
+        offsets.retain(|offset| argument_offsets.contains(&(offset + size_of::<usize>())));
+        (offsets.len() == 1).then(|| offsets[0])
     }
 
     fn find_reader_count(self) -> Option<usize> {
@@ -41,7 +72,7 @@ impl Connection {
     }
 
     fn find_rollback_hook(self) -> Option<usize> {
-        extern "C" fn ignore_rollback(_: *mut std::ffi::c_void) {}
+        extern "C" fn ignore_rollback(_: *mut c_void) {}
         let mut offsets = self.list_offsets::<usize>();
         for hook in [Some(ignore_rollback as ffi::RollbackHook), None] {
             // SAFETY: the connection is open.
@@ -70,6 +101,12 @@ impl Connection {
         let offset = self.host.connection_layout.get()?.reader_count_offset;
         // SAFETY: the offset is that of an `int`, and the calling thread is using the connection.
         Some(unsafe { self.pointer.byte_add(offset).cast::<c_int>().read() } as usize)
+    }
+
+    pub(super) fn get_authorizer_fields(self) -> Option<*mut AuthorizerFields> {
+        let offset = self.host.connection_layout.get()?.authorizer_offset?;
+        // SAFETY: the offset is within the structure.
+        Some(unsafe { self.pointer.byte_add(offset) }.cast())
     }
 
     pub(super) fn get_rollback_hook_field(self) -> Option<*mut Option<ffi::RollbackHook>> {

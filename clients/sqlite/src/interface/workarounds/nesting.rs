@@ -191,10 +191,14 @@ impl Connection {
         // An interrupt lasts until the others end, and refuses the `ROLLBACK` that would release the write lock
         // or close an R-tree's blob handle. A failed allocation is an interrupt that ends with the outermost step.
         let may_interrupt = is_alone || !(is_writing || self.has_blob_handle());
-        let fail_allocation = || self.start_statement("SELECT pagestore_fail_allocation()");
-        if may_interrupt || fail_allocation().result_code != ffi::SQLITE_NOMEM {
+        if may_interrupt || !self.fail_allocation() {
             self.interrupt_statements();
         }
+    }
+
+    /// Fails the statements that are being prepared or executed with `SQLITE_NOMEM`. Returns whether it has.
+    pub(super) fn fail_allocation(self) -> bool {
+        self.start_statement("SELECT pagestore_fail_allocation()").result_code == ffi::SQLITE_NOMEM
     }
 
     /// Returns whether a rollback would end an explicit transaction, or undo a running statement.

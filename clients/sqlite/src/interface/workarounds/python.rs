@@ -6,7 +6,10 @@ use std::{
     mem, ptr,
 };
 
-use super::call_stack::{find_object_path, has_caller_in_object};
+use super::{
+    call_stack::{find_object_path, has_caller_in_object},
+    exit_code::set_failure_exit_code,
+};
 use crate::interface::{Connection, host::create_c_string};
 
 type Object = *mut c_void;
@@ -43,6 +46,18 @@ impl Connection {
             find_object_path(address) == find_object_path(sqlite_address)
                 || has_caller_in_object("/_sqlite3.")
         })
+    }
+}
+
+/// Makes the process exit with 1 instead of 0 if Python is finalizing, when no code is left to get an exception.
+pub fn fail_exit_of_interpreter(connection: Connection) {
+    // SAFETY: the function has this type, and needs no interpreter lock.
+    let is_finalizing = unsafe {
+        find_function::<unsafe extern "C" fn() -> c_int>(c"Py_IsInitialized")
+            .is_some_and(|is_initialized| is_initialized() == 0)
+    };
+    if is_finalizing && connection.is_called_by_python_module() {
+        set_failure_exit_code();
     }
 }
 

@@ -1,0 +1,83 @@
+"""Failed commits of a plain `sqlite3` connection, where Python cannot raise as usual."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from conftest import HANG_TIMEOUT_S
+
+# It leaves an unfinished statement, whose commit will fail unless the second argument is empty.
+PRELUDE = """
+import os, sqlite3, sys, pagestore, pagestore.sqlite
+pagestore.sqlite.load_extension()
+connection = sqlite3.connect(f"file:{sys.argv[1]}?vfs=pagestore", uri=True, isolation_level=None)
+connection.execute("CREATE TABLE items(value)")
+cursor = connection.execute("INSERT INTO items VALUES (1), (2), (3) RETURNING value")
+if sys.argv[2]:
+    pagestore.Client().open_database(sys.argv[1]).open_writer()
+"""
+FINALIZER = """
+class Result:
+    def __del__(self):
+        cursor.close()
+Result()
+connection.close()
+"""
+CALLBACK = """
+connection.set_trace_callback(lambda sql: None)
+cursor.execute("SELECT 1")
+connection.close()
+"""
+
+
+def run_program(name, program, *, is_fenced=True):
+    command = [sys.executable, "-c", PRELUDE + program, name, "fence" * is_fenced]
+    environment = {key: value for key, value in os.environ.items() if "QUIET" not in key}
+    return subprocess.run(
+        command, env=environment, capture_output=True, text=True, timeout=HANG_TIMEOUT_S
+    )
+
+
+def test_a_failed_commit_is_raised_without_the_constants_of_python_3_11(name):
+    program = """
+for constant in [it for it in vars(sqlite3) if it.startswith(("SQLITE_IOERR", "SQLITE_BUSY"))]:
+    delattr(sqlite3, constant)
+try:
+    cursor.close()
+    connection.close()
+except sqlite3.OperationalError as error:
+    print(error)
+"""
+    result = run_program(name, program)
+    assert (result.returncode, "another writer has taken over" in result.stdout) == (0, True)
+
+
+@pytest.mark.parametrize(
+    ("program", "is_fenced", "expected_code"),
+    [("", True, 1), ("", False, 0), ("sys.exit(7)", True, 7)],
+)
+def test_a_commit_that_fails_at_the_exit_sets_the_exit_code(
+    name, program, is_fenced, expected_code
+):
+    result = run_program(name, program, is_fenced=is_fenced)
+    assert result.returncode == expected_code
+    assert ("the transaction is not stored" in result.stderr) == is_fenced
+
+
+def test_the_statement_of_a_parent_does_not_set_the_exit_code_of_a_forked_process(name):
+    program = "if os.fork(): print(os.wait()[1])"
+    result = run_program(name, program, is_fenced=False)
+    assert (result.returncode, result.stdout) == (0, "0\n")
+
+
+@pytest.mark.parametrize("program", [FINALIZER, CALLBACK], ids=["finalizer", "callback"])
+def test_a_failed_commit_whose_exception_is_discarded_is_printed(name, program):
+    assert "pagestore: the transaction is not stored" in run_program(name, program).stderr
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+@pytest.mark.parametrize("program", [FINALIZER, CALLBACK], ids=["finalizer", "callback"])
+def test_a_failed_commit_whose_exception_is_discarded_fails_the_program(name, program):
+    """A known issue: the extension cannot tell that exception from one that was handled."""
+    assert run_program(name, program).returncode != 0

@@ -1,0 +1,7 @@
+# Each commit of `pagestore.sqlite.Connection` leaked memory
+
+- **Found by** the tester of the clients, a model.
+- **Symptom:** with one long-lived cursor, 30,000 transactions added 90,007 objects and 8.2 MB.
+- **Cause:** the checks created `sqlite3.Cursor(connection)`. CPython keeps a weak reference to each cursor, and prunes that list only in `Connection.cursor`.
+- **Fix:** they call that method. The same run then added no object.
+- **Test:** `test_the_checks_of_a_commit_keep_no_memory`.

@@ -1,0 +1,11 @@
+# Python discarded the exception of a failed commit (partly open)
+
+- **Found by** a tester of [the fix that raises it](python-ignores-failed-commit-of-cursor.md), a model.
+- **Symptom:** on a plain connection, the commit of an unfinished `RETURNING` statement failed in a finalizer, before a callback, or at the exit. The program ended with exit code 0, and only standard error had the failure.
+- **Cause:** Python discards the exceptions of finalizers and callbacks, and runs no code after it has dropped the last cursor at the exit.
+- **Fix, for the exit:** if the commit fails while the interpreter is finalizing, the process exits with 1 instead of 0, as the `sqlite3` shell does. A forked process does not, since the statement is its parent's.
+  The failure is now also printed if its cause is an interrupt, which is otherwise not logged.
+- **What failed, for the others:** raise the exception again if it was discarded. A prototype decided that in the exception's `__del__`, by whether the outermost frame of its traceback had continued.
+  It was right for `except` and for a finalizer. But it took the exception of a trace callback for handled, and one that `asyncio.gather` had returned to the program for discarded, which would raise it at an unrelated point.
+  Raising at each `close` instead would report a handled failure twice.
+- **Tests:** `test_discarded_exceptions.py`, with the expected failure `test_a_failed_commit_whose_exception_is_discarded_fails_the_program`.
