@@ -4,6 +4,8 @@
 //! `PAGESTORE_TEST_S3_ACCESS_KEY_ID` and `PAGESTORE_TEST_S3_SECRET_ACCESS_KEY`, create the bucket
 //! `pagestore`, and pass `--ignored`.
 
+use std::time::Duration;
+
 use crate::support::{TestServer, expect_written, generate_content};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -12,6 +14,7 @@ use pagestore_bucket::{
 };
 use pagestore_platform::Environment;
 use pagestore_store_identity::create_cluster;
+use tokio::time::{Instant, sleep, timeout};
 
 /// Runs each check with a bucket and a key prefix that no other check uses.
 macro_rules! define_contract_tests {
@@ -46,6 +49,7 @@ define_contract_tests!(
     clamps_ranges_to_the_object,
     enforces_preconditions,
     selects_one_of_concurrent_writers,
+    keeps_an_object_whose_replacement_is_cancelled,
     lists_and_deletes_more_than_one_page,
     lists_by_prefix_and_directory,
     preserves_special_characters_in_keys,
@@ -124,6 +128,26 @@ async fn selects_one_of_concurrent_writers(bucket: &Bucket, prefix: &str) {
             .collect();
         assert_eq!(winners, [bucket.get(key).await.unwrap().unwrap().content]);
     }
+}
+
+/// A cancelled write closes its connection, as the crash of a node does.
+async fn keeps_an_object_whose_replacement_is_cancelled(bucket: &Bucket, prefix: &str) {
+    const ROUND_COUNT: u32 = 20;
+    join_all((0..32).map(|index| async move {
+        let (previous_content, next_content) = (generate_content(3000), generate_content(3001));
+        let key = format!("{prefix}{index}");
+        for round in 0..ROUND_COUNT {
+            let start_time = Instant::now();
+            bucket.put(&key, previous_content.clone()).await.unwrap();
+            let delay = start_time.elapsed() * round / ROUND_COUNT;
+            let _ = timeout(delay, bucket.put(&key, next_content.clone())).await;
+            sleep(Duration::from_millis(100)).await;
+            let object = bucket.get(&key).await.unwrap();
+            let content = object.expect("a cancelled write has removed the object").content;
+            assert!(content == previous_content || content == next_content, "key {key}");
+        }
+    }))
+    .await;
 }
 
 async fn lists_and_deletes_more_than_one_page(bucket: &Bucket, prefix: &str) {
