@@ -1,7 +1,9 @@
 //! Keeps the refusal of a call with a `request_id` or an idempotency key in the catalog, so that a delayed
 //! attempt cannot take effect once the cause of the refusal has ended.
 
-use pagestore_protocol::{CallHeader, compute_call_digest, control::ControllerRequest};
+use pagestore_protocol::{
+    CallHeader, compute_call_digest, compute_exact_call_digest, control::ControllerRequest,
+};
 use pagestore_types::{ApiError, ErrorCode};
 
 use crate::{catalog::Change, leader::Leader};
@@ -14,11 +16,11 @@ fn is_refusal(error: &ApiError) -> bool {
 }
 
 impl Leader {
-    /// Returns `None` for a call whose refusal is not recorded.
-    pub fn find_refusal_digest(
+    /// Returns the digests under which this release and 0.4.0 record the refusal of a call, if they do.
+    pub fn find_refusal_digests(
         header: Option<CallHeader>,
         request: &ControllerRequest,
-    ) -> Option<u128> {
+    ) -> Option<[u128; 2]> {
         use ControllerRequest::*;
         let request_id = match request {
             CreateBranch { request_id, .. } | UndeleteDatabase { request_id, .. } => {
@@ -28,21 +30,22 @@ impl Leader {
             _ => None,
         };
         let key = header.filter(|header| header.is_idempotency_key).map(|header| header.call_id);
-        request_id.or(key).map(|call_id| compute_call_digest(call_id, request))
+        let call_id = request_id.or(key)?;
+        Some([compute_call_digest(call_id, request), compute_exact_call_digest(call_id, request)])
     }
 
-    /// Runs `attempt` unless the call with `digest` has been refused. A refusal is durable before it is returned.
+    /// Runs `attempt` unless the call with `digests` has been refused. A refusal is durable before it is returned.
     pub async fn run_unless_refused<T>(
         &self,
-        digest: Option<u128>,
+        digests: Option<[u128; 2]>,
         attempt: impl Future<Output = Result<T, ApiError>>,
     ) -> Result<T, ApiError> {
-        let Some(digest) = digest else { return attempt.await };
+        let Some(digests @ [digest, _]) = digests else { return attempt.await };
         // Otherwise a concurrent attempt could take effect between a refusal and its record.
         let _guard = self.call_locks.lock_key(digest).await;
         // The record of an attempt whose client has disconnected may not be committed yet.
         let calls = self.catalog.get_staged_state().refused_calls;
-        if let Some((_, error)) = calls.iter().find(|(other_digest, _)| *other_digest == digest) {
+        if let Some((_, error)) = calls.iter().find(|(digest, _)| digests.contains(digest)) {
             return self.catalog.transact(|_| Err(error.clone())).await;
         }
         match attempt.await {

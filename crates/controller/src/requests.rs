@@ -115,7 +115,7 @@ impl Node {
     ) -> Result<Response, ApiError> {
         let mut record = RequestRecord::new(&self.metrics, principal, &request);
         let call_digest = header.and_then(|header| find_call_digest(header, &request));
-        let refusal_digest = Leader::find_refusal_digest(header, &request);
+        let refusal_digests = Leader::find_refusal_digests(header, &request);
         let attempt = Box::pin(async {
             let find_call = |digest| {
                 leader.catalog.get_state().completed_calls.iter().find(|it| it.0 == digest).copied()
@@ -142,7 +142,7 @@ impl Node {
             Ok::<_, ApiError>(response)
         });
         let execution =
-            timeout(REQUEST_TIMEOUT, leader.run_unless_refused(refusal_digest, attempt));
+            timeout(REQUEST_TIMEOUT, leader.run_unless_refused(refusal_digests, attempt));
         let result = match leader.term_ended.run_until_cancelled(Box::pin(execution)).await {
             Some(Ok(result)) => result,
             Some(Err(_)) => Err(ApiError::unavailable(format!(

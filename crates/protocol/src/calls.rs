@@ -196,6 +196,11 @@ pub fn compute_call_digest(call_id: u64, request: &ControllerRequest) -> u128 {
         ControllerRequest::RevokeTokens { token_generation, .. } => *token_generation = 0,
         _ => {}
     }
+    compute_exact_call_digest(call_id, request)
+}
+
+/// Like [`compute_call_digest`], but it omits nothing. Release 0.4.0 stores this digest.
+pub fn compute_exact_call_digest(call_id: u64, request: &ControllerRequest) -> u128 {
     let hash = blake3::hash(&[&call_id.to_le_bytes()[..], &encode_json(request)].concat());
     u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -26,7 +26,9 @@ mod tenant_budget;
 mod token;
 
 pub use access::{Access, DatabaseGrant, MAX_TOKEN_GENERATION, Permission, Principal, Tenant};
-pub use calls::{CallHeader, CallKey, CompletedCalls, compute_call_digest};
+pub use calls::{
+    CallHeader, CallKey, CompletedCalls, compute_call_digest, compute_exact_call_digest,
+};
 pub use connection::{CONNECT_TIMEOUT, Connection, PendingResponse, is_silence_error};
 pub use controller_link::{CallFailure, ClusterIdentity, ControllerLink};
 pub use detection::{DetectedProtocol, detect_protocol};

@@ -1,6 +1,6 @@
 //! A rolling upgrade from an earlier release, its rollback and its finalization, and mixed clusters.
 
-use std::{fs, os::unix::fs::symlink, path::Path};
+use std::{fs, os::unix::fs::symlink, path::Path, time::SystemTime};
 
 use pagestore_local_cluster::{Node, NodeConfig, Role, Signal};
 use pagestore_types::envelope::FormatLevel;
@@ -166,6 +166,32 @@ async fn the_commands_of_this_release_work_in_a_mixed_cluster() {
         }
         run_operator_commands(&cluster, &format!("step-{index}")).await;
     }
+}
+
+#[tokio::test]
+#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.3.0 or 0.4.0"]
+async fn a_branch_that_the_earlier_release_has_refused_stays_refused() {
+    let links = tempfile::tempdir().unwrap();
+    let cluster = start_previous_cluster(links.path()).await;
+    // Release 0.3.0 records no refusals.
+    if cluster.get("/v1/cluster").await["format_level"] == FormatLevel::V3.0 {
+        return;
+    }
+    cluster.create_database("orders", "server-0").await;
+    cluster.increment_counter("orders", 1).await;
+    let id = cluster.create_database("report", "server-0").await["id"].take();
+    let time = humantime::format_rfc3339_micros(SystemTime::now()).to_string();
+    let branch = json!({"name": "report", "time": time, "request_id": 7});
+    let create_branch = || cluster.send_with_retries("POST /v1/databases/orders/branches", &branch);
+    assert_eq!(create_branch().await.status, 409);
+    let deletion = format!("DELETE /v1/databases/report?id={}", id.as_str().unwrap());
+    cluster.call(&deletion, Value::Null).await;
+    for node in cluster.processes.list_nodes(Role::Controller) {
+        node.stop().await.unwrap();
+        select_executable(links.path(), node.get_id(), EXECUTABLE);
+        node.start().await.unwrap();
+    }
+    assert_eq!(create_branch().await.status, 409);
 }
 
 #[tokio::test]
