@@ -204,3 +204,26 @@ Latencies are p99 in ms, in the order of the runs. The rows from "Refusals" on a
   The busy database's move starts at 52 s. No run without that move was made, so it is not shown to be the cause.
 - The two slow runs of 3f3ef061 had about twice the refusals for `disk_time_ns` of 9ad502ad's worst run, with a similar hit rate and similar disk traffic. No resource but the two above refused a request on the first server, and no commit to a follower was dropped.
 - Which thresholds failed, when the refusals occurred, the disk's own latency and the second server's counters were not recorded.
+
+## Fifth measurement
+
+Commit 89abd9c3 ran `reference-disk` alternately with 0.4.0 by the same method. A sampler read `/metrics` and `/proc/diskstats` once per second. The host became busy during the fourth run.
+
+**Both had timeouts, so they are no regression.** They led to [a bug in the client's retries](bugs/paced-retries-time-out.md).
+
+| Figure | 0.4.0 | 89abd9c3 |
+|---|---|---|
+| Seed | 74469448, 752875782, 344532046 | 734253073, 827535174, 806185497 |
+| Steal time, s | 0.5, 0.5, 148 | 0.2, 53, 79 |
+| Thresholds held, of 16 | 2, 8, 0 | 9, 3, 2 |
+| Timeouts | 0, 0, **77,236** | 0, 0, **231,007** |
+| Read p99, ms | 956, 5, 29,143 | 3, 7,023, 30,001 |
+| Longest read, ms | 5,391, 857, 30,359 | 736, 13,608, 30,201 |
+| Commit p99, ms | 646, 48, 19,250 | 35, 1,136, 28,761 |
+| Mean time of a disk read from 24 to 30 s, ms | 0.2, 0.2, 1.3 | 0.2, 0.2, 1.2 |
+| Mean number of disk reads in flight then | 8, 9, 60 | 7, 10, 65 |
+
+- In both runs with timeouts, the disk was slow and reads were refused from the first seconds on. The first timeouts were of reads that were due at 12 and 7 s, long before `busy_move`.
+- In the last run, commits also took 30 s, from 24 to 36 s. The timeouts were not counted by kind. Commits wait in order, so theirs are a plain lack of capacity.
+- `busy_move` adds two bursts to the one disk that both servers share. The destination writes up to 300 MB/s, and the source's deletions then discard 320 to 510 MB/s for 2 s.
+  In the four runs that already had refusals, the source's block reads fell to between 10,000 and 35,000 per second during the discards, from about 50,000.

@@ -12,7 +12,7 @@ use pagestore_platform::Environment;
 use pagestore_types::ApiError;
 use tokio::{
     sync::{Mutex, Semaphore},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep_until, timeout_at},
 };
 
 use crate::config::MAX_TIMEOUT;
@@ -71,17 +71,24 @@ impl RetryBudget {
 ///
 /// A backlog thus costs an overloaded server about one refusal per eight reads that it serves. Once the
 /// server refuses none, the retries double with each round trip.
+///
+/// A read waits behind the backlog only once, so that a second refusal does not double its latency.
 pub(crate) struct RetryPacer {
     tokens: Semaphore,
+    /// A read needs a permit before its first wait for `tokens`.
+    first_waits: Semaphore,
     last_refusal_time: pagestore_platform::sync::Mutex<Instant>,
-    /// Held by the one read that is retried even without a token.
-    probe_lock: Mutex<()>,
+    /// Locked by the one read that is retried even without a token. A cancelled read leaves the time to
+    /// the next one, because a backlog can time out faster than one read per probe interval.
+    probe_time: Mutex<Option<Instant>>,
 }
 
 impl RetryPacer {
     /// During congestion a success earns one token, besides those that its own retry has used.
     const TOKENS_PER_RETRY: usize = 8;
     const MAX_TOKEN_COUNT: usize = 64 * Self::TOKENS_PER_RETRY;
+    /// Enough to use a burst of tokens at once. Each further one would delay the reads that wait again.
+    const MAX_FIRST_WAIT_COUNT: usize = Self::MAX_TOKEN_COUNT / Self::TOKENS_PER_RETRY;
     const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(20);
     /// Two round trips to an overloaded server, whose queue holds 25 ms of reads.
     const CONGESTION_DURATION: Duration = Duration::from_millis(50);
@@ -89,8 +96,9 @@ impl RetryPacer {
     pub fn new() -> Self {
         Self {
             tokens: Semaphore::new(Self::MAX_TOKEN_COUNT),
+            first_waits: Semaphore::new(Self::MAX_FIRST_WAIT_COUNT),
             last_refusal_time: Instant::now().into(),
-            probe_lock: Mutex::new(()),
+            probe_time: Mutex::new(None),
         }
     }
 
@@ -107,15 +115,31 @@ impl RetryPacer {
         *self.last_refusal_time.lock() = Instant::now();
     }
 
-    pub async fn wait_for_token(&self, refusal: &ApiError) {
+    /// A read that is close to its deadline moves to the end of the backlog. Otherwise a long backlog
+    /// would spend every token on a read that times out before its response arrives.
+    pub async fn wait_for_token(&self, refusal: &ApiError, retry: &Retry) {
+        let is_first_wait = retry.pacing_duration.is_none();
+        let cutoff_time = retry.get_step_deadline() - retry.failure_timeout / 10;
+        if timeout_at(cutoff_time, self.wait_in_queue(refusal, is_first_wait)).await.is_err() {
+            self.wait_in_queue(refusal, is_first_wait).await;
+        }
+    }
+
+    async fn wait_in_queue(&self, refusal: &ApiError, is_first_wait: bool) {
         let requested_delay = Duration::from_millis(refusal.retry_after_ms.unwrap_or(0).into());
+        let probe_interval = requested_delay.clamp(MIN_RETRY_DELAY, Self::MAX_PROBE_INTERVAL);
+        let acquire_tokens = async {
+            let _permit = if is_first_wait { Some(self.first_waits.acquire().await) } else { None };
+            self.tokens.acquire_many(Self::TOKENS_PER_RETRY as u32).await
+        };
         let wait_for_probe = async {
-            let _probe = self.probe_lock.lock().await;
-            sleep(requested_delay.clamp(MIN_RETRY_DELAY, Self::MAX_PROBE_INTERVAL)).await;
+            let mut probe_time = self.probe_time.lock().await;
+            sleep_until(*probe_time.get_or_insert_with(|| Instant::now() + probe_interval)).await;
+            *probe_time = None;
         };
         tokio::select! {
             biased;
-            Ok(tokens) = self.tokens.acquire_many(Self::TOKENS_PER_RETRY as u32) => tokens.forget(),
+            Ok(tokens) = acquire_tokens => tokens.forget(),
             () = wait_for_probe => {}
         }
     }
@@ -129,6 +153,8 @@ pub(crate) struct Retry {
     failure_timeout: Duration,
     failure_start: Option<Instant>,
     throttling_start: Option<Instant>,
+    /// The total time that the call has waited in the [`RetryPacer`]. It does not lengthen the delays.
+    pub pacing_duration: Option<Duration>,
     pub failure_count: u32,
     /// When the current attempt was sent, unless it is the first.
     pub resend_time: Option<Instant>,
@@ -150,9 +176,10 @@ impl Retry {
         Self {
             start_time,
             deadline,
-            failure_timeout,
+            failure_timeout: failure_timeout.min(MAX_TIMEOUT),
             failure_start: None,
             throttling_start: None,
+            pacing_duration: None,
             failure_count: 0,
             resend_time: None,
             failed_connection_count: None,
@@ -171,7 +198,7 @@ impl Retry {
     /// Is called after an attempt has waited at a working node, so the next failure is a new one.
     pub fn record_recovery(&mut self) {
         (self.failure_start, self.throttling_start) = (None, None);
-        self.failed_connection_count = None;
+        (self.failed_connection_count, self.pacing_duration) = (None, None);
     }
 
     /// Returns the time of the first `throttled`. The delays after it start short even if an
@@ -190,15 +217,18 @@ impl Retry {
         u32::try_from(remaining.as_micros().div_ceil(1000)).unwrap_or(u32::MAX)
     }
 
+    fn get_step_deadline(&self) -> Instant {
+        self.failure_start
+            .map_or(self.deadline, |start| self.deadline.min(start + self.failure_timeout))
+    }
+
     /// Runs a step that precedes an attempt. If the call's time ends first, the result is `cause`.
     pub async fn run_step<T>(
         &self,
         step: impl Future<Output = Result<T, ApiError>>,
         cause: &ApiError,
     ) -> Result<T, ApiError> {
-        let deadline = self.failure_start.map_or(self.deadline, |failure_start| {
-            self.deadline.min(failure_start + self.failure_timeout.min(MAX_TIMEOUT))
-        });
+        let deadline = self.get_step_deadline();
         if Instant::now() < deadline
             && let Ok(result) = timeout_at(deadline, step).await
         {

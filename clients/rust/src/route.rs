@@ -394,8 +394,9 @@ impl Route {
         }
         let mut failure_start = retry.record_failure();
         if error.code == ErrorCode::Throttled {
-            failure_start = retry.record_throttling();
+            failure_start = retry.record_throttling() + retry.pacing_duration.unwrap_or_default();
         }
+        let mut pacing_start = None;
         let may_redirect_at_once = retry.failure_count <= MAX_IMMEDIATE_REDIRECTS;
         let step = async {
             match error.code {
@@ -408,7 +409,8 @@ impl Route {
                     if !retry.is_read {
                         return Ok(());
                     }
-                    let wait = self.retry_pacer.wait_for_token(&error);
+                    pacing_start = Some(Instant::now());
+                    let wait = self.retry_pacer.wait_for_token(&error, retry);
                     match throttling_deadline {
                         Some(deadline) => {
                             timeout_at(deadline, wait).await.map_err(|_| error.clone())
@@ -424,7 +426,11 @@ impl Route {
                 _ => Err(error.clone()),
             }
         };
-        if error.is_retryable() { retry.run_step(step, &error).await } else { step.await }
+        if error.is_retryable() { retry.run_step(step, &error).await } else { step.await }?;
+        if let Some(start_time) = pacing_start {
+            *retry.pacing_duration.get_or_insert_default() += start_time.elapsed();
+        }
+        Ok(())
     }
 
     fn is_catching_up(&self) -> bool {

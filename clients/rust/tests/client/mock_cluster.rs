@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     future::{pending, ready},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::Arc,
     time::Duration,
 };
@@ -67,6 +68,8 @@ pub struct Model {
     pub throttled_read_count: usize,
     /// If it is set, only this many further reads are served, and the others get `throttled`.
     pub read_quota: Option<usize>,
+    /// The fraction of reads that get `throttled`, whatever their order of arrival.
+    pub read_refusal_fraction: f64,
     /// How many of the next requests the active controller leaves unfinished after 60 s.
     pub unfinished_operation_count: usize,
     /// The answers to the next requests that begin or finish a stream. Later ones get `Open`.
@@ -180,6 +183,11 @@ impl Model {
         if self.throttled_read_count > 0 {
             self.throttled_read_count -= 1;
             return Err(ApiError::throttled("overloaded"));
+        }
+        let random_value = BuildHasherDefault::<DefaultHasher>::default()
+            .hash_one(self.get_request_count(self.owner));
+        if (random_value as f64) < self.read_refusal_fraction * u64::MAX as f64 {
+            return Err(ApiError::throttled("overloaded").with_retry_after_ms(25));
         }
         if let Some(quota) = &mut self.read_quota {
             let refusal = ApiError::throttled("overloaded").with_retry_after_ms(25);

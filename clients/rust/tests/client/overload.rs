@@ -173,6 +173,50 @@ async fn backlog_drains_at_the_capacity_of_the_server_with_few_refusals() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn backlog_drains_after_an_overload_although_its_oldest_reads_are_timing_out() {
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await.with_retry_budget(false);
+    cluster.lock_model().read_quota = Some(0);
+    offer_reads(&database, 1, 5000).await;
+    let recent_reads = offer_reads(&database, 1, 7000).await;
+    cluster.lock_model().read_quota = None;
+    expect_successes(recent_reads, 8000).await;
+}
+
+/// Offers one read per ms for `duration_s` to a server that serves `capacity_per_ms`, and refuses the
+/// excess at random. Returns how many reads have reached their timeout of 10 s.
+async fn count_timeouts(capacity_per_ms: f64, duration_s: usize) -> usize {
+    const INTERVAL_MS: usize = 50;
+    let cluster = MockCluster::start(1).await;
+    let database = cluster.open_database().await.with_retry_budget(false);
+    let (mut reads, mut earlier_count) = (Vec::new(), 0);
+    for time_ms in (0..(duration_s + 10) * 1000).step_by(INTERVAL_MS) {
+        let reads_per_ms = usize::from(time_ms < duration_s * 1000);
+        reads.extend(offer_reads(&database, reads_per_ms, INTERVAL_MS).await);
+        let mut model = cluster.lock_model();
+        let request_count = model.get_request_count("server-a");
+        let requests_per_ms = (request_count - earlier_count) as f64 / INTERVAL_MS as f64;
+        model.read_refusal_fraction = 1.0 - capacity_per_ms / requests_per_ms;
+        earlier_count = request_count;
+    }
+    try_join_all(reads).await.unwrap().iter().filter(|outcome| outcome.0.is_some()).count()
+}
+
+/// In their order of arrival, the reads would wait for at most 2.7 s.
+#[tokio::test(start_paused = true)]
+async fn repeated_refusals_in_a_slight_overload_cause_no_timeout() {
+    assert_eq!(count_timeouts(0.85, 15).await, 0);
+}
+
+/// A known issue: new reads overtake the refused ones. In their order of arrival, none would wait for over 6 s.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "reads have timed out")]
+async fn backlog_that_the_server_can_serve_within_the_timeout_causes_no_timeout() {
+    let timeout_count = count_timeouts(0.8, 24).await;
+    assert!(timeout_count == 0, "{timeout_count} reads have timed out");
+}
+
+#[tokio::test(start_paused = true)]
 async fn retries_do_not_grow_with_the_backlog() {
     let cluster = MockCluster::start(1).await;
     let database = cluster.open_database().await.with_retry_budget(false);
