@@ -175,6 +175,20 @@ def test_a_commit_that_has_lost_the_write_lock_rolls_back_and_cannot_be_repeated
     connection.commit()
 
 
+@pytest.mark.parametrize(
+    "commit",
+    [sqlite3.Connection.commit, lambda connection: sqlite3.Cursor(connection).execute("END")],
+)
+def test_a_commit_raises_after_a_failed_one_whose_error_was_not_handled(connection, commit):
+    """The exception of a signal handler skips the connection's checks, as these calls do."""
+    fail_next_read(connection)
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        commit(connection)
+    with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
+        connection.commit()
+    assert list_items(connection) == []
+
+
 @pytest.mark.parametrize("prefix", ["\ufeff", " ;", "/**/;\ufeff"])
 def test_a_transaction_keyword_may_follow_a_byte_order_mark_or_a_semicolon(connection, prefix):
     with pytest.raises(sqlite3.OperationalError):

@@ -38,7 +38,9 @@ impl DatabaseFile {
             return Error::SkippedStatistics(Box::new(error));
         }
         self.expire_prepared_pragmas();
-        if can_cause_rollback(result_code) && !connection.is_autocommit() {
+        if can_cause_rollback(result_code)
+            && (!connection.is_autocommit() || connection.is_running_commit_statement())
+        {
             self.connection_state.record_rollback(&error, false);
         } else if can_cause_rollback(result_code) && connection.is_releasing_savepoint() {
             // SQLite then returns to the savepoint's transaction, without its changes.

@@ -139,6 +139,12 @@ impl Connection {
             .any(has_caller)
     }
 
+    /// SQLite reports autocommit mode during that statement.
+    pub fn is_running_commit_statement(self) -> bool {
+        (self.list_running_statements())
+            .any(|(sql, _)| starts_with_keyword(sql, "commit") || starts_with_keyword(sql, "end"))
+    }
+
     pub fn is_releasing_savepoint(self) -> bool {
         self.list_running_statements().any(|(sql, _)| starts_with_keyword(sql, "release"))
     }
