@@ -333,3 +333,19 @@ async fn copy_archives_nothing_although_the_options_of_its_command_turn_archivin
     assert_eq!(node.run_script("branch --user postgres", script).await, "");
     assert_ne!(node.run_script("data --user postgres", script).await, "");
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "could not create directory"]
+async fn copy_replays_a_dropped_tablespace_in_the_mount_of_its_original() {
+    let cluster = start_cluster().await;
+    let script = "initdb --data-checksums --wal-segsize 1 --no-locale mount/data; mkdir mount/space; \
+                  echo checkpoint_timeout = 1d >> mount/data/postgresql.conf";
+    ComputeNode::new(&cluster).run_script("data --user postgres", script).await;
+    let original = Server::start(&cluster, "data").await;
+    let location = original.node.mount_point.join("space");
+    original.run_query(&format!("CREATE TABLESPACE space LOCATION '{}'", location.display())).await;
+    original.run_query("DROP TABLESPACE space").await;
+    cluster.run_command("db branch data branch").await;
+    Server::start(&cluster, "branch").await.stop_and_verify_checksums().await;
+}
