@@ -45,11 +45,15 @@ pub struct Callers {
     threads: Mutex<LruCache<u32, (Caller, Instant), FxBuildHasher>>,
 }
 
+/// The kernel keeps 15 bytes.
+pub fn format_guard_name(family_id: u32) -> String {
+    format!("volume-{family_id:08x}")
+}
+
 impl Callers {
     pub fn new(family_id: u32, is_command_traced: bool) -> Self {
         Self {
-            // The kernel keeps 15 bytes.
-            guard_name: format!("volume-{family_id:08x}"),
+            guard_name: format_guard_name(family_id),
             guard_id: OnceLock::new(),
             is_command_traced,
             threads: Mutex::new(LruCache::with_hasher(MAX_CACHED_THREAD_COUNT, FxBuildHasher)),

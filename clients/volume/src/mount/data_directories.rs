@@ -14,6 +14,7 @@ use nix::{errno::Errno, libc::S_IFDIR};
 use pagestore_client::volume_instance::hash_database_id;
 
 use super::{
+    family_mounts::FamilyMounts,
     inherited_links::{DirectoryKind, MAX_CONCURRENT_DIRECTORY_COUNT, isolate_links},
     inherited_settings::{VERSION_FILE, override_settings},
     inherited_tables::REDO_LOG_FILE,
@@ -73,7 +74,11 @@ async fn adapt_directories(
             override_settings(volume, *directory, &mount_point.join(path)).await?;
         }
     }
-    if is_copy { isolate_links(volume, mount_point, data_directories).await } else { Ok(()) }
+    if is_copy {
+        let family_id = volume.execute(|it| Ok(it.get_family_id())).await?;
+        isolate_links(volume, &FamilyMounts::new(mount_point, family_id), data_directories).await?;
+    }
+    Ok(())
 }
 
 fn classify_directory(

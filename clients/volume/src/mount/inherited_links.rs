@@ -23,6 +23,7 @@ use rustc_hash::FxHashSet;
 use tokio::task::block_in_place;
 
 use super::{
+    family_mounts::FamilyMounts,
     inherited_tables::{REDO_LOG_FILE, TABLE_LINK_EXTENSION, isolate_tables},
     mount_point::identify_file,
 };
@@ -93,7 +94,7 @@ impl DirectoryKind {
 /// `data_directories` has a path from the root directory.
 pub async fn isolate_links(
     volume: &Volume,
-    mount_point: &Path,
+    mounts: &FamilyMounts<'_>,
     data_directories: Vec<(InodeNumber, PathBuf, DirectoryKind)>,
 ) -> RequestResult<()> {
     let may_have_log = |kind| matches!(kind, DirectoryKind::MariadbData | DirectoryKind::InnodbLog);
@@ -127,8 +128,8 @@ pub async fn isolate_links(
                 match entry.file_type {
                     S_IFDIR => level.extend(child_kind.map(|it| (entry.inode, child_path, it))),
                     S_IFLNK if is_written => {
-                        isolate_link(volume, mount_point, (directory, &path), &entry.name).await?;
-                        let child = find_directory(volume, mount_point, &child_path).await?;
+                        isolate_link(volume, mounts, (directory, &path), &entry.name).await?;
+                        let child = find_directory(volume, mounts, &child_path).await?;
                         level.extend(child.zip(child_kind).map(|(it, kind)| (it.0, it.1, kind)));
                     }
                     S_IFREG if entry.name != TABLESPACE_MAP => {
@@ -138,26 +139,26 @@ pub async fn isolate_links(
                     }
                     S_IFREG if kind == DirectoryKind::PostgresqlData => {
                         let path = path.join(TABLESPACE_DIRECTORY);
-                        isolate_tablespace_map(volume, mount_point, &path, entry.inode).await?;
+                        isolate_tablespace_map(volume, mounts, &path, entry.inode).await?;
                     }
                     _ => {}
                 }
             }
         }
     }
-    isolate_tables(volume, mount_point, &table_links, &log_directories).await
+    isolate_tables(volume, mounts, &table_links, &log_directories).await
 }
 
 /// Returns the directory of this volume that `path` leads to, and its path without links.
 async fn find_directory(
     volume: &Volume,
-    mount_point: &Path,
+    mounts: &FamilyMounts<'_>,
     path: &Path,
 ) -> RequestResult<Option<(InodeNumber, PathBuf)>> {
-    let mut target = mount_point.join(path);
+    let mut target = mounts.own_path.join(path);
     for _ in 0..MAX_LINK_COUNT {
-        let Ok(path) = target.strip_prefix(mount_point) else { break };
-        match volume.execute(|it| resolve_path(it, mount_point, path)).await? {
+        let Ok(path) = target.strip_prefix(mounts.own_path) else { break };
+        match volume.execute(|it| resolve_path(it, mounts.own_path, path)).await? {
             Resolution::Link(next_target) => target = next_target,
             Resolution::Missing => break,
             Resolution::Found(number, path) => {
@@ -171,7 +172,7 @@ async fn find_directory(
 
 async fn isolate_link(
     volume: &Volume,
-    mount_point: &Path,
+    mounts: &FamilyMounts<'_>,
     (directory, directory_path): (InodeNumber, &Path),
     name: &[u8],
 ) -> RequestResult<()> {
@@ -183,7 +184,7 @@ async fn isolate_link(
     };
     let (number, inode, content) = volume.execute(read_link).await?;
     let location = (directory_path, name);
-    let Some(new_target) = select_new_target(volume, mount_point, location, &content).await? else {
+    let Some(new_target) = select_new_target(volume, mounts, location, &content).await? else {
         return Ok(());
     };
     let replace_link = |transaction: &mut Transaction<'_>| {
@@ -204,7 +205,7 @@ async fn isolate_link(
 /// Each line of the file `number` has the name of a link in `directory_path`, a space and its target.
 async fn isolate_tablespace_map(
     volume: &Volume,
-    mount_point: &Path,
+    mounts: &FamilyMounts<'_>,
     directory_path: &Path,
     number: InodeNumber,
 ) -> RequestResult<()> {
@@ -218,7 +219,7 @@ async fn isolate_tablespace_map(
         if let Some(index) = line.iter().position(|&byte| byte == b' ')
             && let location = (directory_path, &line[..index])
             && let Some(target) =
-                select_new_target(volume, mount_point, location, &line[index + 1..]).await?
+                select_new_target(volume, mounts, location, &line[index + 1..]).await?
         {
             new_line = [&line[..=index], target.as_os_str().as_bytes()].concat();
         }
@@ -235,7 +236,7 @@ async fn isolate_tablespace_map(
 /// Where a path leads, through all links.
 pub enum Destination {
     OwnMount,
-    /// The mount of another volume, at a path from its root directory that this volume has too.
+    /// The mount of the original or of another copy, at a path from its root directory that this volume has too.
     OtherMount(PathBuf),
     /// Any other absolute path.
     Foreign(PathBuf),
@@ -243,19 +244,21 @@ pub enum Destination {
 
 pub async fn find_destination(
     volume: &Volume,
-    mount_point: &Path,
+    mounts: &FamilyMounts<'_>,
     mut target: PathBuf,
 ) -> RequestResult<Destination> {
     let mut has_left_mount = false;
     for _ in 0..MAX_LINK_COUNT {
-        let (root, path) = match target.strip_prefix(mount_point) {
-            Ok(path) => (mount_point.to_owned(), path.to_owned()),
+        let (root, path) = match target.strip_prefix(mounts.own_path) {
+            Ok(path) => (mounts.own_path.to_owned(), path.to_owned()),
             Err(_) => {
-                let Some(parts) = block_in_place(|| split_at_volume(&target)) else { break };
+                let split_path =
+                    || split_at_volume(&target).filter(|it| mounts.is_root_directory(&it.0));
+                let Some(parts) = block_in_place(split_path) else { break };
                 parts
             }
         };
-        has_left_mount |= root != mount_point;
+        has_left_mount |= root != mounts.own_path;
         match volume.execute(|it| resolve_path(it, &root, &path)).await? {
             Resolution::Link(next_target) => target = next_target,
             _ if !has_left_mount => return Ok(Destination::OwnMount),
@@ -269,12 +272,12 @@ pub async fn find_destination(
 /// Returns `None` if the link `name` in `directory_path` may keep its target, `content`.
 async fn select_new_target(
     volume: &Volume,
-    mount_point: &Path,
+    mounts: &FamilyMounts<'_>,
     (directory_path, name): (&Path, &[u8]),
     content: &[u8],
 ) -> RequestResult<Option<PathBuf>> {
-    let target = mount_point.join(directory_path).join(OsStr::from_bytes(content));
-    let target = match find_destination(volume, mount_point, target).await? {
+    let target = mounts.own_path.join(directory_path).join(OsStr::from_bytes(content));
+    let target = match find_destination(volume, mounts, target).await? {
         Destination::OwnMount => return Ok(None),
         Destination::OtherMount(path) => {
             let parents = directory_path.iter().map(|_| Component::ParentDir);
@@ -289,7 +292,7 @@ async fn select_new_target(
     tracing::warn!(
         "the link {} is disabled, because its target {} belongs to the original of this volume; \
          replace the link if the engine needs it",
-        mount_point.join(directory_path).join(OsStr::from_bytes(name)).display(),
+        mounts.own_path.join(directory_path).join(OsStr::from_bytes(name)).display(),
         target.display()
     );
     // This removes a final slash.

@@ -16,6 +16,7 @@ use nix::{
 use tokio::task::block_in_place;
 
 use super::{
+    family_mounts::FamilyMounts,
     inherited_links::{Destination, find_destination, split_at_volume},
     redo_log::RedoLog,
 };
@@ -32,20 +33,21 @@ const DISABLED_PREFIX: u8 = b'#';
 /// `table_links` are the `.isl` files. They change last, so that an interrupted start changes the logs again.
 pub async fn isolate_tables(
     volume: &Volume,
-    mount_point: &Path,
+    mounts: &FamilyMounts<'_>,
     table_links: &[InodeNumber],
     log_directories: &[InodeNumber],
 ) -> RequestResult<()> {
     let mut tables = Vec::new();
     for &number in table_links {
         let content = volume.execute(|it| it.read_file(number, 0..PATH_MAX as u64)).await?.to_vec();
-        let path = find_foreign_path(volume, mount_point, content.trim_ascii_end()).await?;
+        let path = find_foreign_path(volume, mounts, content.trim_ascii_end()).await?;
         tables.extend(path.map(|path| (number, path)));
     }
+    // A volume might not answer.
     let is_present =
-        |path: &Path| block_in_place(|| split_at_volume(path).is_none() && path.exists());
+        |path: &Path| block_in_place(|| split_at_volume(path).is_some() || path.exists());
     for &directory in log_directories.iter().filter(|_| !tables.is_empty()) {
-        if !isolate_redo_log(volume, mount_point, directory).await?
+        if !isolate_redo_log(volume, mounts, directory).await?
             && let Some((_, path)) = tables.iter().find(|it| is_present(&it.1))
         {
             tracing::error!(
@@ -69,13 +71,13 @@ pub async fn isolate_tables(
 /// Returns `None` for a path into the mount of another instance too, which refuses the command.
 async fn find_foreign_path(
     volume: &Volume,
-    mount_point: &Path,
+    mounts: &FamilyMounts<'_>,
     path: &[u8],
 ) -> RequestResult<Option<PathBuf>> {
     let path = Path::new(OsStr::from_bytes(path));
     if path.is_absolute()
         && let Destination::Foreign(path) =
-            find_destination(volume, mount_point, path.to_owned()).await?
+            find_destination(volume, mounts, path.to_owned()).await?
     {
         return Ok(Some(path));
     }
@@ -85,7 +87,7 @@ async fn find_foreign_path(
 /// Returns `false` if `directory` has a log in an unknown format.
 async fn isolate_redo_log(
     volume: &Volume,
-    mount_point: &Path,
+    mounts: &FamilyMounts<'_>,
     directory: InodeNumber,
 ) -> RequestResult<bool> {
     let number = volume.execute(|it| it.find_entry(directory, REDO_LOG_FILE)).await?;
@@ -97,10 +99,7 @@ async fn isolate_redo_log(
     let Some(mut log) = RedoLog::open(volume, number, inode.size).await? else { return Ok(false) };
     while let Some(mut group) = log.read_group().await? {
         for range in group.list_paths() {
-            if find_foreign_path(volume, mount_point, &group.content[range.clone()])
-                .await?
-                .is_some()
-            {
+            if find_foreign_path(volume, mounts, &group.content[range.clone()]).await?.is_some() {
                 log.replace_byte(&mut group, range.start, DISABLED_PREFIX).await?;
             }
         }

@@ -9,6 +9,7 @@ mod block_device;
 mod callers;
 mod data_directories;
 mod descriptor_tables;
+mod family_mounts;
 mod fuse;
 mod guard;
 mod inherited_links;

@@ -3,9 +3,10 @@
 use std::fs;
 
 use pagestore_types::compute_checksum;
+use tokio::process::Command;
 
-use super::support::{ComputeNode, get_durable_lsn, start_cluster};
-use crate::support::expect_failure;
+use super::support::{ComputeNode, get_durable_lsn, start_cluster, unshare_mounts};
+use crate::support::{expect_failure, expect_success};
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
@@ -371,4 +372,36 @@ async fn copy_with_an_unknown_redo_log_starts_only_without_the_local_tables_of_i
     }
     node.run_script("data", "rm orders.ibd").await;
     assert_eq!(node.run_script("branch", "head -c 1 mount/shop/orders.isl").await, "#");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn link_of_a_copy_is_redirected_only_from_a_mount_of_the_root_directory_of_its_original() {
+    let cluster = start_cluster().await;
+    cluster.run_command("volume create unrelated").await;
+    let [mut original, mut unrelated, node] = [(); 3].map(|()| ComputeNode::new(&cluster));
+    let script = format!(
+        "mkdir whole part mount/pg_tblspc mount/space; touch mount/PG_VERSION; links=mount/pg_tblspc
+        ln -s $PWD/whole/space $links/1; ln -s $PWD/part $links/2; ln -s {} $links/3",
+        unrelated.mount_point.display()
+    );
+    original.run_script("data", &script).await;
+    cluster.run_command("db branch data branch").await;
+    original.mount_volume("data").await;
+    unrelated.mount_volume("unrelated").await;
+    let copy = node.create_command("branch", "readlink mount/pg_tblspc/* | xargs -n 1 basename");
+    let copy = copy.as_std();
+    let script = r#"(cd "$0"; mount --bind mount whole; mount --bind mount/space part); exec "$@""#;
+    let mut command = unshare_mounts(Command::new("sh"));
+    command
+        .args(["-ec", script])
+        .arg(original.directory.path())
+        .arg(copy.get_program())
+        .args(copy.get_args());
+    command.envs(copy.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let output = expect_success(command.current_dir(&node.directory)).await;
+    assert_eq!(
+        String::from_utf8(output.stdout).unwrap(),
+        "space\npart.disabled-in-copy\nmount.disabled-in-copy\n"
+    );
 }
