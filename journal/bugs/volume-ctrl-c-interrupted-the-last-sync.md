@@ -6,4 +6,6 @@
 - **Fix:** the last sync continues for 5 s after the first signal that arrives during it. A second one ends it at once.
 - **Rejected:** draining the pending signals, because a preempted handler has not reported its signal yet. Ignoring only an instance's first signal misses a command that ends at its second Ctrl-C.
 - **Cost:** in an outage, one signal ends the last sync 5 s later than before.
-- **Test:** `last_sync_outlasts_the_signal_that_has_ended_the_command`.
+- **Test:** `last_sync_outlasts_the_signal_that_has_ended_the_command`. The tester's script had no interrupted sync in 900 runs.
+- **Also,** in 2 of those runs: the signal ended the command before the guard had attached to it, and the error was `cannot trace the command`. The guard returns the exit code of such a command
+  (`command_that_has_ended_before_the_attach_has_its_exit_code`).

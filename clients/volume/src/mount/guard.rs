@@ -105,8 +105,8 @@ pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command
     // With only a group of its own, the guard's end could orphan the job's group, which would get `SIGHUP`.
     let job_session_id = getsid(None).map_err(VolumeError::wrap_io("find the guard's session"))?;
     setsid().map_err(VolumeError::wrap_io("start a session for the guard"))?;
-    if is_traced {
-        attach_to_process(command_id).map_err(VolumeError::wrap_io("trace the command"))?;
+    if is_traced && let Some(exit_code) = attach_to_command(command_id)? {
+        return Ok(exit_code);
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
     let runtime = runtime.map_err(wrap_error())?;
@@ -140,6 +140,13 @@ pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command
     // A `sync` of a killed process can still wait for space.
     runtime.shutdown_background();
     result
+}
+
+/// Returns the command's exit code if a signal to the job has already ended it.
+fn attach_to_command(command_id: Pid) -> Result<Option<u8>> {
+    let Err(error) = attach_to_process(command_id) else { return Ok(None) };
+    let (exit_code, _) = reap_children(command_id, |_, _| {});
+    exit_code.map(Some).ok_or_else(|| VolumeError::wrap_io("trace the command")(error))
 }
 
 fn take_descriptor(variable: &str) -> io::Result<OwnedFd> {
@@ -250,4 +257,19 @@ async fn wait_for_command(
         }
     }
     Ok(128 + Signal::SIGKILL as u8)
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::sys::wait::{Id, WaitPidFlag, waitid};
+
+    use super::*;
+
+    #[test]
+    fn command_that_has_ended_before_the_attach_has_its_exit_code() {
+        let child_id = Command::new("sh").args(["-c", "kill -KILL $$"]).spawn().unwrap().id();
+        let command_id = Pid::from_raw(child_id as i32);
+        waitid(Id::Pid(command_id), WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT).unwrap();
+        assert_eq!(attach_to_command(command_id).unwrap(), Some(128 + Signal::SIGKILL as u8));
+    }
 }
