@@ -90,6 +90,7 @@ impl Manifest {
             usage,
             retention_version,
             version_holds: self.version_holds.clone(),
+            hold_signing_key_ids: self.hold_signing_key_ids.clone(),
             ..self.create_branch(database, self.flushed, layers.iter().copied())
         };
         if let Some(point) = branch_point {
@@ -100,16 +101,30 @@ impl Manifest {
         }
         manifest.earlier_ids.extend(self.earlier_ids.iter().chain([&self.database_id]));
         // A database token is invalid for the new id, so its holds end.
-        manifest.version_holds.retain(|hold| {
+        manifest.retain_holds(|hold| {
             hold.id != self.get_undelete_hold_id()
                 && !self.hold_token_generations.contains_key(&hold.id)
         });
-        // Without a retention, the hold matters once one is set.
-        let duration = Duration::from_secs(self.retention_s.unwrap_or(0).max(MIN_UNDELETE_HOLD_S));
-        let (id, expiration_time) = (manifest.get_undelete_hold_id(), now.saturating_add(duration));
+        let (id, expiration_time) =
+            (manifest.get_undelete_hold_id(), self.add_undelete_hold_duration(now));
         manifest.version_holds.push(VersionHold { id, lsn: oldest_lsn, expiration_time });
         manifest.writer_epochs[0].token = self.select_first_token(manifest.database_id);
         manifest
+    }
+
+    /// Lets the hold of an undelete start no later than `now`, the time of the first attach. The controller
+    /// knows only two clocks, and has used the later one.
+    pub fn limit_undelete_hold(&mut self, now: Timestamp) {
+        let (id, max_time) = (self.get_undelete_hold_id(), self.add_undelete_hold_duration(now));
+        if let Some(hold) = self.version_holds.iter_mut().find(|hold| hold.id == id) {
+            hold.expiration_time = hold.expiration_time.min(max_time);
+        }
+    }
+
+    /// Without a retention, the hold matters once one is set.
+    fn add_undelete_hold_duration(&self, start_time: Timestamp) -> Timestamp {
+        let duration_s = self.retention_s.unwrap_or(0).max(MIN_UNDELETE_HOLD_S);
+        start_time.saturating_add(Duration::from_secs(duration_s))
     }
 
     /// Returns the token of the first epoch of `new_id`, under which an undelete or a restore continues

@@ -47,7 +47,7 @@ impl NodeCommand {
                     format_servers(&listing.servers) + &format_replication(&listing.replication)
                 })
             }
-            Self::Drain { server } if is_log_server(client, &server).await? => {
+            Self::Drain { server } if is_log_server(client, &server, true).await? => {
                 let info = client.drain_log_server(server).await?;
                 ensure!(
                     !info.has_unerased_commits,
@@ -58,10 +58,10 @@ impl NodeCommand {
                 );
                 output.print(&info, format_log_server_state)
             }
-            Self::Activate { server } if is_log_server(client, &server).await? => {
+            Self::Activate { server } if is_log_server(client, &server, true).await? => {
                 output.print(&client.activate_log_server(server).await?, format_log_server_state)
             }
-            Self::Remove { server } if is_log_server(client, &server).await? => {
+            Self::Remove { server } if is_log_server(client, &server, false).await? => {
                 client.remove_log_server(server.clone()).await?;
                 output.print(&json!({}), |_| format!("Removed {server}."))
             }
@@ -85,14 +85,16 @@ impl NodeCommand {
     }
 }
 
-/// Fails if `id` is ambiguous.
-async fn is_log_server(client: &Client, id: &ServerId) -> Result<bool> {
+/// Fails if `id` is ambiguous. `refuses_unknown_id` says whether the request for a log server does that.
+async fn is_log_server(client: &Client, id: &ServerId, refuses_unknown_id: bool) -> Result<bool> {
     let cluster = client.get_cluster().await?;
     let is_server = cluster.servers.iter().any(|server| server.id == *id);
     let is_log_server = cluster.replication.log_servers.iter().any(|it| it.member.id == *id)
         || match client.has_log_server(id.clone()).await {
             // A controller of release 0.4.0, which a rolling upgrade drains through, lacks the request.
-            Err(error) if error.code == ErrorCode::InvalidArgument => !is_server,
+            Err(error) if error.code == ErrorCode::InvalidArgument => {
+                !is_server && refuses_unknown_id
+            }
             result => result?,
         };
     ensure!(

@@ -142,6 +142,9 @@ async fn run_operator_commands(cluster: &TestCluster, name: &str) {
     ] {
         run_command(command).await;
     }
+    let mut removal = cluster.create_command("node remove unknown-id");
+    removal.env("PAGESTORE_URL", cluster.processes.list_urls(Role::Controller).join(","));
+    expect_failure(&mut removal, "unknown-id").await;
     cluster.assert_counter(&format!("{name}-renamed"), 3).await;
     let purge = run_command("db delete @-renamed --purge --yes").await;
     assert_eq!(purge["remaining_branches"], json!([format!("{name}-branch")]));

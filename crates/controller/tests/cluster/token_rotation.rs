@@ -138,6 +138,27 @@ async fn the_removal_of_an_admin_token_ends_only_its_holds_and_write_locks() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_removal_of_an_admin_token_ends_its_holds_from_before_an_undelete() {
+    let (mut cluster, keys) = (Cluster::new(), Authenticator::parse(ADMIN_TOKEN).unwrap());
+    replace_tokens(&keys, &[NEW_TOKEN, ADMIN_TOKEN]);
+    cluster.start_controller_with_authenticator(CONTROLLER, keys.clone()).await.unwrap();
+    cluster.start_server_with(0, |it| it.authenticator = Some(keys.clone()));
+    sleep(Duration::from_secs(5)).await;
+    let client = create_client(&cluster.network, NEW_TOKEN);
+    let id = cluster.create_counter("orders", 0).await.id;
+    for (hold_id, holder) in [(1, &cluster.client), (2, &client)] {
+        let database = holder.open_database(id).await.unwrap();
+        database.hold_version(hold_id, Lsn(1), Duration::from_secs(3600)).await.unwrap();
+    }
+    client.delete_database(id).await.unwrap();
+    let id = client.undelete_database(parse_name("orders"), None, None).await.unwrap().id;
+    replace_tokens(&keys, &[NEW_TOKEN]);
+    client.open_database(id).await.unwrap().compact().await.unwrap();
+    let holds = cluster.get_manifest(id).await.version_holds;
+    assert_eq!([1, 2].map(|id| holds.iter().any(|hold| hold.id == id)), [false, true]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_prefix_token_without_a_stored_key_id_is_listed_as_revoking_after_a_rotation() {
     for tokens_at_upgrade in [&[ADMIN_TOKEN][..], &[NEW_TOKEN, ADMIN_TOKEN]] {
         let mut cluster = Cluster::start(0).await;

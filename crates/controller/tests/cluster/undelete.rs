@@ -160,3 +160,25 @@ async fn an_undelete_keeps_the_history_although_the_clock_of_the_store_is_behind
     let database = undelete_orders(&cluster, None, "orders").await.unwrap();
     assert_eq!(database.get_status().await.unwrap().oldest_lsn.0, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_that_is_ahead_does_not_extend_the_hold_of_an_undelete() {
+    let cluster = Cluster::start(1).await;
+    let mut counter = cluster.create_counter("orders", 0).await;
+    counter.database.set_retention(Some(1)).await.unwrap();
+    counter.increment().await.unwrap();
+    cluster.client.delete_database(counter.id).await.unwrap();
+    let environment = cluster.get_controller_environment();
+    let time = environment.get_wall_time().saturating_add(Duration::from_secs(600));
+    let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty: Duration::ZERO };
+    environment.record_clock_reading(ClockSource::ObjectStore, reading);
+    let database = undelete_orders(&cluster, None, "orders").await.unwrap();
+    let mut has_history = Vec::new();
+    for delay_s in [0, 55, 10] {
+        sleep(Duration::from_secs(delay_s)).await;
+        database.compact().await.unwrap();
+        let status = database.get_status().await.unwrap();
+        has_history.push(status.oldest_lsn < status.durable_lsn);
+    }
+    assert_eq!(has_history, [true, true, false]);
+}

@@ -35,7 +35,9 @@ use pagestore_manifest::{
     StoredManifest, get_layer_prefix, read_existing_manifest, replace_manifest,
 };
 use pagestore_scheduler::Permit;
-use pagestore_types::{ApiError, Commit, DatabaseId, ErrorCode, LogId, ServerAddress, Timestamp};
+use pagestore_types::{
+    ApiError, Commit, DatabaseId, ErrorCode, Generation, LogId, ServerAddress, Timestamp,
+};
 use parking_lot::Mutex;
 
 use super::{
@@ -345,6 +347,9 @@ impl Takeover {
         manifest.may_have_followers |= matches!(previous.ownership, Ownership::Owned { .. });
         let now = self.files.process.environment.get_cluster_time().latest;
         manifest.limit_suspension(now.saturating_add(HOLD_RESEND_PERIOD));
+        if previous.generation == Generation::ZERO {
+            manifest.limit_undelete_hold(now);
+        }
         self.suspend_expiry_for_early_holds(previous, &mut manifest);
         let applier = LogApplier::new(store.clone(), map, previous.writer_epochs.clone());
         let view = applier.get_view().clone();
