@@ -252,6 +252,7 @@ def test_a_connection_without_autocommit_has_a_transaction_after_a_rollback(name
 
 def test_the_checks_of_a_commit_keep_no_memory(connection):
     def count_weak_references():
+        gc.collect()
         return sum(type(value) is weakref.ref for value in gc.get_objects())
 
     initial_count = count_weak_references()
