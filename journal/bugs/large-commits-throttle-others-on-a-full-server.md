@@ -1,7 +1,23 @@
-# On a full server of 256 MiB, one tenant's large commits get those of others throttled (open)
+# On a full server of 256 MiB, one tenant's large commits got those of others throttled
 
 - **Found by** the tester of the repairs of the page server, a model.
 - **Symptom:** beside one tenant's commits of 24 MiB, two other tenants' commits of 2 MiB were throttled 140 and 32 times, and waited up to 7.1 s instead of 0.5 s. The load average was 72 to 95.
-- **Cause:** commit e1326cfd admits concurrent commits of several parts only within the measured spare memory.
-- **Fix:** none was tried. That commit stays, because the server exceeded its memory limit without it.
-- **Test:** none yet.
+- **Cause:** without [spare memory](large-commits-on-a-full-small-server.md), commit e1326cfd refused every part unless its database was the only one with such memory, whatever their sizes.
+- **Fix:** databases that hold at most 3 MiB share a reserve of 6 MiB, and that much does not stop the one large commit.
+  To make room for it, a large commit's parts are refused while earlier ones wait for a flush that it would have to wait for too. Both rules apply only without spare memory.
+- **Result:** with the reserve alone, the two tenants had 2 refusals instead of 108, and waited at most 0.9 s instead of 5.3 s.
+- **Cost:** without spare memory, a writer of consecutive large commits sends some of them twice.
+- **Tests:** `without_spare_memory_a_few_small_commits_and_a_large_one_do_not_stop_each_other` and `without_spare_memory_a_large_commit_does_not_arrive_during_the_flush_of_another`.
+
+## Still open: the peak can exceed the limit
+
+These runs showed that the code before the fix exceeded the limit if one tenant sends 24 MiB back to back. Each value is one run's peak resident size in MiB, of which about 40 are the executable's pages.
+The first column is a release build, and the others are development builds. The load average was above 100.
+
+| Other tenants | Before | The reserve alone | Both rules |
+|---|---|---|---|
+| Three with 24 MiB, 5,500 databases and a failover | 249, 269, 268 | 259, 248, 250, 247 | 245, 241, 238 |
+| Eight with 2 MiB, and 4,500 databases | 281, 261, 270 | 263, 274, 276, 264 | 259, 250, 258 |
+
+One large commit must be admitted without spare memory, or it could never succeed. A fix has to release attachments for it first, which was not tried.
+The expected failure is `without_spare_memory_the_admitted_parts_fit_below_the_memory_limit`. It tests the admission, because the resident size exceeds the limit only in some runs.

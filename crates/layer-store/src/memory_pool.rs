@@ -20,6 +20,10 @@ const MIN_CACHE_BYTES: u64 = 2 << 20;
 const MIN_SCAN_BYTES: u64 = 8 << 20;
 /// The arena is larger than the pool, since each size class has a slab that is not full.
 const PARTIAL_SLAB_BYTES: u64 = 16 << 20;
+/// A database with at most this much of `large_commits` needs no spare memory.
+const MAX_SMALL_SHARE_BYTES: u64 = 3 << 20;
+/// The limit for all such databases together.
+const SMALL_SHARE_RESERVE_BYTES: u64 = 6 << 20;
 
 pub struct MemoryPool {
     /// Supplies buffers. Their user must hold a permit of one of the resources below.
@@ -133,12 +137,21 @@ impl MemoryPool {
 
     /// Reserves memory for a part of a commit. The capacity assumes a cache that can yield it, so the
     /// measured room applies too. One database alone may exceed that, or its commit could never succeed.
+    /// Small shares have a reserve, so that such a commit does not stop them, nor they it.
     pub fn try_acquire_commit_part(&self, consumer: Consumer, byte_count: u64) -> Option<Permit> {
         let resource = &self.large_commits;
         let permit = resource.try_acquire(consumer, byte_count)?;
         let usage = resource.get_usage();
-        let has_room = usage <= self.max_large_commit_bytes.load(Relaxed);
-        (has_room || usage == resource.get_consumer_usage(consumer)).then_some(permit)
+        if usage <= self.max_large_commit_bytes.load(Relaxed) {
+            return Some(permit);
+        }
+        let reserved_bytes = match resource.get_consumer_usage(consumer) {
+            ..=MAX_SMALL_SHARE_BYTES => resource.sum_demands_up_to(MAX_SMALL_SHARE_BYTES),
+            // The commit could not be admitted before a flush, and would only occupy memory beside it.
+            _ if self.get_small_commit_reserve().is_some() => return None,
+            share_bytes => usage.saturating_sub(share_bytes),
+        };
+        (reserved_bytes <= SMALL_SHARE_RESERVE_BYTES).then_some(permit)
     }
 
     /// While admitted large commits alone exceed the budget for unflushed commits, no further one is
@@ -369,6 +382,50 @@ mod tests {
         pool.set_spare_bytes(0);
         permits.extend([1; 4].map(|id| acquire_part(id).unwrap()));
         assert!(acquire_part(2).is_none());
+    }
+
+    #[tokio::test]
+    async fn without_spare_memory_a_few_small_commits_and_a_large_one_do_not_stop_each_other() {
+        let pool = MemoryPool::new(&StorageConfig::new(256 << 20, 0), &Scheduler::default());
+        let acquire_part = |id, byte_count| {
+            let consumer = Consumer::new(WorkClass::Commit, pagestore_types::DatabaseId(id));
+            pool.try_acquire_commit_part(consumer, byte_count)
+        };
+        pool.set_spare_bytes(0);
+        let _large_part = acquire_part(1, 16 << 20).unwrap();
+        assert!(acquire_part(2, 4 << 20).is_none(), "a second large commit is admitted");
+        let _small_parts =
+            [3, 4, 5].map(|id| acquire_part(id, 2 << 20).expect("a small commit is refused"));
+        assert!(acquire_part(6, 1 << 20).is_none(), "the reserve is exceeded");
+        assert!(acquire_part(1, 8 << 20).is_some(), "the large commit cannot continue");
+    }
+
+    #[tokio::test]
+    async fn without_spare_memory_a_large_commit_does_not_arrive_during_the_flush_of_another() {
+        let pool = MemoryPool::new(&StorageConfig::new(256 << 20, 0), &Scheduler::default());
+        let consumer = Consumer::new(WorkClass::Commit, pagestore_types::DatabaseId(1));
+        let admitted_commit = [&pool.large_commits, &pool.admitted_large_commits]
+            .map(|resource| resource.force_acquire(consumer, 24 << 20));
+        pool.set_spare_bytes(0);
+        assert!(pool.try_acquire_commit_part(consumer, 1 << 20).is_none());
+        drop(admitted_commit);
+        pool.set_spare_bytes(0);
+        assert!(pool.try_acquire_commit_part(consumer, 24 << 20).is_some());
+    }
+
+    /// A known issue: nothing is released for the one commit that needs no spare memory.
+    #[tokio::test]
+    #[should_panic(expected = "exceed the memory limit")]
+    async fn without_spare_memory_the_admitted_parts_fit_below_the_memory_limit() {
+        // Spare memory ends this far below a limit of 256 MiB.
+        const MARGIN_BYTES: u64 = 44 << 20;
+        let pool = MemoryPool::new(&StorageConfig::new(256 << 20, 0), &Scheduler::default());
+        let consumer = Consumer::new(WorkClass::Commit, pagestore_types::DatabaseId(1));
+        pool.set_spare_bytes(0);
+        let _parts =
+            Vec::from_iter(std::iter::from_fn(|| pool.try_acquire_commit_part(consumer, 1 << 20)));
+        let byte_count = pool.large_commits.get_usage();
+        assert!(byte_count <= MARGIN_BYTES, "{byte_count} bytes of parts exceed the memory limit");
     }
 
     #[tokio::test]

@@ -261,6 +261,12 @@ impl Resource {
         self.state.lock().queue.sum_requested_costs()
     }
 
+    /// Returns what the consumers hold and wait for, without those above `max_cost`. It visits every consumer.
+    pub fn sum_demands_up_to(&self, max_cost: u64) -> u64 {
+        let demands = self.state.lock().queue.list_demands();
+        demands.into_iter().map(|(_, cost)| cost).filter(|&cost| cost <= max_cost).sum()
+    }
+
     pub fn has_waiters(&self) -> bool {
         self.state.lock().queue.get_waiter_count() > 0
     }
