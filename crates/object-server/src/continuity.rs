@@ -4,8 +4,8 @@
 //! directory is empty, is another cluster's or is an older copy, the node gets the errors of an
 //! outage. It therefore acknowledges nothing, and takes no missing object for a deleted one.
 //!
-//! When a process first serves a request, its sequence skips a random distance. Two directories with
-//! a common origin therefore use different numbers whatever their clocks, and each lacks the writes of the other.
+//! When a process first serves a request, its sequence skips a random distance, or to the current time if that lies
+//! within it. Two directories with a common origin therefore use different numbers, and each lacks the writes of the other.
 //!
 //! A starting node [asks](ContinuityCheck::answer_query) for the sequence in its sentinel file instead.
 
@@ -16,7 +16,7 @@ use std::{
         Once,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use hyper::HeaderMap;
@@ -74,7 +74,7 @@ impl ContinuityCheck {
         headers: &HeaderMap,
     ) -> Result<(), S3Error> {
         // Unconfirmed nodes name no cluster, and their writes must not reuse the numbers of missing ones.
-        self.sequence_skip.call_once(|| store.skip_sequences(rand::random_range(SKIPPED_COUNTS)));
+        self.sequence_skip.call_once(|| store.skip_sequences(choose_skipped_count(store)));
         let Some(cluster_id) = parse_header(headers, CLUSTER_ID_HEADER) else { return Ok(()) };
         self.check_cluster_id(store, bucket, cluster_id)?;
         let seen_sequence = parse_header(headers, WRITE_SEQUENCE_HEADER).unwrap_or(0);
@@ -152,6 +152,20 @@ impl ContinuityCheck {
     }
 }
 
+/// A sequence that is behind the clock stays so. Release 0.4.0 skips only to the current time, and would
+/// otherwise skip nothing after a rollback.
+fn choose_skipped_count(store: &Store) -> u64 {
+    let random_count = rand::random_range(SKIPPED_COUNTS);
+    match get_time_us().saturating_sub(store.get_next_sequence()) {
+        0 => random_count,
+        max_count => random_count.min(max_count),
+    }
+}
+
+fn get_time_us() -> u64 {
+    SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
 fn parse_header<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
     headers.get(name)?.to_str().ok()?.parse().ok()
 }
@@ -188,5 +202,19 @@ mod tests {
         drop(store);
         let store = open_store(&directory);
         assert!(!ContinuityCheck::new(&store).has_write(&store, missing_sequence));
+    }
+
+    #[tokio::test]
+    async fn sequence_of_an_earlier_release_stays_behind_the_clock() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(&directory);
+        // Release 0.4.0 has started a minute ago.
+        store.skip_sequences(get_time_us() - 60_000_000);
+        put_object(&store, "key", &[1]);
+        let missing_sequence = store.get_write_sequence() + 1;
+        ContinuityCheck::new(&store).check_request(&store, "", &HeaderMap::new()).await.unwrap();
+        put_object(&store, "other", &[2]);
+        assert!(store.is_sequence_skipped(missing_sequence));
+        assert!(store.get_write_sequence() <= get_time_us() + 1);
     }
 }

@@ -174,6 +174,10 @@ impl Store {
         self.write_sequence.load(SeqCst)
     }
 
+    pub fn get_next_sequence(&self) -> u64 {
+        self.sequences.lock().next
+    }
+
     /// Raises the sequence number of the next write by `skipped_count`, and durably records the
     /// values that [`Self::get_write_sequence`] will therefore never have.
     pub fn skip_sequences(&self, skipped_count: u64) {

@@ -1,0 +1,10 @@
+# After a rollback, the object server of 0.4.0 accepted an older copy
+
+- **Found by** the tester of upgrades, a model.
+- **Symptom:** after an upgrade and a rollback, the object server ran on an older copy, took 42 writes of an unconfirmed node, and was restarted. It then accepted the running nodes, and the durable LSN fell from 9 to 1.
+- **Cause:** a regression of [the random skip](older-copy-with-a-clock-behind.md). Each start put the write sequence up to 12.7 days ahead of the clock. Release 0.4.0 skips only to the current time, so it skipped nothing.
+- **Fix:** the skip ends at the current time, unless the sequence has already reached that. With a right clock, each start then skips a random distance or does exactly what 0.4.0 does. With a clock that is behind the sequence, it is random as before.
+- **Rejected:** a small random distance beyond the time, which a few million writes would cross. A random part of the distance to the time, which is only seconds after a quick restart.
+- **Cost:** a directory of 0.4.0 has its sequence near the clock. A copy of it reuses a missing number if its wrong clock, when it starts, is behind that number by fewer microseconds than it then takes writes.
+  After a start with a clock that is behind the sequence, a rollback still has the old fault until the clock has caught up.
+- **Test:** `sequence_of_an_earlier_release_stays_behind_the_clock`.
