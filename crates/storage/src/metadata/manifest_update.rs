@@ -148,7 +148,8 @@ impl ManifestWriter {
         Box::pin(self.store_layer_lists(priority, &new_lists)).await?;
 
         added.iter().for_each(|layer| layer.set_listed(true));
-        let sharing_change = (removed.iter().any(|layer| layer.descriptor.origin.is_some()))
+        let drops_inherited_layer = removed.iter().any(|layer| layer.descriptor.origin.is_some());
+        let sharing_change = drops_inherited_layer
             .then(|| SharingChangeGuard(&self.services.sharing, store.database_id));
         let stored = self.replace_manifest(priority, &current.stored, manifest).await?;
         drop(sharing_change);
@@ -170,11 +171,17 @@ impl ManifestWriter {
         let dropped_lists = (current.stored.manifest.layer_lists.iter())
             .filter(|name| !manifest.layer_lists.contains(name))
             .map(|&name| LayerList::get_key(store.database_id, name));
-        let mut objects = store.objects.lock();
-        objects.deletable_keys.extend(dropped_lists);
-        objects.has_unfinished_update = false;
-        // Whoever sees these keys must also see the manifest that has dropped them.
-        self.committed.store(committed.clone());
+        {
+            let mut objects = store.objects.lock();
+            objects.deletable_keys.extend(dropped_lists);
+            objects.has_unfinished_update = false;
+            // Whoever sees these keys must also see the manifest that has dropped them.
+            self.committed.store(committed.clone());
+        }
+        if drops_inherited_layer {
+            // Its origin may now delete the layer, which the last copy lists. The next cleanup repeats a failed write.
+            _ = Box::pin(store.store_manifest_copy(priority, manifest)).await;
+        }
         Ok(())
     }
 

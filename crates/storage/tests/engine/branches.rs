@@ -3,7 +3,7 @@
 use std::{collections::HashSet, time::Duration};
 
 use futures::future::join_all;
-use pagestore_manifest::LayerCatalog;
+use pagestore_manifest::{LayerCatalog, Manifest, read_existing_manifest, read_latest_copy};
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_storage::StorageConfig;
 use pagestore_types::{DatabaseId, ErrorCode, Lsn};
@@ -108,6 +108,31 @@ async fn retention_erases_the_history_that_a_branch_has_inherited() {
     let keys = [cluster.list_layer_keys(&parent), cluster.list_layer_keys(&branch)].concat();
     assert!(keys.iter().all(|key| key.ends_with(".image")), "{keys:?}");
     verify_without_caches(&branch).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_copy_of_a_manifest_drops_an_inherited_layer_without_the_delay_of_a_search() {
+    let config = StorageConfig { max_concurrent_compactions: 1, ..create_manual_config() };
+    let (_cluster, a, _, mut parent) = start_cluster(config).await;
+    parent.create_deltas(1).await;
+    let mut branch = parent.create_branch(1, &a).await.unwrap();
+    let _descendant = branch.create_branch(1, &a).await.unwrap();
+    let id = branch.attachment.get_id();
+    let has_inherited_layer = async |manifest: Manifest| {
+        let catalog = LayerCatalog::load(&a.bucket, &manifest).await.unwrap();
+        catalog.iter_layers(&manifest).any(|layer| layer.origin.is_some())
+    };
+    let read_manifest = async || read_existing_manifest(&a.bucket, id).await.unwrap().manifest;
+    while has_inherited_layer(read_manifest().await).await {
+        let lsn = branch.history.get_last_lsn();
+        assert!(lsn < 200, "no background compaction has replaced the inherited layer");
+        branch.attachment.retention.expire_versions(Lsn(lsn)).await.unwrap();
+        branch.create_deltas(1).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    tokio::time::sleep(Duration::from_millis(100)).await;
+    let copy = read_latest_copy(&a.bucket, id).await.unwrap().unwrap();
+    assert!(!has_inherited_layer(copy).await, "the copy lists a layer that its origin may delete");
 }
 
 /// The page count after a commit, the pages that it writes, and whether a flush follows it.
