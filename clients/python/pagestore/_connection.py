@@ -361,6 +361,21 @@ class Blob:
         self.__call_method(self._blob.__setitem__, index, value)
 
 
+def _wrap_setting(name: str, committing_value: object) -> Any:
+    """Return a property that refuses to commit a transaction that an error has rolled back."""
+    descriptor = getattr(sqlite3.Connection, name)
+
+    def set_value(connection: Any, value: object) -> None:
+        if value is committing_value:
+            connection._detect_rollback()
+            # A pool can reset a connection after a failed commit, which has reported the rollback.
+            if connection._rollback_cause is not None and not connection._has_failed_commit:
+                connection._admit_statement("commit")
+        descriptor.__set__(connection, value)
+
+    return property(descriptor.__get__, set_value, descriptor.__delete__)
+
+
 class Connection(sqlite3.Connection):
     """Raises the error of a failed commit from `execute`, `executemany` and `Blob.close`.
 
@@ -374,6 +389,10 @@ class Connection(sqlite3.Connection):
     """Whether that error was raised by a commit, so that any other statement starts anew."""
     _reverted_savepoint: str | None = None
     """The name in the last `ROLLBACK TO` since that error, until its `RELEASE`."""
+
+    isolation_level = _wrap_setting("isolation_level", None)
+    if hasattr(sqlite3.Connection, "autocommit"):
+        autocommit = _wrap_setting("autocommit", True)
 
     def __init__(self, *arguments: Any, **options: Any) -> None:
         super().__init__(*arguments, **options)

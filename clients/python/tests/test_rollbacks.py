@@ -260,3 +260,24 @@ def test_the_checks_of_a_commit_keep_no_memory(connection):
         connection.commit()
         pagestore.sqlite.get_commit_lsn(connection)
     assert count_weak_references() < initial_count + 1000
+
+
+@pytest.mark.parametrize(("attribute", "value"), [("isolation_level", None), ("autocommit", True)])
+def test_a_setting_that_commits_raises_after_a_rollback(connection, attribute, value):
+    if not hasattr(connection, attribute):
+        pytest.skip("it needs Python 3.12")
+    with pytest.raises(sqlite3.OperationalError):
+        fail_plain_cursor(connection)
+    with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
+        setattr(connection, attribute, value)
+    connection.rollback()
+    connection.execute("BEGIN")
+    connection.execute("INSERT INTO items VALUES ('again')")
+    setattr(connection, attribute, value)
+    assert (getattr(connection, attribute), connection.in_transaction) == (value, False)
+    assert list_items(connection) == ["again"]
+
+
+def test_the_close_of_an_uninitialized_connection_raises():
+    with pytest.raises(sqlite3.ProgrammingError):
+        pagestore.sqlite.Connection.__new__(pagestore.sqlite.Connection).close()
