@@ -349,3 +349,28 @@ async fn copy_replays_a_dropped_tablespace_in_the_mount_of_its_original() {
     cluster.run_command("db branch data branch").await;
     Server::start(&cluster, "branch").await.stop_and_verify_checksums().await;
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "an archived segment has changed"]
+async fn rewound_volume_overwrites_no_segment_of_its_wal_archive() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = r#"mkdir archive; initdb --data-checksums --wal-segsize 1 --no-locale mount/data
+        printf "archive_mode = on\narchive_command = 'cp %%p $PWD/archive/%%f'\n" >> mount/data/postgresql.conf"#;
+    node.run_script("data --user postgres", script).await;
+    let lsn = get_durable_lsn(&cluster, "data").await;
+    let archive_segment = async |name: &str| {
+        let server = Server::start(&cluster, "data").await;
+        let query = format!("CREATE TABLE {name} AS SELECT pg_walfile_name(pg_switch_wal())");
+        server.run_query(&query).await;
+        let segment_name = server.run_query(&format!("TABLE {name}")).await;
+        server.stop_and_verify_checksums().await;
+        node.directory.path().join("archive").join(segment_name)
+    };
+    let path = archive_segment("first").await;
+    let content = fs::read(&path).unwrap();
+    cluster.run_command(&format!("db rewind data --lsn {lsn}")).await;
+    archive_segment("second").await;
+    assert!(fs::read(&path).unwrap() == content, "an archived segment has changed");
+}
