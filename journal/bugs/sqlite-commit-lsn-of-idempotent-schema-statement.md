@@ -15,9 +15,9 @@ Raising it at every read was rejected, since a connection that only queries is d
 
 **Test.** `replicas::the_commit_lsn_covers_a_schema_statement_that_has_nothing_to_do`.
 
-## A finalized statement beside an unfinished query
+## A finalized statement beside an unfinished query (open)
 
-That case stayed open at first. A recording VFS shim and callbacks, with SQLite 3.54, showed what can see the eight kinds of such statements (`CREATE` and `DROP` of a table, view, index and trigger):
+A recording VFS shim and callbacks, with SQLite 3.54, showed what can see the eight kinds of such statements (`CREATE` and `DROP` of a table, view, index and trigger):
 
 | Observer | Kinds that it sees |
 |---|---|
@@ -25,11 +25,12 @@ That case stayed open at first. A recording VFS shim and callbacks, with SQLite 
 | An authorizer | 2 |
 | A trace callback | All |
 
-**Fix.** During a read transaction whose schema the commit LSN does not cover, a writable connection without a trace callback gets one (`schema_statements.rs`).
-The extension finds out whether there is one [from the fields of the connection](sqlite-leak-without-a-vfs-call.md).
+**The attempt** is commit 871a7710. During a read transaction whose schema the commit LSN did not cover, a connection without a trace callback got one. The expected failure then passed, and a tester's script missed 0 of 70 cases instead of 7.
+It was reverted, because a tester of that fix, a model, found two worse bugs in plain use:
 
-**Cost.** A writable connection that has only queried since its open or a schema change runs that callback for each statement. Not timed.
+- `VACUUM` crashed on a connection with a trace callback. SQLite saves and clears the trace mask meanwhile, as the ciphers' exports do, so the extension took the callback for absent and overwrote it.
+- An `INSERT` of 80,000 rows into a table with a trigger took 13.6 s instead of 0.19 s. SQLite calls the callback for each step of a trigger, and it measured the whole text each time.
 
-**Still open** with a trace callback of the application. A wrapper of that would need a function for each connection, as that of the rollback hook does, and any `sqlite3_trace_v2` would remove it. That was not built.
+Each has a repair. But the mechanism would still miss connections with a trace callback of their own, and add a call to each statement of the others. `pagestore.sqlite` covers the case with a pragma.
 
-**Tests.** `the_commit_lsn_covers_a_script_beside_a_query`, `test_a_plain_connection_covers_a_script_beside_a_cursor_or_keeps_its_trace`, and the expected failure `the_commit_lsn_covers_a_script_beside_a_query_and_a_trace_callback`.
+**Tests.** The expected failure `the_commit_lsn_covers_a_script_beside_a_query`, and `test_a_vacuum_keeps_the_trace_callback`.

@@ -41,17 +41,12 @@ def test_the_commit_lsn_covers_a_finalized_statement_beside_a_cursor(connections
     assert pagestore.sqlite.get_commit_lsn(second) == pagestore.sqlite.get_commit_lsn(first)
 
 
-@pytest.mark.parametrize("has_trace", [False, True])
-def test_a_plain_connection_covers_a_script_beside_a_cursor_or_keeps_its_trace(name, has_trace):
+def test_a_vacuum_keeps_the_trace_callback(name):
     with closing(pagestore.sqlite.connect(name)) as writer:
-        writer.executescript("CREATE TABLE items AS VALUES (1), (2), (3)")
-    with closing(sqlite3.connect(f"file:{name}?vfs=pagestore", uri=True)) as connection:
-        statements, cursor = [], connection.execute("SELECT * FROM items")
-        if has_trace:
-            connection.set_trace_callback(statements.append)
-        else:
-            connection.executescript("DROP TABLE IF EXISTS other")
-        cursor.close()
-        assert pagestore.sqlite.get_commit_lsn(connection) == int(not has_trace)
-        connection.execute("SELECT 1 FROM items").fetchall()
-        assert ("SELECT 1 FROM items" in statements) == has_trace
+        writer.execute(CREATE_TABLE)
+    with closing(pagestore.sqlite.connect(name)) as connection:
+        statements = []
+        connection.set_trace_callback(statements.append)
+        connection.execute("VACUUM")
+        connection.execute("SELECT 1")
+        assert statements[-1] == "SELECT 1"

@@ -38,9 +38,7 @@ use crate::{
     error::{Error, Result, SessionError},
     failpoint::check_failpoint,
     header::{self, DEFAULT_PAGE_SIZE, HeaderAdapter},
-    interface::{
-        Connection, NewDatabase, RollbackObserver, SchemaStatementObserver, raise_after_call,
-    },
+    interface::{Connection, NewDatabase, RollbackObserver, raise_after_call},
     options::OpenOptions,
     prefetch::SnapshotReader,
     virtual_file::{Operation, PageSizeStep, PragmaResult, VirtualFile},
@@ -134,8 +132,6 @@ pub struct DatabaseFile {
     /// The connection's count of scheduled rollbacks at the last lock.
     scheduled_rollback_count: u64,
     rollback_observer: Option<Arc<RollbackObserver>>,
-    /// It exists during a read transaction whose schema the commit LSN does not cover.
-    schema_statement_observer: Option<SchemaStatementObserver>,
     /// The result code and message of a failed commit in a reset, which Python must raise after the rollback.
     python_exception: Option<(c_int, String)>,
     /// Whether a statement of a virtual table has failed since the schema was last discarded.
@@ -347,9 +343,6 @@ impl VirtualFile for DatabaseFile {
         self.raise_commit_lsn_to_schema(|it| {
             !it.is_autocommit() || it.is_running_schema_statement()
         });
-        if self.header.has_new_schema && !self.options.is_read_only {
-            self.schema_statement_observer = self.connection.observe_schema_statements();
-        }
         if !self.connection.may_ignore_read_errors() {
             return Ok(());
         }
@@ -448,8 +441,7 @@ impl VirtualFile for DatabaseFile {
         for database in std::mem::take(&mut self.databases_to_clear) {
             self.connection.clear_database(&database);
         }
-        self.is_header_read = false;
-        (self.rollback_observer, self.schema_statement_observer) = (None, None);
+        (self.is_header_read, self.rollback_observer) = (false, None);
         (self.snapshot_copy, self.first_page_copy) = (None, None);
         if !self.options.is_immutable {
             self.read_transaction = None;

@@ -76,7 +76,6 @@ impl DatabaseFile {
             write_state: Default::default(),
             databases_to_clear: Vec::new(),
             rollback_observer: None,
-            schema_statement_observer: None,
         };
         match file.locator.find_known_handle() {
             Some(database) if file.options.has_fixed_version() => file.set_database(database),

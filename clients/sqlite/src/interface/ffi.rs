@@ -1,7 +1,7 @@
 //! The parts of `sqlite3.h` and `sqlite3ext.h` that the VFS uses. SQLite only appends to these
 //! structures, so they are valid for every version from [`MIN_VERSION_NUMBER`] on.
 
-use std::ffi::{c_char, c_int, c_uint, c_void};
+use std::ffi::{c_char, c_int, c_void};
 
 /// 3.39.0 added `sqlite3_db_name`, without which changes to several databases cannot be refused.
 pub const MIN_VERSION_NUMBER: c_int = 3_039_000;
@@ -66,7 +66,6 @@ pub const SQLITE_DENY: c_int = 1;
 pub const SQLITE_UPDATE: c_int = 23;
 pub const SQLITE_LIMIT_SQL_LENGTH: c_int = 1;
 pub const SQLITE_STMTSTATUS_RUN: c_int = 6;
-pub const SQLITE_TRACE_STMT: u8 = 1;
 pub const SQLITE_TRANSIENT: isize = -1;
 pub const SQLITE_TXN_NONE: c_int = 0;
 pub const SQLITE_TXN_READ: c_int = 1;
@@ -97,8 +96,6 @@ pub type SqlFunction = unsafe extern "C" fn(*mut Context, c_int, *mut *mut Value
 pub type DeleteFunction = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int) -> c_int;
 pub type Destructor = unsafe extern "C" fn(*mut c_void);
 pub type RollbackHook = unsafe extern "C" fn(*mut c_void);
-pub type TraceFunction =
-    unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *mut c_void) -> c_int;
 type Text = *const c_char;
 pub type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Text) -> c_int;
 
@@ -134,16 +131,6 @@ impl ApiRoutines {
     pub unsafe fn has_set_authorizer(self) -> bool {
         // SAFETY: guaranteed by the caller.
         !unsafe { *self.0.add(91) }.is_null()
-    }
-
-    /// Returns whether the build has `sqlite3_trace_v2`.
-    ///
-    /// # Safety
-    ///
-    /// The version of SQLite must be at least [`MIN_VERSION_NUMBER`].
-    pub unsafe fn has_trace_v2(self) -> bool {
-        // SAFETY: guaranteed by the caller.
-        !unsafe { *self.0.add(214) }.is_null()
     }
 }
 
@@ -202,7 +189,6 @@ declare_routines! {
         OpaqueFunction
     ) -> c_int;
     48 => fn data_count(*mut Statement) -> c_int;
-    49 => fn db_handle(*mut Statement) -> *mut Sqlite;
     50 => fn declare_vtab(*mut Sqlite, *const c_char) -> c_int;
     53 => fn errmsg(*mut Sqlite) -> *const c_char;
     57 => fn finalize(*mut Statement) -> c_int;
@@ -250,7 +236,6 @@ declare_routines! {
     189 => fn uri_parameter(*const c_char, *const c_char) -> *const c_char;
     192 => fn auto_extension(EntryPoint) -> c_int;
     198 => fn msize(*mut c_void) -> u64;
-    214 => fn trace_v2(*mut Sqlite, c_uint, Option<TraceFunction>, *mut c_void) -> c_int;
     215 => fn expanded_sql(*mut Statement) -> *mut c_char;
     245 => fn uri_key(*const c_char, c_int) -> *const c_char;
     252 => fn txn_state(*mut Sqlite, *const c_char) -> c_int;

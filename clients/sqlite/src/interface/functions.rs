@@ -15,7 +15,7 @@ use crate::{error::Error, virtual_file::PragmaResult};
 
 /// A function needs its copy of SQLite even to read its user data. Each copy therefore gets its own
 /// instance of the functions, with an index in this array.
-pub(super) static HOSTS: [OnceLock<&'static Host>; MAX_HOST_COUNT] =
+static HOSTS: [OnceLock<&'static Host>; MAX_HOST_COUNT] =
     [const { OnceLock::new() }; MAX_HOST_COUNT];
 const FUNCTIONS: [[ffi::SqlFunction; 5]; MAX_HOST_COUNT] =
     [list_functions::<0>(), list_functions::<1>(), list_functions::<2>(), list_functions::<3>()];

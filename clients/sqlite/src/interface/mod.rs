@@ -13,6 +13,5 @@ pub use connection::Connection;
 pub use host::{get_last_error, record_error_message};
 pub use workarounds::{
     LocalFileObserver, Nesting, NewDatabase, OtherDatabase, RollbackObserver, ScheduledRollback,
-    SchemaStatementObserver, can_cause_rollback, cancel_exception, fail_exit_of_interpreter,
-    raise_after_call,
+    can_cause_rollback, cancel_exception, fail_exit_of_interpreter, raise_after_call,
 };

@@ -1,9 +1,9 @@
 //! Reading one's own writes on a connection with `max_lag_ms`.
 
-use std::{ffi::c_void, ptr, sync::atomic::Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
 
 use pagestore_client::{Access, Lsn, VersionQuery};
-use rusqlite::{Connection, ffi::sqlite3_trace_v2};
+use rusqlite::Connection;
 
 use crate::{requests::Proxy, support::*};
 
@@ -75,17 +75,10 @@ fn the_commit_lsn_covers_a_write_that_changes_no_page() {
 }
 
 /// Returns the commit LSN after `script` has run beside a query of the version at LSN 1.
-fn get_commit_lsn_after_script(script: &str, has_trace: bool) -> i64 {
-    extern "C" fn ignore_event(_: u32, _: *mut c_void, _: *mut c_void, _: *mut c_void) -> i32 {
-        0
-    }
+fn get_commit_lsn_after_script(script: &str) -> i64 {
     let cluster = TestCluster::start(1);
     let [first, second] = [(); 2].map(|()| cluster.open_connection("items", ""));
     first.execute_batch("CREATE TABLE items AS SELECT 0 AS value").unwrap();
-    // SAFETY: the connection is open.
-    unsafe {
-        sqlite3_trace_v2(second.handle(), has_trace.into(), Some(ignore_event), ptr::null_mut())
-    };
     second.query_row(SELECT, [], |_| second.execute_batch(script)).unwrap();
     query_value(&second, "SELECT pagestore_commit_lsn()")
 }
@@ -93,25 +86,14 @@ fn get_commit_lsn_after_script(script: &str, has_trace: bool) -> i64 {
 #[test]
 fn a_pragma_makes_the_commit_lsn_cover_a_script_beside_a_query() {
     let script = "CREATE TABLE IF NOT EXISTS items(value); PRAGMA pagestore_commit_lsn = schema";
-    assert_eq!(get_commit_lsn_after_script(script, true), 1);
+    assert_eq!(get_commit_lsn_after_script(script), 1);
 }
 
-#[test]
-fn the_commit_lsn_covers_a_script_beside_a_query() {
-    for (script, expected_lsn) in [
-        ("CREATE TABLE IF NOT EXISTS items(value)", 1),
-        ("DROP VIEW IF EXISTS other", 1),
-        (SELECT, 0),
-    ] {
-        assert_eq!(get_commit_lsn_after_script(script, false), expected_lsn, "{script}");
-    }
-}
-
-/// A known issue: the VFS gets only the calls of the query, and the trace callback is taken.
+/// A known issue: the VFS gets only the calls of the query.
 #[test]
 #[should_panic(expected = "the commit LSN lacks the table")]
-fn the_commit_lsn_covers_a_script_beside_a_query_and_a_trace_callback() {
-    let lsn = get_commit_lsn_after_script("CREATE TABLE IF NOT EXISTS items(value)", true);
+fn the_commit_lsn_covers_a_script_beside_a_query() {
+    let lsn = get_commit_lsn_after_script("CREATE TABLE IF NOT EXISTS items(value)");
     assert_eq!(lsn, 1, "the commit LSN lacks the table");
 }
 

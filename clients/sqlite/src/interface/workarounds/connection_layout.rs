@@ -2,7 +2,7 @@
 //! the build options, so they are measured on an empty connection.
 
 use std::{
-    ffi::{c_int, c_uint, c_void},
+    ffi::{c_int, c_void},
     ptr,
 };
 
@@ -17,8 +17,6 @@ pub struct ConnectionLayout {
     rollback_hook_offset: usize,
     /// `xAuth`, which `pAuthArg` follows. Only the versions that need it are measured.
     authorizer_offset: Option<usize>,
-    /// `mTrace` and `trace`.
-    trace_offsets: Option<(usize, usize)>,
 }
 
 #[derive(Clone, Copy)]
@@ -40,35 +38,8 @@ impl Connection {
         Some(ConnectionLayout {
             reader_count_offset: self.find_reader_count()?,
             rollback_hook_offset: self.find_rollback_hook()?,
-            trace_offsets: self.find_trace(),
             authorizer_offset: self.find_authorizer(),
         })
-    }
-
-    fn find_trace(self) -> Option<(usize, usize)> {
-        extern "C" fn ignore_event(
-            _: c_uint,
-            _: *mut c_void,
-            _: *mut c_void,
-            _: *mut c_void,
-        ) -> c_int {
-            0
-        }
-        // SAFETY: every supported version has this entry.
-        if !unsafe { self.host.api.has_trace_v2() } {
-            return None;
-        }
-        let (mut masks, mut functions) = (self.list_offsets::<u8>(), self.list_offsets::<usize>());
-        for mask in [1_u8, 7, 0] {
-            let function = (mask > 0).then_some(ignore_event as ffi::TraceFunction);
-            // SAFETY: the connection is open.
-            unsafe {
-                self.host.api.trace_v2()(self.pointer, mask.into(), function, ptr::null_mut())
-            };
-            self.retain_offsets(&mut masks, mask);
-            self.retain_offsets(&mut functions, function.map_or(0, |function| function as usize));
-        }
-        (masks.len() == 1 && functions.len() == 1).then(|| (masks[0], functions[0]))
     }
 
     fn find_authorizer(self) -> Option<usize> {
@@ -136,17 +107,6 @@ impl Connection {
         let offset = self.host.connection_layout.get()?.authorizer_offset?;
         // SAFETY: the offset is within the structure.
         Some(unsafe { self.pointer.byte_add(offset) }.cast())
-    }
-
-    pub(super) fn get_trace_fields(self) -> Option<(*mut u8, *mut Option<ffi::TraceFunction>)> {
-        let (mask_offset, function_offset) = self.host.connection_layout.get()?.trace_offsets?;
-        // SAFETY: the offsets are within the structure.
-        Some(unsafe {
-            (
-                self.pointer.byte_add(mask_offset).cast(),
-                self.pointer.byte_add(function_offset).cast(),
-            )
-        })
     }
 
     pub(super) fn get_rollback_hook_field(self) -> Option<*mut Option<ffi::RollbackHook>> {

@@ -180,6 +180,6 @@ impl Connection {
     }
 }
 
-pub(super) fn is_schema_statement(sql: &[u8]) -> bool {
+fn is_schema_statement(sql: &[u8]) -> bool {
     starts_with_keyword(sql, "create") || starts_with_keyword(sql, "drop")
 }
