@@ -511,3 +511,41 @@ def test_a_shim_that_copies_the_name_of_a_journal_deletes_above_the_size_limit(c
         connection.execute("BEGIN IMMEDIATE; DELETE FROM texts WHERE rowid % 10 = 0; COMMIT")
         assert connection.pragma("page_count") > page_count
     shim.unregister()
+
+
+def read_view_after_failures(databases, uri, view):
+    """Return the result of the second query of `view` after each failure of the first."""
+    results, query = [], f"SELECT id FROM {view} WHERE id = 7"
+    for count in itertools.count(1):
+        with databases.connect(uri, ["SELECT 1 FROM items", "PRAGMA shrink_memory"]) as connection:
+            connection.set_authorizer(lambda *_: sqlite3.SQLITE_OK)
+            databases.arm_failpoint(count)
+            with suppress(*ERRORS):
+                fetch_rows(connection, query)
+            if databases.arm_failpoint(0) > 0:
+                return results
+            results.append(fetch_rows(connection, query))
+
+
+def test_a_failed_read_in_a_view_of_an_rtree_keeps_the_authorizer(client, name, tmp_path):
+    databases = Databases(client, name, tmp_path, open_plain, 4096)
+    statements = [
+        "CREATE VIRTUAL TABLE boxes USING rtree(id, min_x, max_x)",
+        "INSERT INTO boxes VALUES (7, 0, 1)",
+        "CREATE VIEW all_boxes AS SELECT * FROM boxes",
+        "CREATE VIEW all_areas AS SELECT * FROM areas",
+    ]
+    with databases.connect(databases.uri, statements):
+        for view in "all_boxes", "all_areas":
+            results = read_view_after_failures(databases, databases.uri, view)
+            assert results == [[(7,)]] * max(len(results), 1)
+
+
+@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 41), reason="it needs SQLite 3.39 or 3.40")
+@pytest.mark.xfail(raises=AssertionError, strict=True)
+def test_an_rtree_misses_no_row_after_a_failed_read_in_a_view(client, name, tmp_path):
+    """A known issue: SQLite has suspended the application's authorizer, which cannot be wrapped."""
+    databases = Databases(client, name, tmp_path, open_plain, 4096)
+    with databases.connect(databases.uri, ["CREATE VIEW all_areas AS SELECT * FROM areas"]):
+        uri = f"{databases.uri}&immutable=1"
+        assert [] not in read_view_after_failures(databases, uri, "all_areas")

@@ -19,8 +19,12 @@ impl Connection {
         let Some(fields) = self.get_authorizer_fields() else { return };
         // SAFETY: the calling thread is using the connection.
         unsafe {
-            let replaced =
-                ReplacedAuthorizer { connection: self.without_file(), authorizer: fields.read() };
+            let authorizer = fields.read();
+            // SQLite clears the function while it resolves a view, and then restores only that field.
+            if authorizer.function.is_none() && !authorizer.argument.is_null() {
+                return;
+            }
+            let replaced = ReplacedAuthorizer { connection: self.without_file(), authorizer };
             let argument = Box::into_raw(Box::new(replaced)).cast();
             fields.write(AuthorizerFields { function: Some(authorize_action), argument });
         }
