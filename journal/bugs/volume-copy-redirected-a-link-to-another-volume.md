@@ -3,7 +3,9 @@
 - **Found by** the tester of clients, a model.
 - **Symptom:** a tablespace was the mount point of a second volume, or a bind mount of a subdirectory of the original. The branch's link led to its own root directory, where crash recovery built the table from the WAL alone: 57 of 10,001 rows.
 - **Cause:** the first path on the device of any volume counted as the original's root directory.
-- **Fix:** it counts only if a guard with the family's name has that root directory open, or if it is the copy's own. Any other such link is disabled, with the warning.
+- **Fix:** it does not count if it is no root directory, or if a guard of another family has it open. Such a link is disabled, with the warning.
 - **Rejected:** the family in the mount's source. The mount precedes the read of the superblock, so that a node which cannot mount fences nobody.
-- **Cost:** a link into the mount of an original whose guard is in another PID namespace is disabled, not redirected.
-- **Test:** `link_of_a_copy_is_redirected_only_from_a_mount_of_the_root_directory_of_its_original`.
+- **Failed,** as the tester of this fix, a model, found: requiring a guard of the same family. A branch then did not start if its original had crashed, was restarting, or ran in another PID namespace.
+  Without a visible guard, the evidence is now that the copy has the same path, other than the root directory.
+- **Left:** an unrelated volume without a visible guard counts as the original if the copy has the linked path too.
+- **Tests:** `link_of_a_copy_is_redirected_only_from_a_mount_of_the_root_directory_of_its_original`, `link_of_a_copy_is_redirected_from_the_stale_mount_of_its_original`.

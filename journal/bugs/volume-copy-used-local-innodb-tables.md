@@ -8,5 +8,7 @@
 - **Rejected:** a search for the path's bytes could change a row that has them. A suffix does not fit into the record. A mount namespace needs root, at every start.
 - **Cost:** the copy lacks that table, and its recovery then needs `--innodb-force-recovery=1`. A path into the original's mount is not redirected, and gets `EACCES` as before.
 - **Also failed:** the encrypted log of MariaDB 10.11.19, whose paths are encrypted too. With that format, or the one before 10.8, the start is refused if the table's file exists on the machine.
+- **Follow-up, found by the tester of this fix, a model:** a table on the volume was disabled if the original was not mounted and the copy ran at another path. A forced recovery then dropped its last commits.
+  A path now stays if the machine lacks it and the volume has a suffix of it. Keeping every absent path would expose the original once the copy moves to its machine.
 - **Tests:** `paths_of_local_innodb_tables_are_disabled_in_their_links_and_in_the_redo_log` encodes its own logs, because CI has no MariaDB. `copy_with_an_unknown_redo_log_starts_only_without_the_local_tables_of_its_original` has the refusal.
   MariaDB 10.11.19 was run with an unchanged, a changed, a new and a renamed table, and after a pass of the log's ring. The original's file stayed unchanged. No real log with a nonce and plain paths was tried.

@@ -19,6 +19,7 @@ const MAX_CACHED_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 const CACHE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Process ids can be reused during a search, which could then form a cycle.
 const MAX_ANCESTOR_COUNT: usize = 1024;
+pub const GUARD_NAME_PREFIX: &str = "volume-";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
@@ -47,7 +48,7 @@ pub struct Callers {
 
 /// The kernel keeps 15 bytes.
 pub fn format_guard_name(family_id: u32) -> String {
-    format!("volume-{family_id:08x}")
+    format!("{GUARD_NAME_PREFIX}{family_id:08x}")
 }
 
 impl Callers {

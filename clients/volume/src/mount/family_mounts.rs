@@ -2,38 +2,57 @@
 
 use std::{path::Path, sync::OnceLock};
 
-use super::{callers::format_guard_name, mount_point::identify_file, process_tree::list_ids};
+use rustc_hash::FxHashMap;
+
+use super::{
+    callers::{GUARD_NAME_PREFIX, format_guard_name},
+    mount_point::identify_file,
+    process_tree::list_ids,
+};
 use crate::{file_system::format::ROOT_INODE, process_status::read_process_status};
 
 pub struct FamilyMounts<'a> {
     pub own_path: &'a Path,
     family_id: u32,
-    /// The device id and the inode number of each root directory.
-    root_ids: OnceLock<Vec<(u64, u64)>>,
+    /// Whether a mount belongs to the family, by its device id. It lacks those without a visible guard.
+    memberships: OnceLock<FxHashMap<u64, bool>>,
+}
+
+fn find_root_device(path: &Path) -> Option<u64> {
+    identify_file(path).ok().filter(|id| id.1 == u64::from(ROOT_INODE)).map(|id| id.0)
 }
 
 impl<'a> FamilyMounts<'a> {
     pub fn new(own_path: &'a Path, family_id: u32) -> Self {
-        Self { own_path, family_id, root_ids: OnceLock::new() }
+        Self { own_path, family_id, memberships: OnceLock::new() }
     }
 
-    /// Returns `false` for the mount of an unrelated volume, and for a bind mount of a subdirectory.
-    pub fn is_root_directory(&self, path: &Path) -> bool {
-        identify_file(path)
-            .is_ok_and(|id| self.root_ids.get_or_init(|| self.list_root_ids()).contains(&id))
+    /// Returns whether `path` below the volume at `mount_point` stands for the same path of this volume, if that
+    /// exists. It does not in an unrelated volume, or in a bind mount of a subdirectory.
+    pub fn has_same_path(&self, mount_point: &Path, path: &Path) -> bool {
+        find_root_device(mount_point).is_some_and(|device_id| {
+            let is_member =
+                self.memberships.get_or_init(|| self.find_memberships()).get(&device_id);
+            // The original can have crashed. But every volume has a root directory, so that is no evidence.
+            is_member.copied().unwrap_or(path.file_name().is_some())
+        })
     }
 
     /// Each guard keeps its root directory open. That of this instance has not started yet.
-    fn list_root_ids(&self) -> Vec<(u64, u64)> {
-        let guard_name = format_guard_name(self.family_id);
-        let is_guard = |&id: &i32| read_process_status(id).is_ok_and(|it| it.name == guard_name);
-        let descriptor_paths = list_ids("/proc").filter(is_guard).flat_map(|id| {
-            list_ids(&format!("/proc/{id}/fd"))
-                .map(move |number| format!("/proc/{id}/fd/{number}").into())
-        });
-        (descriptor_paths.chain([self.own_path.to_owned()]))
-            .filter_map(|path| identify_file(&path).ok())
-            .filter(|id| id.1 == u64::from(ROOT_INODE))
-            .collect()
+    fn find_memberships(&self) -> FxHashMap<u64, bool> {
+        let (guard_name, mut memberships) =
+            (format_guard_name(self.family_id), FxHashMap::default());
+        for id in list_ids("/proc") {
+            if let Ok(status) = read_process_status(id)
+                && status.name.starts_with(GUARD_NAME_PREFIX)
+            {
+                let device_ids = list_ids(&format!("/proc/{id}/fd")).filter_map(|number| {
+                    find_root_device(format!("/proc/{id}/fd/{number}").as_ref())
+                });
+                memberships.extend(device_ids.map(|it| (it, status.name == guard_name)));
+            }
+        }
+        memberships.extend(find_root_device(self.own_path).map(|it| (it, true)));
+        memberships
     }
 }

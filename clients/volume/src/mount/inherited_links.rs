@@ -253,7 +253,7 @@ pub async fn find_destination(
             Ok(path) => (mounts.own_path.to_owned(), path.to_owned()),
             Err(_) => {
                 let split_path =
-                    || split_at_volume(&target).filter(|it| mounts.is_root_directory(&it.0));
+                    || split_at_volume(&target).filter(|it| mounts.has_same_path(&it.0, &it.1));
                 let Some(parts) = block_in_place(split_path) else { break };
                 parts
             }
@@ -267,6 +267,17 @@ pub async fn find_destination(
         }
     }
     Ok(Destination::Foreign(target))
+}
+
+/// Returns whether this volume has the absolute `path` if it is mounted at one of the ancestors of that path.
+pub async fn has_path_suffix(volume: &Volume, path: &Path) -> RequestResult<bool> {
+    for root in path.ancestors().skip(1) {
+        let suffix = path.strip_prefix(root).expect("it is an ancestor");
+        if let Resolution::Found(..) = volume.execute(|it| resolve_path(it, root, suffix)).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Returns `None` if the link `name` in `directory_path` may keep its target, `content`.

@@ -13,11 +13,12 @@ use nix::{
     errno::Errno,
     libc::{PATH_MAX, S_IFREG},
 };
+use rustc_hash::FxHashSet;
 use tokio::task::block_in_place;
 
 use super::{
     family_mounts::FamilyMounts,
-    inherited_links::{Destination, find_destination, split_at_volume},
+    inherited_links::{Destination, find_destination, has_path_suffix, split_at_volume},
     redo_log::RedoLog,
 };
 use crate::{
@@ -37,18 +38,29 @@ pub async fn isolate_tables(
     table_links: &[InodeNumber],
     log_directories: &[InodeNumber],
 ) -> RequestResult<()> {
-    let mut tables = Vec::new();
+    let (mut tables, mut present_path) = (Vec::new(), None);
     for &number in table_links {
         let content = volume.execute(|it| it.read_file(number, 0..PATH_MAX as u64)).await?.to_vec();
-        let path = find_foreign_path(volume, mounts, content.trim_ascii_end()).await?;
-        tables.extend(path.map(|path| (number, path)));
+        let path = PathBuf::from(OsStr::from_bytes(content.trim_ascii_end()));
+        // The mount of another instance refuses the command anyway.
+        if path.is_absolute()
+            && let Destination::Foreign(target) =
+                find_destination(volume, mounts, path.clone()).await?
+        {
+            // A volume might not answer.
+            if block_in_place(|| split_at_volume(&target).is_some() || target.exists()) {
+                present_path = Some(target);
+            } else if has_path_suffix(volume, &target).await? {
+                // The table is on this volume, which can later be mounted at the original's path.
+                continue;
+            }
+            tables.push((number, path));
+        }
     }
-    // A volume might not answer.
-    let is_present =
-        |path: &Path| block_in_place(|| split_at_volume(path).is_some() || path.exists());
+    let locations = FxHashSet::from_iter(tables.iter().filter_map(|it| get_location(&it.1)));
     for &directory in log_directories.iter().filter(|_| !tables.is_empty()) {
-        if !isolate_redo_log(volume, mounts, directory).await?
-            && let Some((_, path)) = tables.iter().find(|it| is_present(&it.1))
+        if !isolate_redo_log(volume, directory, &locations).await?
+            && let Some(path) = &present_path
         {
             tracing::error!(
                 "crash recovery could change {}, which belongs to the original of this volume, because the \
@@ -68,27 +80,16 @@ pub async fn isolate_tables(
     Ok(())
 }
 
-/// Returns `None` for a path into the mount of another instance too, which refuses the command.
-async fn find_foreign_path(
-    volume: &Volume,
-    mounts: &FamilyMounts<'_>,
-    path: &[u8],
-) -> RequestResult<Option<PathBuf>> {
-    let path = Path::new(OsStr::from_bytes(path));
-    if path.is_absolute()
-        && let Destination::Foreign(path) =
-            find_destination(volume, mounts, path.to_owned()).await?
-    {
-        return Ok(Some(path));
-    }
-    Ok(None)
+/// Returns the `DATA DIRECTORY` of a table's file, which a rename of the table keeps.
+fn get_location(path: &Path) -> Option<&Path> {
+    path.parent()?.parent()
 }
 
-/// Returns `false` if `directory` has a log in an unknown format.
+/// Disables the paths in `locations`. Returns `false` if `directory` has a log in an unknown format.
 async fn isolate_redo_log(
     volume: &Volume,
-    mounts: &FamilyMounts<'_>,
     directory: InodeNumber,
+    locations: &FxHashSet<&Path>,
 ) -> RequestResult<bool> {
     let number = volume.execute(|it| it.find_entry(directory, REDO_LOG_FILE)).await?;
     let Some(number) = number else { return Ok(true) };
@@ -99,7 +100,8 @@ async fn isolate_redo_log(
     let Some(mut log) = RedoLog::open(volume, number, inode.size).await? else { return Ok(false) };
     while let Some(mut group) = log.read_group().await? {
         for range in group.list_paths() {
-            if find_foreign_path(volume, mounts, &group.content[range.clone()]).await?.is_some() {
+            let path = Path::new(OsStr::from_bytes(&group.content[range.clone()]));
+            if get_location(path).is_some_and(|it| locations.contains(it)) {
                 log.replace_byte(&mut group, range.start, DISABLED_PREFIX).await?;
             }
         }

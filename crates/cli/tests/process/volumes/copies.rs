@@ -3,10 +3,13 @@
 use std::fs;
 
 use pagestore_types::compute_checksum;
+use rustix::process::{Pid, Signal};
 use tokio::process::Command;
 
-use super::support::{ComputeNode, get_durable_lsn, start_cluster, unshare_mounts};
-use crate::support::{expect_failure, expect_success};
+use super::support::{
+    ComputeNode, get_durable_lsn, read_process_state, start_cluster, unshare_mounts,
+};
+use crate::support::{expect_failure, expect_success, wait_until};
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
@@ -319,11 +322,12 @@ fn encode_redo_log(position: usize, nonce: &[u8], paths: &[String], row: &str) -
 async fn paths_of_local_innodb_tables_are_disabled_in_their_links_and_in_the_redo_log() {
     let cluster = start_cluster().await;
     let node = ComputeNode::new(&cluster);
-    let own_path = format!("{}/tables/shop/own.ibd", node.mount_point.display());
+    // The original's mount point does not exist on this machine.
+    let own_path = "/absent/mount/tables/shop/own.ibd";
     let encode_logs = |prefix: &str| {
         let local_path = format!("{prefix}local/shop/orders.ibd");
         let rename = format!("{local_path}\0{prefix}local/shop/{}.ibd", "a".repeat(200));
-        let paths = [local_path, own_path.clone(), "./shop/customers.ibd".to_owned(), rename];
+        let paths = [local_path, own_path.to_owned(), "./shop/customers.ibd".to_owned(), rename];
         let row = "/local/shop/orders.ibd";
         [
             encode_redo_log(4086, b"", &paths, row),
@@ -337,7 +341,7 @@ async fn paths_of_local_innodb_tables_are_disabled_in_their_links_and_in_the_red
     }
     let script = format!(
         "for name in plain encrypted; do mkdir mount/$name; cp $name mount/$name/ib_logfile0; done
-        cd mount/plain; mkdir shop; touch ibdata1
+        mkdir -p mount/tables/shop; touch mount/tables/shop/own.ibd; cd mount/plain; mkdir shop; touch ibdata1
         printf /local/shop/orders.ibd > shop/orders.isl; echo {own_path} > shop/own.isl"
     );
     node.run_script("data", &script).await;
@@ -382,7 +386,7 @@ async fn link_of_a_copy_is_redirected_only_from_a_mount_of_the_root_directory_of
     let [mut original, mut unrelated, node] = [(); 3].map(|()| ComputeNode::new(&cluster));
     let script = format!(
         "mkdir whole part mount/pg_tblspc mount/space; touch mount/PG_VERSION; links=mount/pg_tblspc
-        ln -s $PWD/whole/space $links/1; ln -s $PWD/part $links/2; ln -s {} $links/3",
+        ln -s $PWD/whole/space $links/1; ln -s $PWD/part $links/2; ln -s {0} $links/3; ln -s {0}/space $links/4",
         unrelated.mount_point.display()
     );
     original.run_script("data", &script).await;
@@ -402,6 +406,36 @@ async fn link_of_a_copy_is_redirected_only_from_a_mount_of_the_root_directory_of
     let output = expect_success(command.current_dir(&node.directory)).await;
     assert_eq!(
         String::from_utf8(output.stdout).unwrap(),
-        "space\npart.disabled-in-copy\nmount.disabled-in-copy\n"
+        "space\npart.disabled-in-copy\nmount.disabled-in-copy\nspace.disabled-in-copy\n"
     );
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn link_of_a_copy_is_redirected_from_the_stale_mount_of_its_original() {
+    let cluster = start_cluster().await;
+    cluster.run_command("volume create unrelated").await;
+    let [mut original, mut unrelated, node] = [(); 3].map(|()| ComputeNode::new(&cluster));
+    let script = format!(
+        "mkdir mount/pg_tblspc mount/space; touch mount/PG_VERSION
+        ln -s $PWD/mount/space mount/pg_tblspc/1; ln -s {} mount/pg_tblspc/2",
+        unrelated.mount_point.display()
+    );
+    original.run_script("data", &script).await;
+    cluster.run_command("db branch data branch").await;
+    for (node, name) in [(&mut original, "data"), (&mut unrelated, "unrelated")] {
+        node.spawn_process(
+            node.create_command(name, "echo $PPID > guard; echo mounted; exec sleep infinity"),
+        );
+        node.wait_for_output("mounted").await;
+        let guard_id = fs::read_to_string(node.directory.path().join("guard")).unwrap();
+        let guard_id = Pid::from_raw(guard_id.trim().parse().unwrap()).unwrap();
+        node.stop_process(Signal::KILL).await;
+        let has_ended =
+            async || matches!(read_process_state(guard_id), None | Some('Z')).then_some(());
+        wait_until("the guard has ended", has_ended).await;
+    }
+    let targets =
+        node.run_script("branch", "readlink mount/pg_tblspc/* | xargs -n 1 basename").await;
+    assert_eq!(targets, "space\nmount.disabled-in-copy\n");
 }
