@@ -46,7 +46,8 @@ pub async fn override_settings(
     if volume.execute(|it| append_overrides(it, data_directory)).await? {
         tracing::warn!(
             "{} turns off WAL archiving, subscriptions and streaming from a primary, because this volume \
-             is a copy; if it replaces its original, remove those lines",
+             is a copy; if it replaces its original, remove those lines. If the original has had \
+             subscriptions, they also replace dynamic_library_path, so add its own directories there",
             path.join(SETTINGS_FILE).display()
         );
     }
