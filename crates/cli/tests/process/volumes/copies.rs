@@ -410,6 +410,18 @@ async fn link_of_a_copy_is_redirected_only_from_a_mount_of_the_root_directory_of
     );
 }
 
+async fn leave_stale_mount(node: &mut ComputeNode<'_>, name: &str) {
+    node.spawn_process(
+        node.create_command(name, "echo $PPID > guard; echo mounted; exec sleep infinity"),
+    );
+    node.wait_for_output("mounted").await;
+    let guard_id = fs::read_to_string(node.directory.path().join("guard")).unwrap();
+    let guard_id = Pid::from_raw(guard_id.trim().parse().unwrap()).unwrap();
+    node.stop_process(Signal::KILL).await;
+    let has_ended = async || matches!(read_process_state(guard_id), None | Some('Z')).then_some(());
+    wait_until("the guard has ended", has_ended).await;
+}
+
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
 async fn link_of_a_copy_is_redirected_from_the_stale_mount_of_its_original() {
@@ -423,19 +435,27 @@ async fn link_of_a_copy_is_redirected_from_the_stale_mount_of_its_original() {
     );
     original.run_script("data", &script).await;
     cluster.run_command("db branch data branch").await;
-    for (node, name) in [(&mut original, "data"), (&mut unrelated, "unrelated")] {
-        node.spawn_process(
-            node.create_command(name, "echo $PPID > guard; echo mounted; exec sleep infinity"),
-        );
-        node.wait_for_output("mounted").await;
-        let guard_id = fs::read_to_string(node.directory.path().join("guard")).unwrap();
-        let guard_id = Pid::from_raw(guard_id.trim().parse().unwrap()).unwrap();
-        node.stop_process(Signal::KILL).await;
-        let has_ended =
-            async || matches!(read_process_state(guard_id), None | Some('Z')).then_some(());
-        wait_until("the guard has ended", has_ended).await;
-    }
+    leave_stale_mount(&mut original, "data").await;
+    leave_stale_mount(&mut unrelated, "unrelated").await;
     let targets =
         node.run_script("branch", "readlink mount/pg_tblspc/* | xargs -n 1 basename").await;
     assert_eq!(targets, "space\nmount.disabled-in-copy\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+#[should_panic = "the unrelated volume counts as the original"]
+async fn link_of_a_copy_is_not_redirected_from_the_stale_mount_of_an_unrelated_volume() {
+    let cluster = start_cluster().await;
+    cluster.run_command("volume create unrelated").await;
+    let [mut unrelated, node] = [(); 2].map(|()| ComputeNode::new(&cluster));
+    let script = format!(
+        "mkdir mount/wal; touch mount/PG_VERSION; ln -s {}/wal mount/pg_wal",
+        unrelated.mount_point.display()
+    );
+    node.run_script("data", &script).await;
+    cluster.run_command("db branch data branch").await;
+    leave_stale_mount(&mut unrelated, "unrelated").await;
+    let target = node.run_script("branch", "basename $(readlink mount/pg_wal)").await;
+    assert_eq!(target, "wal.disabled-in-copy\n", "the unrelated volume counts as the original");
 }

@@ -374,3 +374,19 @@ async fn rewound_volume_overwrites_no_segment_of_its_wal_archive() {
     archive_segment("second").await;
     assert!(fs::read(&path).unwrap() == content, "an archived segment has changed");
 }
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "the copy has lost the library path"]
+async fn copy_of_a_subscriber_keeps_the_library_path_of_its_original() {
+    let cluster = start_cluster().await;
+    let script = r#"initdb --data-checksums --wal-segsize 1 --no-locale mount/data
+        echo "dynamic_library_path = '/extensions:\$libdir'" >> mount/data/postgresql.conf"#;
+    ComputeNode::new(&cluster).run_script("data --user postgres", script).await;
+    let original = Server::start(&cluster, "data").await;
+    let query = "CREATE SUBSCRIPTION names CONNECTION '' PUBLICATION names WITH (connect = false)";
+    original.run_query(query).await;
+    cluster.run_command("db branch data branch").await;
+    let path = Server::start(&cluster, "branch").await.run_query("SHOW dynamic_library_path").await;
+    assert!(path.contains("/extensions"), "the copy has lost the library path");
+}
