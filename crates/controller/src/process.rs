@@ -52,7 +52,11 @@ pub fn run(
             controller = start(config, services, create_router) => controller?,
             _ = signals.wait_for_termination() => return Ok(()),
         };
-        match controller.run_until(signals.wait_for_termination()).await {
+        let termination = async {
+            signals.wait_for_termination().await;
+            tracing::info!("shutting down");
+        };
+        match controller.run_until(termination).await {
             Err(ControllerError::Vetoed) => Ok(signals.restart_process(&executable, &[]).await?),
             result => result,
         }

@@ -87,7 +87,10 @@ async fn serve_until_stopped(config: LogServerConfig) -> Result<(), LogServerErr
     };
     tokio::select! {
         biased;
-        () = signals.wait_for_termination() => server.shut_down().await,
+        () = signals.wait_for_termination() => {
+            tracing::info!("shutting down");
+            server.shut_down().await;
+        }
         () = server.wait_until_vetoed() => {
             let result = signals.restart_process(&executable, &[]).await;
             return result.map_err(LogServerError::wrap_system("restart after a veto"));

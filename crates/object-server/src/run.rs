@@ -14,6 +14,7 @@ pub fn run(config: ObjectServerConfig) -> Result<(), StartError> {
         let server = ObjectServer::start(config, &Environment::system()).await?;
         tracing::info!(address = server.get_address(), "the object server is listening");
         signals.wait_for_termination().await;
+        tracing::info!("shutting down");
         server.shut_down().await;
         Ok(())
     })

@@ -134,6 +134,18 @@ async fn node_commands_refuse_an_id_that_a_server_and_a_log_server_share() {
 }
 
 #[tokio::test]
+async fn every_node_logs_its_shutdown() {
+    let cluster =
+        TestCluster::start_with(1, |config| config.log_servers = vec![Default::default(); 3]).await;
+    for role in [Role::Server, Role::LogServer, Role::Controller, Role::ObjectServer] {
+        let node = cluster.processes.get_node(role, 0);
+        node.stop().await.unwrap();
+        let log = fs::read_to_string(node.get_log_path()).unwrap();
+        assert!(log.contains("shutting down"), "{}: {log}", node.get_id());
+    }
+}
+
+#[tokio::test]
 async fn command_repeats_a_handshake_that_has_timed_out_until_its_timeout() {
     let cluster = TestCluster::start(1).await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

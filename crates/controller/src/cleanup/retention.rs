@@ -3,6 +3,7 @@
 //! A database with history is left unattached by the restart of its server, and by its creation as a
 //! branch, an undelete or a restore. The manifest of each database on a server is therefore read once
 //! per server process and term. If it states a later time, the database is visited again then.
+//! The later of the controller's clocks decides that, because an early attach expires nothing early.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -63,7 +64,7 @@ impl RetentionScanner {
         let mut ids = Vec::new();
         loop {
             sleep(SCAN_INTERVAL).await;
-            let now = self.term.environment.get_cluster_time().earliest;
+            let now = self.term.environment.get_cluster_time().latest;
             ids.extend(self.term.maintenance.lock().take_due_ids(now));
             ids = self.visit_databases(ids).await;
         }
@@ -79,7 +80,7 @@ impl RetentionScanner {
         let _permit = self.visit_permits.acquire().await;
         self.budget.acquire_permits(WorkKind::Cleanup, 1).await;
         let needs_attach = |manifest: &Manifest| match manifest.get_maintenance_time() {
-            Some(time) if time > self.term.environment.get_cluster_time().earliest => {
+            Some(time) if time > self.term.environment.get_cluster_time().latest => {
                 self.term.maintenance.lock().schedule_database(id, time);
                 false
             }
