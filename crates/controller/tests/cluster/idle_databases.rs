@@ -8,7 +8,7 @@ use pagestore_bucket::MemoryFaults;
 use pagestore_manifest::{Manifest, Ownership, get_manifest_key};
 use pagestore_platform::{ClockReading, ClockSource};
 use pagestore_protocol::{Request, control::ServerRequest};
-use pagestore_types::{ErrorCode, Lsn, envelope::StoredFormat};
+use pagestore_types::{ErrorCode, Lsn, Timestamp, envelope::StoredFormat};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -124,17 +124,22 @@ async fn a_move_by_a_controller_whose_clock_is_ahead_delays_no_erasure() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_clock_that_is_behind_delays_no_expiry_of_a_released_database() {
-    let cluster = start_cluster().await;
-    let id = create_released_history(&cluster).await.id;
-    let environment = cluster.get_controller_environment();
-    let time = environment.get_wall_time().saturating_sub(Duration::from_secs(870));
-    let reading = ClockReading { time, arrival_time: Instant::now(), uncertainty: Duration::ZERO };
-    environment.record_clock_reading(ClockSource::ObjectStore, reading);
-    // The destination does not attach it, so only the controller knows when it is due.
-    cluster.client.drain_server(get_server_id(0)).await.unwrap();
-    sleep(Duration::from_secs(2 * RETENTION_S)).await;
-    assert_eq!(cluster.get_manifest(id).await.oldest_lsn, Lsn(2));
+async fn a_wrong_clock_does_not_shift_the_expiry_of_a_released_database() {
+    for shift_clock in [Timestamp::saturating_sub, Timestamp::saturating_add] {
+        let cluster = start_cluster().await;
+        let id = create_released_history(&cluster).await.id;
+        let environment = cluster.get_controller_environment();
+        let time = shift_clock(environment.get_wall_time(), Duration::from_secs(870));
+        let reading =
+            ClockReading { time, arrival_time: Instant::now(), uncertainty: Duration::ZERO };
+        environment.record_clock_reading(ClockSource::ObjectStore, reading);
+        // The destination does not attach it, so only the controller knows when it is due.
+        cluster.client.drain_server(get_server_id(0)).await.unwrap();
+        sleep(Duration::from_secs(RETENTION_S / 2)).await;
+        assert_eq!(cluster.get_manifest(id).await.oldest_lsn, Lsn(0));
+        sleep(Duration::from_secs(3 * RETENTION_S / 2)).await;
+        assert_eq!(cluster.get_manifest(id).await.oldest_lsn, Lsn(2));
+    }
 }
 
 #[tokio::test(start_paused = true)]
