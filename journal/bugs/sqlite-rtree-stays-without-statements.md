@@ -8,10 +8,10 @@ SQLite's `rtreeSqlInit` overwrites an error of its statistics query with the res
 - **Symptom:** lookups missed rows with `immutable=1`, or if the next transaction first wrote to a temporary table.
 - **Cause:** these versions discard even `SQLITE_NOMEM`. The repair was a new schema at the next lock, which the first case never takes, and the second must not get.
 - **Fix:** the table does not get connected. Only the authorizer runs between the two steps, so the extension wraps it for one call, and fails that `UPDATE` with a failed allocation.
-  It finds the authorizer's fields [as it finds the rollback hook's](sqlite-leak-without-a-vfs-call.md). If no statement follows on that connection, the wrapper's allocation is never freed.
+  It finds the authorizer's fields [as it finds the rollback hook's](sqlite-leak-without-a-vfs-call.md).
 - **What failed:** a tester of this fix, a model, crashed an application's authorizer. SQLite clears the function while it resolves a view, and restores it without its argument, which the wrapper had replaced
   (`test_a_failed_read_in_a_view_of_an_rtree_keeps_the_authorizer`). An argument without a function is now left alone, so the bug stays open for such a view (`test_an_rtree_misses_no_row_after_a_failed_read_in_a_view`).
-  A suspended authorizer whose argument is null cannot be told from none. After such a failure of an R-tree without auxiliary columns, it gets the wrapper's argument instead of null, and a connection without an authorizer is not wrapped again.
+  A suspended authorizer whose argument is null cannot be told from none. So the wrapper is also omitted for an R-tree without auxiliary columns, whose connection would not call it.
 - **Test:** `test_an_rtree_misses_no_row_after_a_failed_read_if_the_schema_stays`, which was an expected failure.
 
 **An interrupt, with any version.** Found by the tester of the clients, a model.

@@ -549,3 +549,22 @@ def test_an_rtree_misses_no_row_after_a_failed_read_in_a_view(client, name, tmp_
     with databases.connect(databases.uri, ["CREATE VIEW all_areas AS SELECT * FROM areas"]):
         uri = f"{databases.uri}&immutable=1"
         assert [] not in read_view_after_failures(databases, uri, "all_areas")
+
+
+def test_a_failed_view_of_another_rtree_makes_no_rtree_miss_a_row(client, name, tmp_path):
+    databases = Databases(client, name, tmp_path, open_plain, 4096)
+    statements = [
+        "CREATE VIRTUAL TABLE boxes USING rtree(id, min_x, max_x)",
+        "CREATE VIEW all_boxes AS SELECT * FROM boxes",
+    ]
+    query, uri = "SELECT label FROM areas WHERE id = 7", f"{databases.uri}&immutable=1"
+    with databases.connect(databases.uri, statements):
+        for counts in itertools.product(range(1, 7), repeat=2):
+            with databases.connect(uri, ["SELECT 1 FROM items"]) as connection:
+                for sql, count in zip(["SELECT * FROM all_boxes", query], counts, strict=True):
+                    connection.execute("PRAGMA shrink_memory")
+                    databases.arm_failpoint(count)
+                    with suppress(*ERRORS):
+                        fetch_rows(connection, sql)
+                    databases.arm_failpoint(0)
+                assert fetch_rows(connection, query) == [(7,)]

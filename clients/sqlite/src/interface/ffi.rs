@@ -206,6 +206,9 @@ declare_routines! {
     90 => fn rollback_hook(*mut Sqlite, Option<RollbackHook>, *mut c_void) -> *mut c_void;
     91 => fn set_authorizer(*mut Sqlite, Authorizer, *mut c_void) -> c_int;
     94 => fn step(*mut Statement) -> c_int;
+    95 => fn table_column_metadata(
+        *mut Sqlite, Text, Text, Text, *mut Text, *mut Text, *mut c_int, *mut c_int, *mut c_int
+    ) -> c_int;
     109 => fn value_text(*mut Value) -> *const c_char;
     116 => fn prepare_v2(
         *mut Sqlite, *const c_char, c_int, *mut *mut Statement, *mut *const c_char

@@ -3,10 +3,13 @@
 //! Earlier versions of SQLite overwrite that error with the result of preparing an `UPDATE` of those columns,
 //! and keep the table without its other statements. Only an authorizer runs in between.
 
-use std::ffi::{CStr, c_char, c_int, c_void};
+use std::{
+    ffi::{CStr, c_char, c_int, c_void},
+    ptr,
+};
 
 use super::connection_layout::AuthorizerFields;
-use crate::interface::{Connection, ffi};
+use crate::interface::{Connection, ffi, host::create_c_string};
 
 struct ReplacedAuthorizer {
     connection: Connection,
@@ -17,6 +20,9 @@ impl Connection {
     /// Is called when the statistics query fails. It wraps the authorizer until its first call after that query.
     pub fn fail_rtree_connection(self) {
         let Some(fields) = self.get_authorizer_fields() else { return };
+        if !self.list_running_statements().any(|(sql, _)| self.has_auxiliary_column(sql)) {
+            return;
+        }
         // SAFETY: the calling thread is using the connection.
         unsafe {
             let authorizer = fields.read();
@@ -28,6 +34,32 @@ impl Connection {
             let argument = Box::into_raw(Box::new(replaced)).cast();
             fields.write(AuthorizerFields { function: Some(authorize_action), argument });
         }
+    }
+
+    /// Returns whether `sql` is the statistics query of such an R-tree.
+    fn has_auxiliary_column(self, sql: &[u8]) -> bool {
+        let sql = String::from_utf8_lossy(sql);
+        let names = sql.strip_prefix("SELECT stat FROM '").and_then(|rest| rest.strip_suffix('\''));
+        let Some(names) = names.and_then(|it| it.split_once("'.sqlite_stat1 WHERE tbl = '")) else {
+            return false;
+        };
+        let [schema, table] = [names.0, names.1].map(|it| create_c_string(&it.replace("''", "'")));
+        let (text, flag) = (ptr::null_mut(), ptr::null_mut());
+        // SAFETY: the names are NUL-terminated, and each output may be null. The R-tree has loaded the schema.
+        let result_code = unsafe {
+            self.host.api.table_column_metadata()(
+                self.pointer,
+                schema.as_ptr(),
+                table.as_ptr(),
+                c"a0".as_ptr(),
+                text,
+                text,
+                flag,
+                flag,
+                flag,
+            )
+        };
+        result_code == ffi::SQLITE_OK
     }
 }
 
