@@ -227,3 +227,23 @@ Commit 89abd9c3 ran `reference-disk` alternately with 0.4.0 by the same method. 
 - In the last run, commits also took 30 s, from 24 to 36 s. The timeouts were not counted by kind. Commits wait in order, so theirs are a plain lack of capacity.
 - `busy_move` adds two bursts to the one disk that both servers share. The destination writes up to 300 MB/s, and the source's deletions then discard 320 to 510 MB/s for 2 s.
   In the four runs that already had refusals, the source's block reads fell to between 10,000 and 35,000 per second during the discards, from about 50,000.
+
+## Sixth measurement
+
+Commit fbc37d8a, which fixes those retries, ran alternately with its parent, with the same sampler. To imitate a slow host, `SIGSTOP` paused the first server for 1 to 2 ms at a time, for 10%, 14% and 18% of the 60 s. The seeds were 7001 to 7003.
+
+**The runs show no gain.** The pauses alone caused no timeout, and the host's own noise hit one run only.
+
+| Figure | The parent | fbc37d8a |
+|---|---|---|
+| Steal time, s | 0.4, 0.8, 0.3 | **216**, 0.2, 0.5 |
+| Thresholds held, of 16 | 2, 2, 4 | 0, 4, 4 |
+| Timeouts | 0, 0, 0 | **813,507**, 0, 0 |
+| Read p99, ms | 296, 3,726, 512 | 30,063, 13, 5,492 |
+| Longest read, ms | 3,245, 8,938, 4,381 | 33,985, 960, 9,154 |
+| Commit p99, ms | 418, 1,316, 496 | 30,190, 71, 13,487 |
+
+- In the run with timeouts, the server answered 104,000 to 114,000 of the 150,000 reads per second from 10 to 30 s, and 20,000 from 36 to 40 s. Bulk commits took over 30 s too.
+  The server stayed busy until its backlog had drained, without the idle period of the fifth measurement.
+- The third run of fbc37d8a was overloaded from 10 s to the end, and its parent with the same seed was not. In the second pair, the parent was the slower one.
+  Three pairs cannot show whether the fix's additional retries make an overload last longer.

@@ -5,8 +5,8 @@
 - **Cause:** without [spare memory](large-commits-on-a-full-small-server.md), commit e1326cfd refused every part unless its database was the only one with such memory, whatever their sizes.
 - **Fix:** databases that hold at most 3 MiB share a reserve of 6 MiB, and that much does not stop the one large commit.
   To make room for it, a large commit's parts are refused while earlier ones wait for a flush that it would have to wait for too. Both rules apply only without spare memory.
-- **Result:** with the reserve alone, the two tenants had 2 refusals instead of 108, and waited at most 0.9 s instead of 5.3 s.
-- **Cost:** without spare memory, a writer of consecutive large commits sends some of them twice.
+- **Result:** the two tenants had 1 refusal instead of 108, and the peak was 225 MiB instead of 252, in one run each.
+- **Cost:** without spare memory, a writer of consecutive large commits sends some of them twice. It had 72 refusals for 73 commits, against 14 for 95.
 - **Tests:** `without_spare_memory_a_few_small_commits_and_a_large_one_do_not_stop_each_other` and `without_spare_memory_a_large_commit_does_not_arrive_during_the_flush_of_another`.
 
 ## Still open: the peak can exceed the limit

@@ -19,8 +19,17 @@
   | 80% | 60 | 7,028 | 2,083 | 178,330 | 192,580 |
   | 70% | 60 | 35,874 | 12,008 | 145,464 | 190,253 |
 
+- **Result on real processes:** `pagestore bench` sent 2,000 reads/s for 45 s to one database whose `max_reads_per_s` was lower. The nodes were the same, and each row is one run per client.
+
+  | `max_reads_per_s` | Timeouts before | After | Longest read after, s |
+  |---|---|---|---|
+  | 1,700 | 332 | 0 | 16.6 |
+  | 1,400 | 4,704 | 0 | 26.1 |
+
+- **`reference-disk` can still have timeouts,** and [its runs](../cost-of-the-fixes-after-0.4.0.md#sixth-measurement) show no gain: no client can make up for a host that loses much of its CPU time.
+- **Cost:** more retries reach an overloaded server, as the first table shows.
 - **What failed:** with 256 first waits, each further refusal cost 0.75 s at 1,000 reads/s, and one read still reached a timeout of 10 s.
-- **Wrong guesses:** that the disk's cost model collapses to its minimum of 8 transfers. About 60 were in flight throughout. The server keeps no debt of disk time, and the commits after 0.4.0 are not needed for the timeouts.
+- **Wrong guesses:** that the disk's cost model stays at its minimum of 8 transfers. About 60 were in flight during the overloads. That fell to 11 in one burst of discards, and recovered within 2 s. The server keeps no debt of disk time, and the commits after 0.4.0 are not needed for the timeouts.
 - **Tests:** `repeated_refusals_in_a_slight_overload_cause_no_timeout` and `backlog_drains_after_an_overload_although_its_oldest_reads_are_timing_out`.
 
 ## Still open: new reads overtake the refused ones
