@@ -58,8 +58,8 @@ pub async fn isolate_tables(
         }
     }
     let locations = FxHashSet::from_iter(tables.iter().filter_map(|it| get_location(&it.1)));
-    for &directory in log_directories.iter().filter(|_| !tables.is_empty()) {
-        if !isolate_redo_log(volume, directory, &locations).await?
+    for &directory in log_directories {
+        if !isolate_redo_log(volume, mounts, directory, &locations).await?
             && let Some(path) = &present_path
         {
             tracing::error!(
@@ -85,9 +85,26 @@ fn get_location(path: &Path) -> Option<&Path> {
     path.parent()?.parent()
 }
 
-/// Disables the paths in `locations`. Returns `false` if `directory` has a log in an unknown format.
+/// Returns whether the directory of the file `path` exists on this machine, outside all volumes.
+async fn has_local_directory(
+    volume: &Volume,
+    mounts: &FamilyMounts<'_>,
+    path: &Path,
+) -> RequestResult<bool> {
+    let Some(directory) = path.parent().filter(|it| it.is_absolute()) else { return Ok(false) };
+    let Destination::Foreign(target) =
+        find_destination(volume, mounts, directory.to_owned()).await?
+    else {
+        return Ok(false);
+    };
+    Ok(block_in_place(|| split_at_volume(&target).is_none() && target.exists()))
+}
+
+/// Disables the paths in `locations`, and those of local tables whose creation has not reached the `.isl` file.
+/// Returns `false` if `directory` has a log in an unknown format.
 async fn isolate_redo_log(
     volume: &Volume,
+    mounts: &FamilyMounts<'_>,
     directory: InodeNumber,
     locations: &FxHashSet<&Path>,
 ) -> RequestResult<bool> {
@@ -101,7 +118,9 @@ async fn isolate_redo_log(
     while let Some(mut group) = log.read_group().await? {
         for range in group.list_paths() {
             let path = Path::new(OsStr::from_bytes(&group.content[range.clone()]));
-            if get_location(path).is_some_and(|it| locations.contains(it)) {
+            if get_location(path).is_some_and(|it| locations.contains(it))
+                || has_local_directory(volume, mounts, path).await?
+            {
                 log.replace_byte(&mut group, range.start, DISABLED_PREFIX).await?;
             }
         }

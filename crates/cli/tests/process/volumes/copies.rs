@@ -459,3 +459,37 @@ async fn link_of_a_copy_is_not_redirected_from_the_stale_mount_of_an_unrelated_v
     let target = node.run_script("branch", "basename $(readlink mount/pg_wal)").await;
     assert_eq!(target, "wal.disabled-in-copy\n", "the unrelated volume counts as the original");
 }
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn path_of_a_local_innodb_table_is_disabled_in_the_redo_log_before_its_link_exists() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let table_path = format!("{}/local/shop/orders.ibd", node.directory.path().display());
+    let encode_log = |prefix: &str| {
+        let paths = [table_path.replacen('/', prefix, 1), "/absent/mount/shop/own.ibd".to_owned()];
+        encode_redo_log(0, b"", &paths, "the content of a row")
+    };
+    let log_path = node.directory.path().join("ib_logfile0");
+    fs::write(&log_path, encode_log("/")).unwrap();
+    node.run_script("data", "mkdir -p local/shop; touch mount/ibdata1; cp ib_logfile0 mount").await;
+    cluster.run_command("db branch data branch").await;
+    node.run_script("branch", "cp mount/ib_logfile0 .").await;
+    assert!(fs::read(log_path).unwrap() == encode_log("#"), "the log has the original's path");
+}
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+#[should_panic = "the command can read the original's path"]
+async fn unknown_redo_log_of_a_copy_has_no_path_of_a_local_table_before_its_link_exists() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = r"mkdir -p local/shop; touch local/shop/orders.ibd mount/ibdata1
+        printf PHYS > mount/ib_logfile0; truncate -s 2060 mount/ib_logfile0
+        printf '\200\177\7\0%s' $PWD/local/shop/orders.ibd >> mount/ib_logfile0; truncate -s 1M mount/ib_logfile0";
+    node.run_script("data", script).await;
+    cluster.run_command("db branch data branch").await;
+    // A refused start is right too.
+    let mut search = node.create_command("branch", "grep -qF $PWD/local mount/ib_logfile0");
+    assert!(!search.status().await.unwrap().success(), "the command can read the original's path");
+}
