@@ -6,5 +6,7 @@
 - **Fix:** the skip ends at the current time, unless the sequence has already reached that. With a right clock, each start then skips a random distance or does exactly what 0.4.0 does. With a clock that is behind the sequence, it is random as before.
 - **Rejected:** a small random distance beyond the time, which a few million writes would cross. A random part of the distance to the time, which is only seconds after a quick restart.
 - **Cost:** a directory of 0.4.0 has its sequence near the clock. A copy of it reuses a missing number if its wrong clock, when it starts, is behind that number by fewer microseconds than it then takes writes.
-  After a start with a clock that is behind the sequence, a rollback still has the old fault until the clock has caught up.
+- **Open:** a second tester, a model, showed that one start with a clock 60 s behind brings the fault back. That start and each later one skip the whole random distance, and a rollback has the old fault until the clock has caught up.
+  Such a process must skip an unpredictable distance, and does not know the right time, which may be just above its sequence. So every skip can pass it, and 0.4.0 cannot be changed.
+  A smaller distance would shorten the fault, but make this release reuse missing numbers more often. It was not built. The expected failure is `start_with_a_slow_clock_leaves_the_sequence_behind_the_right_time`.
 - **Test:** `sequence_of_an_earlier_release_stays_behind_the_clock`.

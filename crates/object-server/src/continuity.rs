@@ -217,4 +217,20 @@ mod tests {
         assert!(store.is_sequence_skipped(missing_sequence));
         assert!(store.get_write_sequence() <= get_time_us() + 1);
     }
+
+    /// A known issue: release 0.4.0 then skips nothing after a rollback.
+    #[tokio::test]
+    #[should_panic(expected = "the sequence has passed the right time")]
+    async fn start_with_a_slow_clock_leaves_the_sequence_behind_the_right_time() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store(&directory);
+        // The clock is a day behind, and the previous start was 10 ms ago.
+        let right_time_us = get_time_us() + 86_400_000_000;
+        store.skip_sequences(right_time_us - 10_000);
+        ContinuityCheck::new(&store).check_request(&store, "", &HeaderMap::new()).await.unwrap();
+        assert!(
+            store.get_next_sequence() <= right_time_us,
+            "the sequence has passed the right time"
+        );
+    }
 }
