@@ -38,12 +38,13 @@ const LOCK_FILE: &[u8] = b"postmaster.pid";
 /// Covers layouts such as `postgresql/15/main`. The first start of a copy searches without a limit.
 const MAX_DEPTH: usize = 3;
 
-/// `record` is that of the starting instance, or `None` for a past version.
+/// `record` is that of the starting instance, or `None` for a past version. Returns whether this is the first
+/// start of a copy.
 pub async fn prepare_directories(
     volume: &Volume,
     mount_point: &Path,
     record: Option<InstanceRecord>,
-) -> RequestResult<()> {
+) -> RequestResult<bool> {
     // A full copy must start, so that its command can delete files. No step changes anything twice.
     loop {
         let result = adapt_directories(volume, mount_point, record).await;
@@ -57,7 +58,7 @@ async fn adapt_directories(
     volume: &Volume,
     mount_point: &Path,
     record: Option<InstanceRecord>,
-) -> RequestResult<()> {
+) -> RequestResult<bool> {
     let previous_hash = volume.execute(|it| it.read_instance_record()).await?.database_hash;
     let is_copy = record.is_none_or(|record| record.database_hash != previous_hash)
         && volume.backend.former_ids.iter().all(|&id| hash_database_id(id) != previous_hash);
@@ -78,7 +79,7 @@ async fn adapt_directories(
         let family_id = volume.execute(|it| Ok(it.get_family_id())).await?;
         isolate_links(volume, &FamilyMounts::new(mount_point, family_id), data_directories).await?;
     }
-    Ok(())
+    Ok(is_copy)
 }
 
 fn classify_directory(

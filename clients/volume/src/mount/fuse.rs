@@ -35,7 +35,6 @@ use super::{
     instance::Instance,
     kernel_cache::{BARRIER_NAME, HANDLE_DIRECTORY_NAME, INVALIDATION_FLAG},
     open_files::{FileUse, UNLISTED_HANDLE},
-    replayed_links::create_own_location,
 };
 use crate::{
     file_system::{
@@ -485,7 +484,8 @@ impl Filesystem for FuseAdapter {
         reply: ReplyEntry,
     ) {
         let entry = (get_number(parent), name.as_bytes());
-        let links = &self.get_instance().replayed_links;
+        let instance = self.get_instance().clone();
+        let links = &instance.replayed_links;
         let former_target = links.take_former_target(request.pid(), entry);
         let foreign_names = (former_target.is_none())
             .then(|| links.list_foreign_directories(request.pid(), entry.1, target))
@@ -495,7 +495,11 @@ impl Filesystem for FuseAdapter {
             let file = describe_new_file(FileType::Symlink, Mode::from_bits_retain(0o777), owner)?;
             let number = transaction.create_file(get_number(parent), name, file)?;
             let own_target = match &foreign_names {
-                Some(names) => create_own_location(transaction, (get_number(parent), name), names)?,
+                Some(names) => instance.replayed_links.create_own_location(
+                    transaction,
+                    (get_number(parent), name),
+                    names,
+                )?,
                 None => None,
             };
             transaction

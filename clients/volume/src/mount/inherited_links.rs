@@ -269,9 +269,10 @@ pub async fn find_destination(
     Ok(Destination::Foreign(target))
 }
 
-/// Returns whether this volume has the absolute `path` if it is mounted at one of the ancestors of that path.
+/// Returns whether this volume has the absolute `path` if it is mounted at an ancestor of its parent. One name
+/// is no evidence, because a data directory has that of each database too.
 pub async fn has_path_suffix(volume: &Volume, path: &Path) -> RequestResult<bool> {
-    for root in path.ancestors().skip(1) {
+    for root in path.ancestors().skip(2) {
         let suffix = path.strip_prefix(root).expect("it is an ancestor");
         if let Resolution::Found(..) = volume.execute(|it| resolve_path(it, root, suffix)).await? {
             return Ok(true);

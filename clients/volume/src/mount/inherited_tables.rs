@@ -46,11 +46,16 @@ pub async fn isolate_tables(
         if path.is_absolute()
             && let Destination::Foreign(target) =
                 find_destination(volume, mounts, path.clone()).await?
+            // During a rename of the table, only its directory exists.
+            && let Some(directory) = target.parent().map(Path::to_owned)
+            && let Destination::Foreign(_) = find_destination(volume, mounts, directory.clone()).await?
         {
             // A volume might not answer.
             if block_in_place(|| split_at_volume(&target).is_some() || target.exists()) {
                 present_path = Some(target);
-            } else if has_path_suffix(volume, &target).await? {
+            } else if has_path_suffix(volume, &target).await?
+                || has_path_suffix(volume, &directory).await?
+            {
                 // The table is on this volume, which can later be mounted at the original's path.
                 continue;
             }

@@ -40,13 +40,18 @@ pub struct Instance {
 }
 
 impl Instance {
-    pub fn new(volume: Arc<Volume>, callers: Callers, notifier: Notifier) -> Self {
+    pub fn new(
+        volume: Arc<Volume>,
+        callers: Callers,
+        replayed_links: ReplayedLinks,
+        notifier: Notifier,
+    ) -> Self {
         let writeback = Writeback::new(volume.clone());
         Self {
             volume,
             callers,
             writeback,
-            replayed_links: ReplayedLinks::new(),
+            replayed_links,
             notifier,
             is_closed: false.into(),
             requests: RwLock::default(),

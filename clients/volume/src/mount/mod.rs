@@ -48,6 +48,7 @@ use self::{
     fuse::FuseAdapter,
     instance::Instance,
     mount_point::{Mount, MountPoint},
+    replayed_links::ReplayedLinks,
     signals::Signals,
 };
 use crate::{
@@ -108,7 +109,7 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
         let record = volume.backend.create_instance_record();
         let result =
             data_directories::prepare_directories(&volume, &mount_point.path, record).await;
-        volume.describe_result("prepare the data directories", result)?;
+        let is_new_copy = volume.describe_result("prepare the data directories", result)?;
         change_root_owner(&volume, user.as_ref()).await?;
         let family_id = volume.execute(|it| Ok(it.get_family_id())).await;
         let family_id = volume.describe_result("read the superblock", family_id)?;
@@ -123,6 +124,7 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
             Arc::new(Instance::new(
                 volume,
                 Callers::new(family_id, options.is_traced),
+                ReplayedLinks::new(is_new_copy),
                 mount.get_notifier(),
             )),
             record,

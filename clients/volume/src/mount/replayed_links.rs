@@ -21,6 +21,8 @@ use crate::{
 const SERVER_PROCESS_NAMES: [&str; 2] = ["postgres", "postmaster"];
 /// With the name of a link, the directory in the data directory that replaces its location.
 const LOCATION_PREFIX: &[u8] = b"pg_replayed_tablespace_";
+/// With one of these, the replay includes another server's WAL, so a tablespace without a link can be new.
+const SIGNAL_FILES: [&[u8]; 2] = [b"standby.signal", b"recovery.signal"];
 
 struct RemovedLink {
     directory: InodeNumber,
@@ -33,11 +35,12 @@ pub struct ReplayedLinks {
     last_removal: Mutex<Option<(u32, RemovedLink)>>,
     /// Precedes the start of the command.
     start_time: SystemTime,
+    is_new_copy: bool,
 }
 
 impl ReplayedLinks {
-    pub fn new() -> Self {
-        Self { last_removal: Mutex::default(), start_time: SystemTime::now() }
+    pub fn new(is_new_copy: bool) -> Self {
+        Self { last_removal: Mutex::default(), start_time: SystemTime::now(), is_new_copy }
     }
 
     /// Call it before `thread_id` removes `name` from `directory`.
@@ -96,6 +99,39 @@ impl ReplayedLinks {
         }
         (!names.is_empty()).then_some(names)
     }
+
+    /// Creates a location with the directories `child_names` for the link `name` in `directory`, and returns the
+    /// link's target. Returns `None` during a restore that applies `tablespace_map`, and on a standby that is no new copy.
+    pub fn create_own_location(
+        &self,
+        transaction: &mut Transaction<'_>,
+        (directory, name): (InodeNumber, &[u8]),
+        child_names: &[Vec<u8>],
+    ) -> Outcome<Option<Vec<u8>>> {
+        let links = transaction.read_inode(directory)?;
+        if transaction.find_entry(links.parent, TABLESPACE_MAP)?.is_some() {
+            return Ok(None);
+        }
+        for name in SIGNAL_FILES {
+            if !self.is_new_copy && transaction.find_entry(links.parent, name)?.is_some() {
+                return Ok(None);
+            }
+        }
+        let file = NewFile {
+            mode: S_IFDIR as u16 | 0o700,
+            user_id: links.user_id,
+            group_id: links.group_id,
+        };
+        let mut ensure_directory =
+            |parent, name: &[u8]| match transaction.find_entry(parent, name)? {
+                Some(number) => Ok(number),
+                None => transaction.create_file(parent, name, file),
+            };
+        let location_name = [LOCATION_PREFIX, name].concat();
+        let location = ensure_directory(links.parent, &location_name)?;
+        child_names.iter().try_for_each(|name| ensure_directory(location, name).map(drop))?;
+        Ok(Some([b"../", &location_name[..]].concat()))
+    }
 }
 
 fn is_server_process(thread_id: u32) -> bool {
@@ -107,27 +143,4 @@ fn is_startup_process(thread_id: u32) -> bool {
     is_server_process(thread_id)
         && fs::read(format!("/proc/{thread_id}/cmdline"))
             .is_ok_and(|title| String::from_utf8_lossy(&title).contains(": startup"))
-}
-
-/// Creates a location with the directories `child_names` for the link `name` in `directory`, and returns the
-/// link's target. Returns `None` during a restore that applies `tablespace_map`.
-pub fn create_own_location(
-    transaction: &mut Transaction<'_>,
-    (directory, name): (InodeNumber, &[u8]),
-    child_names: &[Vec<u8>],
-) -> Outcome<Option<Vec<u8>>> {
-    let links = transaction.read_inode(directory)?;
-    if transaction.find_entry(links.parent, TABLESPACE_MAP)?.is_some() {
-        return Ok(None);
-    }
-    let file =
-        NewFile { mode: S_IFDIR as u16 | 0o700, user_id: links.user_id, group_id: links.group_id };
-    let mut ensure_directory = |parent, name: &[u8]| match transaction.find_entry(parent, name)? {
-        Some(number) => Ok(number),
-        None => transaction.create_file(parent, name, file),
-    };
-    let location_name = [LOCATION_PREFIX, name].concat();
-    let location = ensure_directory(links.parent, &location_name)?;
-    child_names.iter().try_for_each(|name| ensure_directory(location, name).map(drop))?;
-    Ok(Some([b"../", &location_name[..]].concat()))
 }

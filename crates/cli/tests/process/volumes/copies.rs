@@ -493,3 +493,36 @@ async fn unknown_redo_log_of_a_copy_has_no_path_of_a_local_table_before_its_link
     let mut search = node.create_command("branch", "grep -qF $PWD/local mount/ib_logfile0");
     assert!(!search.status().await.unwrap().success(), "the command can read the original's path");
 }
+
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn innodb_table_on_the_volume_keeps_its_path_in_a_copy_from_within_its_rename() {
+    let cluster = start_cluster().await;
+    let (mut original, node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let script = "cd mount; mkdir -p shop tables/shop; touch ibdata1 tables/shop/old.ibd
+        echo $PWD/tables/shop/new.ibd > shop/new.isl; echo /local/shop/other.ibd > shop/other.isl";
+    original.run_script("data", script).await;
+    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
+    let script = "cut -c 1 mount/shop/new.isl mount/shop/other.isl";
+    assert_eq!(node.run_script(&past_version, script).await, "/\n#\n");
+    original.mount_volume("data").await;
+    assert_eq!(node.run_script(&past_version, script).await, "/\n#\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn standby_replays_a_tablespace_into_a_used_location_unless_it_is_a_copy() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script =
+        "mkdir -p mount/pg_tblspc local/PG_15_1; touch mount/PG_VERSION mount/standby.signal";
+    node.run_script("data", script).await;
+    cluster.run_command("db branch data branch").await;
+    let program = "import os, pathlib
+pathlib.Path('/proc/self/comm').write_text('postgres')
+os.symlink(os.path.abspath('local'), 'mount/pg_tblspc/1')
+print(os.path.basename(os.readlink('mount/pg_tblspc/1')))";
+    let replay = format!("{} 'postgres: startup'", node.write_program(program));
+    assert_eq!(node.run_script("branch", &replay).await, "pg_replayed_tablespace_1\n");
+    assert_eq!(node.run_script("data", &replay).await, "local\n");
+}
