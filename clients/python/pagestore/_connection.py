@@ -114,6 +114,13 @@ def _forget_rollback(connection: Any) -> None:
     _query_pragma(connection, "pagestore_rollback_state = 0")
 
 
+def _record_failed_commit(connection: Any) -> None:
+    """Make only the next commit raise. The VFS would refuse backups and plain cursors too."""
+    connection._has_failed_commit = True
+    if connection._rollback_cause is not None:
+        _query_pragma(connection, "pagestore_rollback_state = 0")
+
+
 def _call_checked(
     connection: Any, method: Callable[..., _Result], *arguments: Any, is_script: bool = False
 ) -> _Result:
@@ -255,7 +262,9 @@ class Cursor(sqlite3.Cursor):
         try:
             _call_checked(connection, method, sql, *arguments, is_script=is_script)
         except sqlite3.OperationalError:
-            connection._has_failed_commit = _find_transaction_keyword(sql) == "commit"
+            connection._has_failed_commit = False
+            if _find_transaction_keyword(sql) == "commit":
+                _record_failed_commit(connection)
             raise
         # Beside an open cursor, the VFS gets no call for such a statement if it has nothing to do.
         may_be_schema_statement = is_script or (self.description is None and self.rowcount < 0)
@@ -450,7 +459,7 @@ class Connection(sqlite3.Connection):
             if self.in_transaction and "database is locked" in str(error) and _is_writing(self):
                 super().rollback()
                 self._rollback_cause = str(error)
-            self._has_failed_commit = True
+            _record_failed_commit(self)
             raise
 
     def commit(self) -> None:

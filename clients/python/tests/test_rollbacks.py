@@ -281,3 +281,17 @@ def test_a_setting_that_commits_raises_after_a_rollback(connection, attribute, v
 def test_the_close_of_an_uninitialized_connection_raises():
     with pytest.raises(sqlite3.ProgrammingError):
         pagestore.sqlite.Connection.__new__(pagestore.sqlite.Connection).close()
+
+
+@pytest.mark.parametrize(
+    "commit", [pagestore.sqlite.Connection.commit, lambda connection: connection.execute("COMMIT")]
+)
+def test_a_backup_and_a_plain_cursor_need_no_rollback_after_a_failed_commit(connection, commit):
+    fail_next_read(connection)
+    with pytest.raises(sqlite3.OperationalError, match="disk I/O error"):
+        commit(connection)
+    with closing(sqlite3.connect(":memory:")) as copy:
+        connection.backup(copy)
+    assert list_items(sqlite3.Cursor(connection)) == []
+    with pytest.raises(sqlite3.OperationalError, match="an earlier error"):
+        connection.commit()
