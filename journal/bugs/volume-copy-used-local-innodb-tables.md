@@ -10,7 +10,7 @@
 - **Also failed:** the encrypted log of MariaDB 10.11.19, whose paths are encrypted too. With that format, or the one before 10.8, the start is refused if the table's file exists on the machine.
 - **Follow-up, found by the tester of this fix, a model:** a table on the volume was disabled if the original was not mounted and the copy ran at another path. A forced recovery then dropped its last commits.
   A path now stays if the machine lacks it and the volume has a suffix of it. Keeping every absent path would expose the original once the copy moves to its machine.
-  The file is absent during a rename, so its directory counts too (`innodb_table_on_the_volume_keeps_its_path_in_a_copy_from_within_its_rename`).
+  The file is absent during a rename, so its directory counts too, unless that is the one with the `.isl` file, as `data/shop` is for `/srv/data/shop` (`innodb_table_on_the_volume_keeps_its_path_in_a_copy_from_within_its_rename`).
 - **Follow-up, from the same tester:** `CREATE TABLE` logs the path before it writes the `.isl` file, and the rollback in a copy from between them deleted the original's file. Each copy's first start now reads the log since
   the checkpoint, and disables any path whose directory is local (`path_of_a_local_innodb_table_is_disabled_in_the_redo_log_before_its_link_exists`). That stays open for a log of an unknown format (`unknown_redo_log_of_a_copy_has_no_path_of_a_local_table_before_its_link_exists`).
 - **Tests:** `paths_of_local_innodb_tables_are_disabled_in_their_links_and_in_the_redo_log` encodes its own logs, because CI has no MariaDB. `copy_with_an_unknown_redo_log_starts_only_without_the_local_tables_of_its_original` has the refusal.

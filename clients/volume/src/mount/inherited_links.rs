@@ -134,7 +134,8 @@ pub async fn isolate_links(
                     }
                     S_IFREG if entry.name != TABLESPACE_MAP => {
                         table_links.extend(
-                            (kind == DirectoryKind::MariadbDatabase).then_some(entry.inode),
+                            (kind == DirectoryKind::MariadbDatabase)
+                                .then_some((directory, entry.inode)),
                         );
                     }
                     S_IFREG if kind == DirectoryKind::PostgresqlData => {
@@ -269,12 +270,19 @@ pub async fn find_destination(
     Ok(Destination::Foreign(target))
 }
 
-/// Returns whether this volume has the absolute `path` if it is mounted at an ancestor of its parent. One name
-/// is no evidence, because a data directory has that of each database too.
-pub async fn has_path_suffix(volume: &Volume, path: &Path) -> RequestResult<bool> {
+/// Returns whether this volume has the absolute `path` if it is mounted at an ancestor of its parent.
+/// `excluded_directory` does not count.
+pub async fn has_path_suffix(
+    volume: &Volume,
+    path: &Path,
+    excluded_directory: InodeNumber,
+) -> RequestResult<bool> {
     for root in path.ancestors().skip(2) {
         let suffix = path.strip_prefix(root).expect("it is an ancestor");
-        if let Resolution::Found(..) = volume.execute(|it| resolve_path(it, root, suffix)).await? {
+        if let Resolution::Found(number, _) =
+            volume.execute(|it| resolve_path(it, root, suffix)).await?
+            && number != excluded_directory
+        {
             return Ok(true);
         }
     }

@@ -31,15 +31,16 @@ pub const REDO_LOG_FILE: &[u8] = b"ib_logfile0";
 /// Replaces the first slash.
 const DISABLED_PREFIX: u8 = b'#';
 
-/// `table_links` are the `.isl` files. They change last, so that an interrupted start changes the logs again.
+/// `table_links` are the `.isl` files, each after the directory of its database. They change last, so that an
+/// interrupted start changes the logs again.
 pub async fn isolate_tables(
     volume: &Volume,
     mounts: &FamilyMounts<'_>,
-    table_links: &[InodeNumber],
+    table_links: &[(InodeNumber, InodeNumber)],
     log_directories: &[InodeNumber],
 ) -> RequestResult<()> {
     let (mut tables, mut present_path) = (Vec::new(), None);
-    for &number in table_links {
+    for &(database_directory, number) in table_links {
         let content = volume.execute(|it| it.read_file(number, 0..PATH_MAX as u64)).await?.to_vec();
         let path = PathBuf::from(OsStr::from_bytes(content.trim_ascii_end()));
         // The mount of another instance refuses the command anyway.
@@ -53,8 +54,8 @@ pub async fn isolate_tables(
             // A volume might not answer.
             if block_in_place(|| split_at_volume(&target).is_some() || target.exists()) {
                 present_path = Some(target);
-            } else if has_path_suffix(volume, &target).await?
-                || has_path_suffix(volume, &directory).await?
+            } else if has_path_suffix(volume, &target, database_directory).await?
+                || has_path_suffix(volume, &directory, database_directory).await?
             {
                 // The table is on this volume, which can later be mounted at the original's path.
                 continue;

@@ -499,11 +499,11 @@ async fn unknown_redo_log_of_a_copy_has_no_path_of_a_local_table_before_its_link
 async fn innodb_table_on_the_volume_keeps_its_path_in_a_copy_from_within_its_rename() {
     let cluster = start_cluster().await;
     let (mut original, node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
-    let script = "cd mount; mkdir -p shop tables/shop; touch ibdata1 tables/shop/old.ibd
-        echo $PWD/tables/shop/new.ibd > shop/new.isl; echo /local/shop/other.ibd > shop/other.isl";
+    let script = "cd mount; mkdir -p data/shop tables/shop; touch data/ibdata1 tables/shop/old.ibd
+        echo $PWD/tables/shop/new.ibd > data/shop/new.isl; echo /local/data/shop/other.ibd > data/shop/other.isl";
     original.run_script("data", script).await;
     let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
-    let script = "cut -c 1 mount/shop/new.isl mount/shop/other.isl";
+    let script = "cut -c 1 mount/data/shop/new.isl mount/data/shop/other.isl";
     assert_eq!(node.run_script(&past_version, script).await, "/\n#\n");
     original.mount_volume("data").await;
     assert_eq!(node.run_script(&past_version, script).await, "/\n#\n");
