@@ -6,4 +6,4 @@
   `prepare_retry` did that for a server's refusal, and `look_up_owner` for the controller's.
 - **Fix:** in both, a final error of the exchange replaces the refusal, as it already did for a new connection.
 - **What failed:** the first test of the lookup partitioned the client from the owner, and passed without the fix. A connection attempt that hangs never reports the lookup's refusal, so the owner has to be down.
-- **Tests:** `a_valid_prefix_token_is_not_refused_during_a_purge` and `a_valid_prefix_token_is_not_refused_by_a_lookup_during_a_purge`. The 13 seeds pass.
+- **Tests:** `a_valid_prefix_token_is_not_refused_during_a_purge` and `a_valid_prefix_token_is_not_refused_by_a_lookup_during_a_purge`. The 13 seeds pass, and so do 5,000 new ones from 94000000.
