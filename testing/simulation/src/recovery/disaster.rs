@@ -75,6 +75,29 @@ pub(super) fn find_rollback(
         .then_some(manifest.flushed.lsn.0)
 }
 
+/// Returns whether a log of format level 3 has lost its last segment and the watermark above that, which
+/// leaves the objects of a crash before their writes.
+pub(super) fn is_last_segment_removed_with_watermark(
+    context: &Context,
+    damaged_keys: &BTreeSet<String>,
+) -> bool {
+    let parse_segment_key = |key: &String| {
+        let (prefix, position) = key.strip_suffix(".segment")?.rsplit_once('/')?;
+        Some((prefix.to_owned(), position.parse::<u64>().ok()?))
+    };
+    let Some((prefix, position)) = damaged_keys.iter().find_map(parse_segment_key) else {
+        return false;
+    };
+    damaged_keys.contains(&format!("{prefix}/{:012}.watermark", position + 1))
+        && damaged_keys.iter().all(|key| context.store.get_object(key).is_none())
+        && context
+            .store
+            .list_keys(&prefix)
+            .iter()
+            .filter_map(parse_segment_key)
+            .all(|it| it.1 < position)
+}
+
 /// Damages one or two objects that the database `id` may depend on. Returns their keys.
 pub(super) fn damage_objects(
     context: &Context,

@@ -8,7 +8,8 @@ mod disaster;
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use disaster::{
-    Buckets, StoreCopy, copy_objects, damage_objects, find_rollback, read_stored_manifest,
+    Buckets, StoreCopy, copy_objects, damage_objects, find_rollback,
+    is_last_segment_removed_with_watermark, read_stored_manifest,
 };
 use pagestore_bucket::MemoryFaults;
 use pagestore_platform::Environment;
@@ -128,6 +129,7 @@ pub(crate) async fn run_disaster(
             find_rollback(context, id, &damaged_keys).filter(is_evidence_lost).map(|lsn| (id, lsn));
     }
 
+    let is_last_segment_lost = is_last_segment_removed_with_watermark(context, &damaged_keys);
     let findings = run_recovery(context).await?;
     let is_refusal = |finding: &Finding| finding.outcome == Outcome::NotRecovered;
     ensure!(
@@ -146,7 +148,7 @@ pub(crate) async fn run_disaster(
     start_cluster(context, cluster).await?;
     // Nothing shows that a last segment has existed once its copy is lost too.
     let positions = BTreeSet::from_iter(damaged_keys.iter().map(|key| key.split('.').next()));
-    let is_undetectable = damaged_keys.len() == 2 && positions.len() == 1;
+    let is_undetectable = damaged_keys.len() == 2 && positions.len() == 1 || is_last_segment_lost;
     for survivor in &mut survivors {
         let id = Some(survivor.database.info.id);
         if findings.iter().any(|finding| is_refusal(finding) && finding.database_id == id) {
