@@ -291,11 +291,14 @@ async fn status_page_follows_the_id_of_the_selected_database() {
     browser.wait_for_text("database-facts", "× 512").await;
 
     cluster.call("DELETE /v1/databases/archive", Value::Null).await;
-    cluster.call("PUT /v1/databases/archive", json!({"page_size": 8192})).await;
+    let successor = cluster.call("PUT /v1/databases/archive", json!({"page_size": 8192})).await;
     browser.wait_for_text("selection-problem", "is deleted").await;
     assert_eq!(browser.evaluate_script("getText('database-facts')").await, "");
 
-    browser.wait_until("listNames()[0] === 'archive'").await;
+    // Until its next poll, the listing has the deleted database under the same name.
+    let has_id =
+        format!("document.querySelector('#databases a').href.includes({})", successor["id"]);
+    browser.wait_until(&format!("listNames()[0] === 'archive' && {has_id}")).await;
     browser.evaluate_script("document.querySelector('#databases a').click()").await;
     browser.wait_for_text("database-facts", "× 8").await;
 }
