@@ -19,5 +19,8 @@ The first column is a release build, and the others are development builds. The 
 | Three with 24 MiB, 5,500 databases and a failover | 249, 269, 268 | 259, 248, 250, 247 | 245, 241, 238 |
 | Eight with 2 MiB, and 4,500 databases | 281, 261, 270 | 263, 274, 276, 264 | 259, 250, 258 |
 
+The tester of this fix, a model, found a workload that it makes worse: 3,500 databases, 7,500 idle connections, one writer of 58 MiB and 24 of 2 MiB, each with pauses of 2 s.
+Release builds peaked at 284, 286, 291 and 295 MiB, against 264, 270 and 272 before. The small commits took 0.25 s instead of 2.2 s. Both builds exceed the limit there, so the fix stays.
+
 One large commit must be admitted without spare memory, or it could never succeed. A fix has to release attachments for it first, which was not tried.
 The expected failure is `without_spare_memory_the_admitted_parts_fit_below_the_memory_limit`. It tests the admission, because the resident size exceeds the limit only in some runs.
