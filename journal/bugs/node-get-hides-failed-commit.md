@@ -10,5 +10,5 @@ Found by the tester of the clients, a model.
 
 **Test.** `recipes::node_returns_no_row_of_a_statement_whose_commit_fails`.
 
-**Open.** Python's `sqlite3` ignores the result in `Blob.close`, and for a cursor that is dropped before its last row. Refusing such writes outside a transaction would break the
-programs that do check it. `test_a_blob_that_is_closed_without_an_error_is_stored` is expected to fail.
+**Python's `sqlite3`** ignores the result in `Blob.close`, and for a cursor that is dropped before its last row. Refusing such writes outside a transaction would break the
+programs that do check it. Later fixes raise the failure [of a blob](python-ignores-failed-commit-of-blob.md) and [of a cursor](python-ignores-failed-commit-of-cursor.md).

@@ -29,6 +29,6 @@ already replaces the default VFS by a copy, which now reports the deletion. The 
 rollback deletes it while the pagestore file is locked. A commit waits for one exact name. The tests are `an_unchanged_local_main_database_gets_no_commit_refused_...`,
 `the_rollback_of_a_temporary_table_does_not_send_a_refused_commit` and, for an older SQLite, `test_a_commit_beside_a_large_temporary_table_is_atomic_...`.
 
-**Open.** A main database that names another VFS, or was opened before the extension was loaded, does not use that copy. Until the later file's first phase, an unchanged one makes the same calls as
+**Left open by this fix.** A main database that names another VFS, or was opened before the extension was loaded, did not use that copy. Until the later file's first phase, an unchanged one makes the same calls as
 one with `journal_mode=OFF` whose first page has changed. Overwriting `xDelete` in SQLite's own `unix` VFS was rejected, since other threads may be using it.
-`a_main_database_of_another_vfs_gets_no_commit_refused_...` is expected to fail.
+[A later fix](sqlite-refusals-that-remain.md) does that all the same, and `a_main_database_of_another_vfs_gets_no_commit_refused_...` passes.

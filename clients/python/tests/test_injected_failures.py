@@ -5,12 +5,13 @@ the database must have the content that preceded the failed transaction.
 `SEED_COUNT` and `FIRST_SEED` select a longer run.
 """
 
+import gc
 import itertools
 import os
 import random
 import shutil
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
 
 import apsw
 import pytest
@@ -568,3 +569,27 @@ def test_a_failed_view_of_another_rtree_makes_no_rtree_miss_a_row(client, name, 
                         fetch_rows(connection, sql)
                     databases.arm_failpoint(0)
                 assert fetch_rows(connection, query) == [(7,)]
+
+
+@pytest.mark.parametrize(
+    "transaction_count",
+    [1000, pytest.param(1024, marks=pytest.mark.xfail(raises=AssertionError, strict=True))],
+)
+def test_a_temporary_rtree_releases_its_snapshot_beside_many_transactions(name, transaction_count):
+    """A known issue: the extension observes the rollbacks of 1,024 transactions."""
+    gc.collect()  # No transaction of an earlier test may end during this one.
+    with ExitStack() as stack:
+
+        def connect():
+            return stack.enter_context(closing(open_plain(f"file:{name}?vfs=pagestore")))
+
+        connection, writer = connect(), connect()
+        fetch_rows(writer, "PRAGMA busy_timeout = 120000")
+        writer.execute("CREATE TABLE items AS SELECT 0 AS rank UNION ALL SELECT 0")
+        for _ in range(transaction_count):
+            connect().executescript("BEGIN; SELECT * FROM items")
+        connection.execute("CREATE VIRTUAL TABLE temp.copy USING rtree(id, min_x, max_x)")
+        with pytest.raises(sqlite3.IntegrityError):
+            connection.execute("INSERT INTO copy SELECT 1, 0, 1 FROM items")
+        writer.execute("UPDATE items SET rank = 1")
+        assert fetch_rows(connection, "SELECT max(rank) FROM items") == [(1,)]
