@@ -1,8 +1,8 @@
 # A first start on MinIO took 10 to 35 s (a fault of the test's proxy)
 
-- **Found by** a model that started clusters on MinIO, with this release and with 0.4.0. Its set-up is not recorded, but that of the reproducers gives the same symptom.
+- **Found by** a model that started clusters on MinIO, with this release and with 0.4.0. Its set-up is not recorded, but the testers' usual one, with a Python proxy before the store, gives the same symptom. That proxy is not in this repository.
 - **Symptom:** the start-up check of concurrent writes took a multiple of 4 s.
-- **Cause:** MinIO closes a connection after status 412 without announcing it, and resets it if the next request has arrived. The reproducers' proxy forwarded a close, but not a reset.
+- **Cause:** MinIO closes a connection after status 412 without announcing it, and resets it if the next request has arrived. The proxy forwarded a close, but not a reset.
   The read after the conflict then waited for its timeout of 4 s. The check causes 14 conflicts.
 - **Evidence:** the seconds until a controller and a server had started, in 25 alternating runs each, on a saturated host with MinIO on tmpfs:
 

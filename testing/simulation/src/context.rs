@@ -34,6 +34,8 @@ pub(crate) struct Context {
     pub may_have_failed_over: Cell<bool>,
     /// The sum of the sizes of all jumps of wall clocks.
     pub total_clock_jump: Cell<Duration>,
+    /// How far the wall clock of each controller's host is ahead, and the maximum of that so far.
+    pub controller_clock_offsets_ms: RefCell<BTreeMap<String, (i64, i64)>>,
     /// The store has been restored or damaged on purpose, so the operator accepts it for any reason.
     pub is_store_replaced: Cell<bool>,
     /// No host with one of these roles restarts.
@@ -69,6 +71,7 @@ impl Context {
             has_lost_witness: Cell::new(false),
             may_have_failed_over: Cell::new(false),
             total_clock_jump: Cell::default(),
+            controller_clock_offsets_ms: RefCell::default(),
             is_store_replaced: Cell::new(false),
             stopped_roles: watch::Sender::default(),
             ended_token_generations: RefCell::default(),

@@ -32,8 +32,7 @@ pub(crate) async fn wait_for_cleanup(
     let has_late_uploads = context.scenario.faults.contains(&Fault::LateUploads);
     let sweep_interval_ms = if has_late_uploads { 4 * MAX_UPLOAD_DELAY_MS } else { 0 };
     let (client, mut deadline) = (create_client(context), Instant::now() + CLEANUP_TIMEOUT);
-    // A grace period ends by the slowest clock, and the jumps of a clock add up.
-    let max_grace_end_time = Instant::now() + context.total_clock_jump.get();
+    let max_purge_time = compute_max_purge_time(context, cluster);
     let get_controller_time = |host: &Rc<Host>| host.get_process().environment.get_wall_time();
     loop {
         let sweep_deadline = deadline + Duration::from_millis(sweep_interval_ms.into());
@@ -41,7 +40,8 @@ pub(crate) async fn wait_for_cleanup(
             Ok(()) => match find_orphan(context, workload).await {
                 Ok(Some((purge_time, id))) => {
                     let earliest_time = cluster.controllers.iter().map(get_controller_time).min();
-                    if Some(purge_time) > earliest_time && Instant::now() < max_grace_end_time {
+                    // A grace period ends by the slowest clock.
+                    if Some(purge_time) > earliest_time && purge_time <= max_purge_time {
                         deadline = Instant::now() + CLEANUP_TIMEOUT;
                     }
                     (Err(format!("database {id} is not purged")), sweep_deadline)
@@ -55,6 +55,17 @@ pub(crate) async fn wait_for_cleanup(
         }
         sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Returns when the grace period of a past deletion ends at the latest. It starts by the later of the
+/// store's and a controller's clock.
+fn compute_max_purge_time(context: &Context, cluster: &Cluster) -> Timestamp {
+    let (offsets, host) = (context.controller_clock_offsets_ms.borrow(), &cluster.controllers[0]);
+    let offset_ms = offsets.get(&host.name).map_or(0, |offsets| offsets.0);
+    let max_offset_ms = offsets.values().map(|offsets| offsets.1).max().unwrap_or(0);
+    let Timestamp(time_us) = host.get_process().environment.get_wall_time();
+    Timestamp(time_us.saturating_add_signed((max_offset_ms - offset_ms) * 1000))
+        .saturating_add(context.scenario.deletion_grace_period)
 }
 
 async fn find_leak(

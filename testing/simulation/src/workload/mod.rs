@@ -103,11 +103,7 @@ impl TrackedDatabase {
     /// Checks an error that has no explanation particular to `request`.
     fn check_error(&self, request: &str, error: &ApiError) -> Result<(), Violation> {
         self.record_event("request refused", format_args!("{request}: {error}"));
-        // A drain depends on every database of its server.
-        let is_blocked_drain = request == "drain"
-            && error.code == ErrorCode::DataCorrupt
-            && self.context.store.list_damaged_keys().iter().any(|key| error.message.contains(key));
-        if self.accept_damage_report(error) || is_blocked_drain {
+        if self.accept_damage_report(error) {
             return Ok(());
         }
         self.get_model().check_error(error).map_err(|violation| format!("{request}: {violation}"))

@@ -3,13 +3,16 @@
 use std::time::Duration;
 
 use pagestore_client::{Client, Database};
-use pagestore_types::{ApiError, ErrorCode, Lsn};
+use pagestore_types::{ApiError, ErrorCode, Lsn, ServerId};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     TrackedDatabase, branching, create_client, lease::spawn_lease_check, writer::remove_all_pages,
 };
-use crate::{cluster::get_server_id, faults::Fault, model::Existence, report::Violation};
+use crate::{
+    cluster::get_server_id, context::Context, damage::accept_damage_report, faults::Fault,
+    model::Existence, report::Violation,
+};
 
 /// It exceeds the retention of 1 s, and the 10 s after a restart in which nothing expires.
 const EXPIRY_DELAY: Duration = Duration::from_secs(15);
@@ -112,9 +115,19 @@ async fn run_operation(
         Err(error)
             if error.code == ErrorCode::InvalidArgument
                 && matches!(operation, Operation::Move | Operation::Drain) => {}
+        Err(error) if kind == "drain" && is_blocked_drain(&database.context, &server, &error) => {}
         Err(error) => database.check_error(kind, &error)?,
     }
     Ok(())
+}
+
+/// Returns whether `error` names a database that `server` keeps, and a damaged object that it depends on.
+fn is_blocked_drain(context: &Context, server: &ServerId, error: &ApiError) -> bool {
+    let id = error.message.split(' ').find_map(|word| word.parse().ok());
+    error.code == ErrorCode::DataCorrupt
+        && error.message.starts_with(&format!("server {server} keeps "))
+        && id.is_some()
+        && accept_damage_report(context, id, &error.message)
 }
 
 async fn set_retention(
