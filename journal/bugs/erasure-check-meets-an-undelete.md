@@ -6,4 +6,4 @@
   So the data was retained, and the compaction rightly left the log alone. It was rare because the search skips layers in runs with branches, and a pack without an unflushed commit of another database is deleted anyway.
 - **Fix:** the check waits until that minute has passed. Its search and its deadlines are unchanged.
 - **Test:** both seeds pass with this change alone.
-- **The same with a hold:** in `backups` seed 96000938 at commit 9498dd1e, an interrupted rewind held LSN 0 for its two minutes. While no version has expired, the check now repeats the compaction for that time, in runs with branches only.
+- **The same with a hold:** in `backups` seed 96000938 at commit 9498dd1e, an interrupted rewind held LSN 0 for its two minutes. The check waits for that time only after a rewind to LSN 0 that has not succeeded. A reviewer, a model, rejected a wait without that evidence.

@@ -7,7 +7,5 @@
 - **Fix:** the request acquires a token permit, and its result is then sent. The manifest update still compares the token generation, so nothing is committed after a revocation.
 - **Cost:** a revocation waits for up to 2 s for that permit.
 - **Limit:** after 2 s the result is `open`. The repetition is refused if the token has ended, like a resent commit, and the outcome is then unknown.
-- **Open:** a refused `reserve_commit` can have opened an epoch. It can wait for the lock for long, and its result has the changes of later commits, so it must end with its token.
-  Separating those steps from the grant was not tried.
+- **[Fixed later](reserve-commit-refused-after-fencing.md):** a refused `reserve_commit` can have opened an epoch. It can wait for the lock for long, and its result has the changes of later commits, so it must end with its token.
 - **Tests:** `an_admitted_finish_stream_reports_its_commit_although_its_token_has_ended`, `a_pending_finish_stream_commits_nothing_after_the_revocation`.
-  `a_refused_reserve_commit_fences_no_writer` expects the open failure.

@@ -53,6 +53,8 @@ pub(crate) struct DatabaseModel {
     pub rewind_lsns: BTreeSet<u64>,
     /// When the undelete that created this database had returned.
     pub undelete_time: Option<Instant>,
+    /// The start of the last rewind to LSN 0 that has not succeeded, and so may have left its hold.
+    pub unfinished_rewind_to_zero_time: Option<Instant>,
     /// Earlier versions belong to an ancestor, or are reported as lost.
     branch_lsn: u64,
     /// The LSN at which each opened epoch started.
@@ -72,6 +74,7 @@ impl DatabaseModel {
             min_retention: None,
             rewind_lsns: BTreeSet::new(),
             undelete_time: None,
+            unfinished_rewind_to_zero_time: None,
             branch_lsn: 0,
             start_lsns: BTreeMap::new(),
             final_lsns: BTreeMap::new(),

@@ -379,3 +379,20 @@ async fn a_compaction_and_a_purge_erase_a_former_log_that_cannot_be_sealed() {
         assert_eq!(snapshot.read_version(other_id).await, Ok(1));
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the damaged pack keeps purged content")]
+async fn a_purge_erases_a_pack_with_a_corrupt_index_in_the_log_of_a_crashed_server() {
+    let mut cluster = Cluster::start(2).await;
+    let counter = create_shared_pack(&cluster).await;
+    cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
+    // This database keeps the log from being trimmed.
+    let other_id = cluster.client.get_database(parse_name("other")).await.unwrap().id;
+    cluster.store.corrupt_object(&get_manifest_key(other_id), 20);
+    cluster.kill_server(0).await;
+    cluster.store.corrupt_object(&list_keys_with_secret(&cluster, "logs/")[0], 20);
+    cluster.client.purge_database(counter.id).await.unwrap();
+    sleep(Duration::from_secs(120)).await;
+    let keys = list_keys_with_secret(&cluster, "logs/");
+    assert_eq!(keys, [""; 0], "the damaged pack keeps purged content");
+}

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use pagestore_bucket::LOG_PREFIX;
+use pagestore_commit_log::{LogHeader, describe_object};
 use pagestore_manifest::{Manifest, ObjectName, get_layer_prefix, get_manifest_key};
 use pagestore_types::{DatabaseId, envelope::StoredFormat};
 
@@ -75,27 +76,36 @@ pub(super) fn find_rollback(
         .then_some(manifest.flushed.lsn.0)
 }
 
-/// Returns whether a log of format level 3 has lost its last segment and the watermark above that, which
-/// leaves the objects of a crash before their writes.
-pub(super) fn is_last_segment_removed_with_watermark(
+/// If an unsealed log of format level 3 has lost its last segment and the watermark above that, the store equals
+/// that of a crash before their writes. Returns the LSN that each database with commits in that segment had before
+/// it, or 0 if they are in a pack. `intact_objects` are the logs before the damage.
+pub(super) fn find_lsns_before_lost_segment(
     context: &Context,
     damaged_keys: &BTreeSet<String>,
-) -> bool {
-    let parse_segment_key = |key: &String| {
-        let (prefix, position) = key.strip_suffix(".segment")?.rsplit_once('/')?;
-        Some((prefix.to_owned(), position.parse::<u64>().ok()?))
+    intact_objects: &Objects,
+) -> Option<BTreeMap<DatabaseId, u64>> {
+    let parse_position = |key: &String| -> Option<u64> {
+        key.strip_suffix(".segment")?.rsplit_once('/')?.1.parse().ok()
     };
-    let Some((prefix, position)) = damaged_keys.iter().find_map(parse_segment_key) else {
-        return false;
-    };
-    damaged_keys.contains(&format!("{prefix}/{:012}.watermark", position + 1))
-        && damaged_keys.iter().all(|key| context.store.get_object(key).is_none())
-        && context
-            .store
-            .list_keys(&prefix)
-            .iter()
-            .filter_map(parse_segment_key)
-            .all(|it| it.1 < position)
+    let (key, position) = damaged_keys.iter().find_map(|key| Some((key, parse_position(key)?)))?;
+    let (store, prefix) = (&context.store, key.rsplit_once('/')?.0);
+    let header = LogHeader::decode(&store.get_object(&format!("{prefix}/header"))?).ok()?;
+    if header.is_sealed()
+        || !damaged_keys.contains(&format!("{prefix}/{:012}.watermark", position + 1))
+        || damaged_keys.iter().any(|key| store.get_object(key).is_some())
+        || store.list_keys(prefix).iter().filter_map(parse_position).any(|it| it > position)
+    {
+        return None;
+    }
+    let segment = serde_json::to_value(describe_object(&intact_objects[key]).ok()?).ok()?;
+    let mut lsns = BTreeMap::new();
+    for run in segment["runs"].as_array()?.iter().filter(|run| run["bounds"]["max_lsn"] != 0) {
+        let mut fragments = run["fragments"].as_array()?.iter();
+        let lsn = fragments.find_map(|it| it["batch"]["commit"]["previous_lsn"].as_u64());
+        lsns.entry(run["stream"]["database_id"].as_str()?.parse().ok()?)
+            .or_insert(lsn.unwrap_or(0));
+    }
+    Some(lsns)
 }
 
 /// Damages one or two objects that the database `id` may depend on. Returns their keys.

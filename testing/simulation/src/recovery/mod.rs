@@ -8,8 +8,8 @@ mod disaster;
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use disaster::{
-    Buckets, StoreCopy, copy_objects, damage_objects, find_rollback,
-    is_last_segment_removed_with_watermark, read_stored_manifest,
+    Buckets, StoreCopy, copy_objects, damage_objects, find_lsns_before_lost_segment, find_rollback,
+    read_stored_manifest,
 };
 use pagestore_bucket::MemoryFaults;
 use pagestore_platform::Environment;
@@ -113,6 +113,7 @@ pub(crate) async fn run_disaster(
         }
     }
     cluster.stop_roles(context, STOPPED_ROLES).await;
+    let intact_logs = copy_objects(context, "logs/");
     let (mut damaged_keys, mut rollback) = (BTreeSet::new(), None);
     if let Some(survivor) = random.choose_element(&survivors)
         && (buckets.is_none() || is_recovery_late && random.generate_bool(0.3))
@@ -129,7 +130,8 @@ pub(crate) async fn run_disaster(
             find_rollback(context, id, &damaged_keys).filter(is_evidence_lost).map(|lsn| (id, lsn));
     }
 
-    let is_last_segment_lost = is_last_segment_removed_with_watermark(context, &damaged_keys);
+    let remaining_lsns =
+        find_lsns_before_lost_segment(context, &damaged_keys, &intact_logs).unwrap_or_default();
     let findings = run_recovery(context).await?;
     let is_refusal = |finding: &Finding| finding.outcome == Outcome::NotRecovered;
     ensure!(
@@ -148,7 +150,7 @@ pub(crate) async fn run_disaster(
     start_cluster(context, cluster).await?;
     // Nothing shows that a last segment has existed once its copy is lost too.
     let positions = BTreeSet::from_iter(damaged_keys.iter().map(|key| key.split('.').next()));
-    let is_undetectable = damaged_keys.len() == 2 && positions.len() == 1 || is_last_segment_lost;
+    let is_undetectable = damaged_keys.len() == 2 && positions.len() == 1;
     for survivor in &mut survivors {
         let id = Some(survivor.database.info.id);
         if findings.iter().any(|finding| is_refusal(finding) && finding.database_id == id) {
@@ -156,6 +158,9 @@ pub(crate) async fn run_disaster(
         }
         if is_undetectable {
             survivor.expected_lsn = survivor.min_lsn;
+        }
+        if let Some(&lsn) = remaining_lsns.get(&survivor.database.info.id) {
+            survivor.expected_lsn = survivor.expected_lsn.min(lsn.max(survivor.min_lsn));
         }
         if let Some((_, lsn)) = rollback.filter(|&(damaged_id, _)| Some(damaged_id) == id) {
             survivor.expected_lsn = survivor.expected_lsn.min(lsn);

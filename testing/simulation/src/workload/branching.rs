@@ -6,6 +6,7 @@ use pagestore_client::{Client, Database, DatabaseSelector};
 use pagestore_protocol::control::{DatabaseInfo, DeletionMode};
 use pagestore_reference::{Commit, Operation, Record};
 use pagestore_types::{ApiError, DatabaseName, DatabaseStatus, ErrorCode, Lsn, VersionQuery};
+use tokio::time::Instant;
 
 use super::{TrackedDatabase, writer::open_writer};
 use crate::{
@@ -147,8 +148,13 @@ pub(super) async fn rewind_database(
         model.record_submission(epoch, commit);
         target_lsn
     };
+    let earlier_time = database.get_model().unfinished_rewind_to_zero_time;
+    if target_lsn == 0 {
+        database.get_model().unfinished_rewind_to_zero_time = Some(Instant::now());
+    }
     match handle.rewind_to_version(VersionQuery::Lsn(Lsn(target_lsn))).await {
         Ok(rewind_lsn) => {
+            database.get_model().unfinished_rewind_to_zero_time = earlier_time;
             database
                 .record_event("database rewound", format_args!("to {target_lsn} at {rewind_lsn}"));
             ensure!(rewind_lsn.0 == lsn, "the rewind has LSN {rewind_lsn}, not {lsn}");

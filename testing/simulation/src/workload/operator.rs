@@ -152,10 +152,14 @@ pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Viol
         database.check_error("set_retention", &error)?;
     }
     remove_all_pages(database).await?;
-    let hold_end_time = Instant::now() + MAX_HOLD_DURATION;
     let undelete_time = database.get_model().undelete_time;
     if let Some(undelete_time) = undelete_time {
         sleep_until(undelete_time + UNDELETE_EXPIRY_DELAY).await;
+    }
+    // While LSN 0 is held, nothing expires, and a compaction leaves the log alone.
+    let rewind_time = database.get_model().unfinished_rewind_to_zero_time;
+    if let Some(rewind_time) = rewind_time {
+        sleep_until(rewind_time + MAX_HOLD_DURATION).await;
     }
     sleep(EXPIRY_DELAY).await;
     // A jump can have dated commits in the future.
@@ -170,19 +174,8 @@ pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Viol
             }
         }
     }
-    // While an interrupted rewind holds LSN 0, nothing expires, and a compaction leaves the log alone.
-    let is_held_at_zero = async || {
-        database.context.scenario.has_branches
-            && handle.get_status().await.is_ok_and(|it| it.oldest_lsn == Lsn::ZERO)
-    };
-    loop {
-        while let Err(error) = handle.compact().await {
-            database.check_error("compact", &error)?;
-        }
-        if Instant::now() >= hold_end_time || !is_held_at_zero().await {
-            break;
-        }
-        sleep(EXPIRY_DELAY).await;
+    while let Err(error) = handle.compact().await {
+        database.check_error("compact", &error)?;
     }
     database.record_event("history erased", format_args!(""));
     Ok(())

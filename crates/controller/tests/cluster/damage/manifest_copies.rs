@@ -4,9 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream;
+use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_legacy_objects::downgrade_databases;
 use pagestore_manifest::{Manifest, get_copy_key, get_manifest_key, read_latest_copy};
 use pagestore_platform::Environment;
+use pagestore_protocol::control::ServerRequest;
 use pagestore_recovery::Outcome;
 use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::{
@@ -16,7 +18,10 @@ use pagestore_types::{
 use tokio::time::sleep;
 
 use super::{mixed_cluster::*, snapshot::*};
-use crate::{branches::create_branch, harness::*};
+use crate::{
+    branches::{add_value, create_branch},
+    harness::*,
+};
 
 /// Recovers a crashed copy of `cluster` without the manifest of `id`, and returns the new one.
 async fn rebuild_manifest(cluster: &Cluster, id: DatabaseId) -> Manifest {
@@ -230,4 +235,27 @@ async fn check_recovery_with_refused_commit(level: FormatLevel) {
     let mut cluster = snapshot.create_cluster();
     snapshot.start_nodes(&mut cluster).await.unwrap();
     assert_eq!(read_version(&cluster, id).await, Ok(2));
+}
+
+/// A known issue: the origin's search reads the manifests of its descendants, but not their copies.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "NotRecovered")]
+async fn a_branch_is_rebuilt_if_the_copy_after_its_compaction_is_not_stored() {
+    let cluster = Cluster::start(1).await;
+    let parent = cluster.create_counter("orders", 0).await;
+    let branch = create_branch(&cluster, parent.id, "branch", None).await;
+    add_value(&branch, [0], 1, 1).await;
+    branch.flush().await.unwrap();
+    branch.expire_versions(Lsn(2)).await.unwrap();
+    let filter = RequestFilter::new(RequestKind::Put, ".manifest");
+    let _failure = cluster.store.intercept_requests(filter, Interception::Reject);
+    let has_inherited_layer = async || {
+        cluster.get_manifest(branch.get_id()).await.layers.iter().any(|it| it.origin.is_some())
+    };
+    assert!(has_inherited_layer().await);
+    _ = cluster.call_server(0, branch.get_id(), ServerRequest::Compact).await;
+    assert!(!has_inherited_layer().await);
+    cluster.client.purge_database(parent.id).await.unwrap();
+    sleep(Duration::from_secs(3)).await;
+    rebuild_manifest(&cluster, branch.get_id()).await;
 }
