@@ -17,6 +17,7 @@ const PEAK_DECAY_DIVISOR: u64 = 128;
 /// Without a cache, the read of each page would fetch the index blocks of all its layers again.
 /// It is a sixteenth of the pool of the smallest server.
 const MIN_CACHE_BYTES: u64 = 2 << 20;
+const MIN_CONCURRENT_FETCH_BYTES: u64 = 4 << 20;
 const MIN_SCAN_BYTES: u64 = 8 << 20;
 /// The arena is larger than the pool, since each size class has a slab that is not full.
 const PARTIAL_SLAB_BYTES: u64 = 16 << 20;
@@ -47,6 +48,8 @@ pub struct MemoryPool {
     pub replays: Resource,
     /// The records of reads that hold many for one page.
     pub large_reads: Resource,
+    /// The blocks that searches fetch beside their first. Nothing waits for it.
+    pub(crate) concurrent_fetches: Resource,
     /// What scans have read ahead. Nothing waits for it.
     pub(crate) scan_windows: Resource,
     /// The state of the attached databases.
@@ -98,6 +101,10 @@ impl MemoryPool {
                 (shared_memory_bytes / 6).max(file_buffer_bytes),
             ),
             large_reads: create_resource("large_read_bytes", shared_memory_bytes / 8),
+            concurrent_fetches: Resource::new(
+                "concurrent_fetch_bytes",
+                (shared_memory_bytes / 16).max(MIN_CONCURRENT_FETCH_BYTES),
+            ),
             scan_windows: Resource::new(
                 "scan_window_bytes",
                 (shared_memory_bytes / 6).max(MIN_SCAN_BYTES),
@@ -235,6 +242,7 @@ impl MemoryPool {
             downloads,
             replays,
             large_reads,
+            concurrent_fetches,
             scan_windows,
             ..
         } = self;
@@ -247,6 +255,7 @@ impl MemoryPool {
             downloads,
             replays,
             large_reads,
+            concurrent_fetches,
             scan_windows,
         ]
         .into_iter()

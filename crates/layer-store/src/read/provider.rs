@@ -28,6 +28,8 @@ use crate::{
 };
 
 const MAX_CONCURRENT_FETCHES: usize = 64;
+/// The future and the aligned buffer of a fetch, which lasts until its search is polled again.
+const BLOCK_FETCH_BYTES: u64 = 16 << 10;
 /// A search holds about this much of a page's newest records, and its replay as much of the older ones.
 const MAX_HELD_CHUNK_BYTES: u64 = 4 << 20;
 /// A search may hold chunks of this many pages, of at least `MIN_COUNTED_PAGE_BYTES`, without a charge.
@@ -472,8 +474,14 @@ impl BlockProvider for CacheProvider<'_> {
             pinned.insert_block(fetch_block(requests.remove(0)).await?);
             return Ok(());
         }
-        let mut blocks =
-            stream::iter(requests).map(fetch_block).buffer_unordered(MAX_CONCURRENT_FETCHES);
+        // The charge of a page's read covers one fetch. Without memory for more, they run one at a time.
+        let max_count = requests.len().min(MAX_CONCURRENT_FETCHES);
+        let memory = self.store.memory.concurrent_fetches.try_acquire(
+            self.store.get_consumer(priority),
+            max_count.saturating_sub(1) as u64 * BLOCK_FETCH_BYTES,
+        );
+        let concurrency = if memory.is_some() { max_count.max(1) } else { 1 };
+        let mut blocks = stream::iter(requests).map(fetch_block).buffer_unordered(concurrency);
         while let Some(block) = blocks.try_next().await? {
             pinned.insert_block(block);
             if !pinned.try_reserve_memory(*self, pinned.chunk_bytes) {

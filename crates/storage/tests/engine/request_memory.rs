@@ -407,3 +407,32 @@ async fn uncached_reads_start_no_more_tasks_than_they_have_permits() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_memory_of_many_waiting_reads_does_not_grow_with_the_layers_of_their_page() {
+    const READ_COUNT: usize = 500;
+    let mut peak_byte_counts = Vec::new();
+    for layer_count in [8, 32] {
+        let config = StorageConfig {
+            max_concurrent_compactions: 0,
+            shared_memory_bytes: 0,
+            ..StorageConfig::new(1 << 30, 0)
+        };
+        let (cluster, server, _, mut database) = start_cluster(config).await;
+        database.create_deltas(layer_count).await;
+        database.attachment.maintenance.evict().await.unwrap();
+        let lsn = layer_count as u64;
+        let stall = cluster.intercept(&server, RequestKind::Get, "/layers/", Interception::Stall);
+        let read_page = |_| database.attachment.view.read_page(0, Lsn(lsn));
+        let mut reads = join_all((0..READ_COUNT).map(read_page));
+        let start_reads = async {
+            assert!(timeout(Duration::from_millis(10), &mut reads).await.is_err());
+        };
+        peak_byte_counts.push(measure_peak_bytes(start_reads).await);
+        drop(stall);
+        for outcome in reads.await {
+            database.check_read(0, lsn, outcome);
+        }
+    }
+    assert!(peak_byte_counts[1] < 2 * peak_byte_counts[0], "{peak_byte_counts:?}");
+}
