@@ -8,5 +8,5 @@
 - **Result:** in floods of 5 to 9 s, five runs each with development builds, the resident size without the cache's arena reached 293 to 441 MiB before, mostly still rising, and 256 to 286 MiB after.
   None of about 140 runs before the fix repeated the excess itself; their highest peak was 479 MiB. So this cause is the likely one, not a proven one.
 - **Cost:** one permit per round of a search that lacks several blocks. In such a flood, other databases' uncached reads can take one round trip per block.
-- **Still not charged:** the index blocks of 4 KiB that a search has pinned. In the same runs, the files that a compaction had just written took up to 60 MiB while their blocks were added to the cache.
+- **Still not charged:** the index blocks of 4 KiB that a search has pinned. The debugger also showed allocations of up to 14 MiB for the lists with which the blocks of a new file are added to the cache.
 - **Test:** `the_memory_of_many_waiting_reads_does_not_grow_with_the_layers_of_their_page`.

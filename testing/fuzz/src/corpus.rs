@@ -10,7 +10,7 @@ use crate::{
 };
 
 const CRATE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../crates");
-/// The first and the last release have the oldest and the newest version of each format.
+/// The releases of the first and the last format level have the oldest and the newest version of each format.
 const RELEASES: [&str; 2] = ["0.1.0", "0.4.0"];
 /// The key and the path of each format that those releases' catalogs, databases and logs lack.
 const OTHER_OBJECTS: [(&str, &str); 4] = [
