@@ -1,7 +1,7 @@
 //! Runs the I/O-free searches of `pagestore_layers`: attempt, fetch what was missing, repeat.
 //!
 //! Fetched blocks stay pinned until the search ends, so each round makes progress however small
-//! the cache is. A search that holds many records is charged their decompressed size. If that is refused,
+//! the cache is. A search that holds many records or index blocks is charged their size. If that is refused,
 //! it drops them and waits for twice as much, so it never waits while it holds memory. Beyond
 //! [`MAX_HELD_CHUNK_BYTES`], the older chunks of a page are deferred to its replay.
 
@@ -35,6 +35,8 @@ const MAX_HELD_CHUNK_BYTES: u64 = 4 << 20;
 /// A search may hold chunks of this many pages, of at least `MIN_COUNTED_PAGE_BYTES`, without a charge.
 const MAX_UNCHARGED_PAGE_COUNT: u64 = 8;
 const MIN_COUNTED_PAGE_BYTES: u64 = 8 << 10;
+/// A client's read may hold this much of summaries and index blocks without a charge.
+const MAX_UNCHARGED_INDEX_BYTES: u64 = 16 << 10;
 /// The cache is asked to shrink at once for a larger charge.
 const MAX_UNANNOUNCED_CHARGE_BYTES: u64 = 1 << 20;
 /// A scan that gets no memory for windows of this size reads single blocks.
@@ -54,6 +56,8 @@ pub struct PinnedBlocks {
     replay_results: FxHashMap<(u64, Lsn), Bytes>,
     /// The size of the chunks in `blocks`.
     chunk_bytes: u64,
+    /// The stored size of the other blocks that a client's read has requested. Jobs are few, so theirs is 0.
+    index_bytes: u64,
     /// The size of the largest chunk so far, including dropped ones.
     max_chunk_bytes: u64,
     memory: Option<Permit>,
@@ -104,12 +108,22 @@ impl PinnedBlocks {
         requests.iter().map(|(_, address)| self.estimate_chunk_bytes(*address)).sum()
     }
 
-    /// Returns whether the search may hold `byte_count` bytes of chunks.
-    fn try_reserve_memory(&mut self, provider: CacheProvider<'_>, byte_count: u64) -> bool {
+    fn count_index_bytes(&mut self, requests: &[BlockRequest]) {
+        let addresses = requests.iter().map(|(_, address)| address);
+        self.index_bytes += (addresses.filter(|it| !matches!(it.kind, BlockKind::Chunk { .. })))
+            .map(|address| u64::from(address.extent.length))
+            .sum::<u64>();
+    }
+
+    /// Returns whether the search may hold `chunk_bytes` of chunks beside its `index_bytes`.
+    fn try_reserve_memory(&mut self, provider: CacheProvider<'_>, chunk_bytes: u64) -> bool {
         let CacheProvider { store, priority } = provider;
         let page_bytes = u64::from(store.page_size).max(MIN_COUNTED_PAGE_BYTES);
         let reserved_bytes = self.memory.as_ref().map_or(0, Permit::get_cost);
-        if byte_count <= reserved_bytes.max(MAX_UNCHARGED_PAGE_COUNT * page_bytes) {
+        let byte_count = chunk_bytes + self.index_bytes;
+        let is_small = chunk_bytes <= MAX_UNCHARGED_PAGE_COUNT * page_bytes
+            && self.index_bytes <= MAX_UNCHARGED_INDEX_BYTES;
+        if is_small || byte_count <= reserved_bytes {
             return true;
         }
         let (resource, consumer) = (&store.memory.large_reads, store.get_consumer(priority));
@@ -121,7 +135,7 @@ impl PinnedBlocks {
         true
     }
 
-    /// Drops all chunks, and waits until the search may hold `byte_count` bytes of them.
+    /// Drops the blocks that need a charge, and waits until the search may hold `byte_count` bytes.
     async fn wait_for_memory(
         &mut self,
         provider: CacheProvider<'_>,
@@ -129,6 +143,9 @@ impl PinnedBlocks {
     ) -> Result<()> {
         let CacheProvider { store, priority } = provider;
         self.blocks.retain(|_, block| !matches!(block, Block::Chunk(_)));
+        if self.index_bytes > MAX_UNCHARGED_INDEX_BYTES {
+            (self.blocks, self.index_bytes) = Default::default();
+        }
         (self.chunk_bytes, self.memory) = (0, None);
         let permit = store.acquire_for_read(&store.memory.large_reads, priority, byte_count);
         self.set_memory(store, permit.await?);
@@ -275,8 +292,12 @@ pub trait BlockProvider: Sized + Send + Sync {
                     + pinned.plan_fetch(&mut missing)
                     + if replay.is_some() { cached_chunk_bytes } else { 0 };
                 let provider = self.get_cache_provider();
+                if provider.priority == Priority::Foreground {
+                    pinned.count_index_bytes(&missing);
+                }
                 if !pinned.try_reserve_memory(provider, byte_count) {
                     drop((missing, deferred, replay));
+                    let byte_count = byte_count + pinned.index_bytes;
                     Box::pin(pinned.wait_for_memory(provider, 2 * byte_count)).await?;
                     continue;
                 }

@@ -436,3 +436,34 @@ async fn the_memory_of_many_waiting_reads_does_not_grow_with_the_layers_of_their
     }
     assert!(peak_byte_counts[1] < 2 * peak_byte_counts[0], "{peak_byte_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_index_blocks_of_many_uncached_reads_are_charged() {
+    const LAYER_COUNT: u64 = 24;
+    const PAGE_COUNT: u64 = 128;
+    let config = StorageConfig {
+        max_concurrent_compactions: 0,
+        shared_memory_bytes: 0,
+        ..StorageConfig::new(1 << 30, 0)
+    };
+    let (cluster, _server, _, mut database) = start_cluster(config).await;
+    for lsn in 1..=LAYER_COUNT {
+        database.commit(create_additions(lsn, PAGE_COUNT, 0..PAGE_COUNT)).await;
+        database.attachment.flusher.flush().await.unwrap();
+    }
+    database.attachment.maintenance.evict().await.unwrap();
+    cluster.store.set_faults(MemoryFaults::with_latency(Duration::from_millis(1)));
+    let peak_bytes = measure_peak_bytes(async {
+        let read_page =
+            |index| database.attachment.view.read_page(index % PAGE_COUNT, Lsn(LAYER_COUNT));
+        let outcomes = join_all((0..1000).map(read_page)).await;
+        assert!(outcomes.iter().any(Result::is_ok));
+        for (index, outcome) in (0..).zip(outcomes) {
+            if !matches!(&outcome, Err(error) if error.code == ErrorCode::Throttled) {
+                database.check_read(index % PAGE_COUNT, LAYER_COUNT, outcome);
+            }
+        }
+    });
+    let peak_bytes = peak_bytes.await;
+    assert!(peak_bytes < 24 << 20, "{peak_bytes} bytes");
+}
