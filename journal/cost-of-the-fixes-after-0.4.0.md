@@ -247,3 +247,85 @@ Commit fbc37d8a, which fixes those retries, ran alternately with its parent, wit
   The server stayed busy until its backlog had drained, without the idle period of the fifth measurement.
 - The third run of fbc37d8a was overloaded from 10 s to the end, and its parent with the same seed was not. In the second pair, the parent was the slower one.
   Three pairs cannot show whether the fix's additional retries make an overload last longer.
+
+## Seventh measurement
+
+Commit 6236882e, shortly before release 0.5.0, ran four workloads alternately with 0.4.0, three times each, by the method of the first measurement. The seeds were random and were not recorded.
+No run had a violation, a timeout or a killed server. Latencies are p99 in ms over the whole run, in the order of the runs.
+
+| Workload | Figure | 0.4.0 | 6236882e |
+|---|---|---|---|
+| `reference-resident` | Thresholds held, of 16 | 14, 16, 15 | 16, 15, 16 |
+| | Reads | 0.94, 0.443, 0.39 | 0.413, 0.463, 0.476 |
+| | Small commits (`medium_commits`) | 13.5, 11.7, 11.5 | 11.6, 11.7, 11.8 |
+| | Bulk commits (`busy_commits`) | 33.1, 32.4, 30.4 | 31.8, 32.8, 31.8 |
+| | Longest pause of a medium database's move, ms | 38.5, 38.8, 49 | 25.2, 42.3, 42.7 |
+| | Pause of the busy database's move, ms | 112, 89.7, 84.2 | 178, 79.4, 104 |
+| | Store requests/s | 1,409, 1,451, 1,515 | 1,495, 1,501, 1,464 |
+| | Server CPU per operation, µs | 43.0, 37.3, 35.9 | 36.3, 37.0, 37.0 |
+| | Steal time, s | 0.45, 0.94, 0.46 | 0.39, 1.01, 1.09 |
+| `reference-disk` | Thresholds held, of 16 | 5, 5, 7 | 5, 3, 5 |
+| | Reads | 1,722, 135, 13.2 | 48, 678, 200 |
+| | Reads of small databases (`small_reads`) | 9.07, 3.42, 2.79 | 4.91, 6.09, 4.52 |
+| | Small commits | 12.1, 12.0, 11.7 | 11.9, 12.0, 12.5 |
+| | Bulk commits | 456, 213, 55.5 | 113, 70.5, 191 |
+| | Bulk commits from 3 to 52 s | 42.3, 36.8, 31.7 | 46.3, 53.1, 43.1 |
+| | Reads of busy databases from 3 to 52 s | 3.83, 2.5, 1.59 | 2.71, 4.12, 3.93 |
+| | Their reads of history then | 10.7, 6.85, 4.21 | 7.84, 10.9, 12.6 |
+| | Longest pause of a medium database's move, ms | 1,239, 806, 45.1 | 1,153, 977, 924 |
+| | Pause of the busy database's move, ms | 724, 636, 982 | 673, 907, 652 |
+| | Server CPU per operation, µs | 47.9, 47.0, 44.2 | 46.7, 46.6, 47.1 |
+| | Steal time, s | 0.78, 0.56, 0.35 | 0.38, 0.43, 1.79 |
+| `synchronous-writers` | Thresholds held, of 7 | 6, 6, 5 | 6, 6, 6 |
+| | Reads | 0.213, 0.226, 0.455 | 0.206, 0.224, 0.228 |
+| | Commits | 4.12, 4.01, 4.56 | 3.61, 3.98, 4.15 |
+| | Small commits beside the writers, over their value before | 3.39, 2.52, 2.98 | 2.51, 2.21, 2.13 |
+| | Serial writer, commits/s | 80.6, 80.1, 79.9 | 83.5, 82.0, 80.2 |
+| | Server CPU per operation, µs | 53.3, 54.6, 55.3 | 52.3, 54.7, 55.3 |
+| | Steal time, s | 0.42, 1.07, 5.16 | 0.36, 1.00, 1.10 |
+| `follower-failover` | Thresholds held, of 9 | 2, 1, 1 | 2, 2, 1 |
+| | Longest pause, ms | 4,630, 5,144, 6,181 | 4,252, 4,123, 4,228 |
+| | Reads | 4.14, 18.5, 18.5 | 6.14, 2.99, 5.08 |
+| | Commits | 2,145, 2,776, 3,499 | 1,724, 1,628, 2,186 |
+| | Server CPU per operation, µs | 40.0, 42.0, 43.0 | 40.5, 40.7, 42.1 |
+| | Steal time, s | 0.58, 1.17, 9.81 | 0.79, 2.15, 1.74 |
+
+- Only `reference-resident` passes, with both commits. The median of its store requests is 1,495 per second with 6236882e, against a limit of 1,500.
+- `synchronous-writers` fails with both, by the ratio of the small commits' p99, whose limit is 2. The earlier comparison below had it pass with 0.4.0.
+- In `reference-disk`, the medians of three figures from 3 to 52 s are worse than the range of 0.4.0: bulk commits, in which every run is worse, and both kinds of reads of the busy databases. The cause is unknown.
+- The pause of a failover was shorter in every run than in any of 0.4.0, but that gain is less than the width of 0.4.0's range, whose last run had the most steal time.
+
+## The figures of release 0.4.0
+
+The manual of 0.4.0 had this comparison. Its 0.4.0 is commit d449b59, whose misses are bold. Each cell has three alternating runs on random seeds.
+
+| Workload | Figure | Target | 0.4.0 | 0.3.0 | 0.1.0 |
+| --- | --- | --- | --- | --- | --- |
+| `reference-resident` | Read p99, ms | 1 | 0.42; 0.41; 0.41 | 0.68; 0.34; 0.33 | 0.34; 0.30; 0.34 |
+| | Small commit p99, ms | 12 | 11.4; 11.6; 11.6 | 19.8; 17.0; 16.9 | 11.3; 10.8; 10.9 |
+| | Server CPU time per operation, µs | | 36; 35; 36 | 39; 34; 33 | 35; 33; 34 |
+| | Steal time, s | | 0.7; 0.4; 0.8 | 1.4; 0.7; 0.4 | |
+| `reference-disk` | Read p99, ms | 2 | **517; 3,582; 1,273** | 2,640; 3,861; 3,794 | 104; 98; 155 |
+| | Small commit p99, ms | 12 | **12.8**; 12.0; 11.7 | 18.9; 17.7; 20.1 | 18.9; 14.1; 12.7 |
+| | Bulk commit p99 of the whole run, ms | 50 | **200; 214; 164** | 5,751; 3,638; 19,275 | 28,909; 30,002; 30,002 |
+| | Requests that timed out | 0 | 0; 0; 0 | 0; 0; 0 | 0; 201,375; 147,636 |
+| | Longest pause in a move, ms | 100 | **717; 2,706; 374** | 149; 41; 2,337 | 322; 82; 77 |
+| | Store requests/s | 1,500 | **1,744; 1,629; 1,536** | 1,384; 1,424; 1,423 | |
+| | Server CPU time per operation, µs | | 49; 45; 47 | 46; 45; 47 | 44; 43; 42 |
+| | Steal time, s | | 2.7; 0.4; 1.2 | 0.5; 0.2; 2.4 | |
+| The same with `follower_count = 0` | Read p99, ms | 2 | **564; 51; 19** | | |
+| | Steal time, s | | 4.6; 0.5; 1.1 | | |
+| `reference-production` | Read p99, ms | 2 | **3,343; 398; 604** | | |
+| | Small commit p99, ms | | 30; 20; 25 | | |
+| | Steal time, s | | 2.5; 0.3; 1.2 | | |
+| `follower-failover` | Longest pause, s | 1 | **4.6; 5.4; 3.9** | 11.9; killed at its memory limit; 10.2 | |
+| | Read p99, ms | 2 | **2.7; 17; 4.8** | 7,167; none; 6,527 | |
+| | Large databases' read p99 in the worst second, ms | 100 | 63; **844; 527** | 9,844; none; 9,375 | |
+| | Steal time, s | | 0.8; 10.9; 0.4 | 0.5; none; 0.4 | |
+| `synchronous-writers` | Serial writer, commits/s | 72 (40 MB/s) | 84; 78; 83 | | |
+| | Its p99, ms | 12 | 10.1; 11.0; 10.7 | | |
+| | Concurrent writer, commits/s | 1,920 (40 MB/s) | 3,078; 2,832; 3,076 | | |
+| | Its p99, ms | 4 | 3.0; 3.3; 3.1 | | |
+| | Small commit p99 beside them, ms | 4 | 3.6; 3.6; 3.9 | | |
+| | The same, over its value before they start | 2 | 1.8; 1.0; **2.4** | | |
+| | Steal time, s | | 1.4; 13.3; 0.5 | | |
