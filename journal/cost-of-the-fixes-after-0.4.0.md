@@ -295,6 +295,26 @@ No run had a violation, a timeout or a killed server. Latencies are p99 in ms ov
 - In `reference-disk`, the medians of three figures from 3 to 52 s are worse than the range of 0.4.0: bulk commits, in which every run is worse, and both kinds of reads of the busy databases. The cause is unknown.
 - The pause of a failover was shorter in every run than in any of 0.4.0, but that gain is less than the width of 0.4.0's range, whose last run had the most steal time.
 
+## Eighth measurement
+
+Commit cc65a4f1 has one later fix of the read path, 3dd1c530, which charges the blocks that a read fetches concurrently. It ran `reference-disk` alternately with 6236882e by the same method. No run had a violation or a timeout.
+
+| Figure | 6236882e | cc65a4f1 |
+|---|---|---|
+| Thresholds held, of 16 | 6, 5, 5 | 6, 7, 2 |
+| Read p99, ms | 6.82, 385, 11 | 13.9, 13.3, **3,765** |
+| Small commit p99, ms | 13.1, 12.2, 11.7 | 11.6, 11.8, 12.5 |
+| Bulk commit p99, ms | 92.3, 201, 55.9 | 45.7, 94.8, 466 |
+| The same from 3 to 52 s | 46.9, 43.9, 38.4 | 35.4, 37.7, 476 |
+| Longest pause of a medium database's move, ms | 37.4, 612, 1,324 | 78.9, 25.2, 918 |
+| Pause of the busy database's move, ms | 750, 613, 602 | 714, 743, 780 |
+| Store requests/s | 1,474, 1,499, 1,515 | 1,577, 1,495, 1,541 |
+| Server CPU per operation, µs | 44.9, 47.7, 47.1 | 46.3, 46.3, 48.7 |
+| Steal time, s | 0.32, 0.99, 0.52 | 0.45, 0.67, 0.75 |
+
+**The runs show no clear cost.** Of these medians, only that of store requests is worse than the range of 6236882e, by 2%.
+The third run of cc65a4f1 was the worst of all six, with a backlog before the busy move and little steal time. 0.4.0 has had such runs too, so three runs cannot attribute it to the fix.
+
 ## The figures of release 0.4.0
 
 The manual of 0.4.0 had this comparison. Its 0.4.0 is commit d449b59, whose misses are bold. Each cell has three alternating runs on random seeds.
