@@ -264,3 +264,19 @@ Both followed [the correction of the rules](bugs/soak-failed-by-its-own-errors.m
 | Both p99 | Probably the host: the second run began in the first one's 41st minute, on the same CPUs. |
 | Other objects | Two objects of about 410 bytes appeared after 2,040 s. One vanished within 10 s of a server's kill, and the other stayed. That fits stored heartbeats, of which each running server has at most one; their keys were not recorded. The rule was wrong for those, and now judges only the ones of ended logs. No run has used it yet. |
 | Timeouts | All reads that took 30 s are from between 2,372 and 2,390 s. The recorded ones got `throttled` for their share of `disk_time_ns`, and the first server counted 121 s of a saturated disk. Five volume reproducers and a CI run used the disk then. That is the probable cause, not a proven one: the disk's own load was not sampled. |
+
+## The run before release 0.5.0
+
+Commit c2dc4310 ran for 2,100 s with seed 1, objects in `/dev/shm`, and 113 SQLite rounds of a development build. It had 10 CPUs of a host whose other 22 CPUs and one disk served builds and tests, at a load average of 40 to 230.
+
+**Every check held.** The runner's verdict is "not a pass", only because the workload's duration is an hour.
+
+| Figure | Value |
+|---|---|
+| Reads; commits; compared pages | 33,418,388; 4,389,863; 668,387 |
+| Violations, including timeouts | 0 |
+| Longest read; longest commit, ms | 1,986; 931 |
+| Highest growth of a judged resource | 1.08, the read p99 |
+| Longest `reclaim_delay_s` | 30 |
+| Catalog objects: minimum, p90 | 3, 10 |
+| Not judged: call records; catalog backups, MiB (growth) | 0.106 (1.67); 0.208 (1.26) |

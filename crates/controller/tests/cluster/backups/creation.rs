@@ -157,6 +157,19 @@ async fn a_backup_takes_no_commit_from_a_cluster_on_a_copy_of_the_bucket() {
     assert!(report.failures[0].message.contains("may be a copy"), "{report:?}");
 }
 
+/// A known issue: the backup takes a manifest that only the copy lacks for a lost one.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an intact database is reported as damaged")]
+async fn a_backup_through_an_older_copy_of_the_bucket_reports_no_damage() {
+    let (cluster, backups) = (Cluster::start(1).await, Backups::new());
+    let bucket = copy_store(&cluster.store).connect();
+    cluster.create_counter("orders", 0).await;
+    let mixed = pagestore_backup::Cluster { client: cluster.client.clone(), bucket };
+    let result = backups.store.create_backup(&mixed, false, &Job::default()).await;
+    let outcome = format!("{:?}", result.map(|report| report.failures));
+    assert!(!outcome.contains("corrupt"), "an intact database is reported as damaged: {outcome}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn unavailable_databases_do_not_stop_a_backup_of_the_others() {
     let (cluster, backups) = (Cluster::start(1).await, Backups::new());
