@@ -137,6 +137,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [The independent check](independent-check.md)
 - [The independent check of release 0.4.0](independent-check-0.4.0.md)
 - [Simulation, soak and upgrade checks of 0.4.0](release-checks-0.4.0.md)
+- [The checks of release 0.5.0](release-checks-0.5.0.md)
 - [Another attempt at five unexplained observations](unexplained-stalls.md)
 - [Mutation testing of the safety checks](mutation-testing.md)
 - [The race tests fail without their protections](removed-protections.md)
