@@ -1,5 +1,6 @@
 //! Reliable byte streams between processes.
 
+mod address_race;
 mod congestion_control;
 mod migrating_stream;
 mod resolver;
