@@ -4,6 +4,7 @@
 
 mod certificates;
 mod config;
+mod handshake_pool;
 mod network;
 
 pub use certificates::Certificates;

@@ -6,7 +6,12 @@ use arc_swap::ArcSwap;
 use async_trait::async_trait;
 use pagestore_platform::{AcceptedConnection, Listener, Network, Stream};
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, rustls::pki_types::ServerName};
+use tokio_rustls::{
+    LazyConfigAcceptor, TlsAcceptor, TlsConnector,
+    rustls::{pki_types::ServerName, server::Acceptor},
+};
+
+use crate::handshake_pool::HandshakePool;
 
 /// Keeps a silent client from holding a descriptor.
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -52,7 +57,8 @@ impl Network for TlsNetwork {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         self.contexts.load().get_acceptor()?;
         let transport = self.transport.listen(address).await?;
-        Ok(Box::new(TlsListener { transport, contexts: self.contexts.clone() }))
+        let (contexts, pool) = (self.contexts.clone(), Arc::new(HandshakePool::start()?));
+        Ok(Box::new(TlsListener { transport, contexts, pool }))
     }
 
     fn is_encrypted(&self) -> bool {
@@ -63,13 +69,15 @@ impl Network for TlsNetwork {
 struct TlsListener {
     transport: Box<dyn Listener>,
     contexts: Arc<ArcSwap<TlsContexts>>,
+    pool: Arc<HandshakePool>,
 }
 
 #[async_trait]
 impl Listener for TlsListener {
     async fn accept(&mut self) -> io::Result<Box<dyn AcceptedConnection>> {
         let transport = self.transport.accept().await?;
-        Ok(Box::new(TlsConnection { transport, acceptor: self.contexts.load().get_acceptor()? }))
+        let (acceptor, pool) = (self.contexts.load().get_acceptor()?, self.pool.clone());
+        Ok(Box::new(TlsConnection { transport, acceptor, pool }))
     }
 
     fn get_local_address(&self) -> String {
@@ -80,12 +88,19 @@ impl Listener for TlsListener {
 struct TlsConnection {
     transport: Box<dyn AcceptedConnection>,
     acceptor: TlsAcceptor,
+    pool: Arc<HandshakePool>,
 }
 
 #[async_trait]
 impl AcceptedConnection for TlsConnection {
     async fn into_stream(self: Box<Self>) -> io::Result<Box<dyn Stream>> {
         let stream = self.transport.into_stream().await?;
-        Ok(Box::new(timeout(ACCEPT_TIMEOUT, self.acceptor.accept(stream)).await??))
+        let config = self.acceptor.config().clone();
+        let handshake = async {
+            let hello = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+            // `into_stream` computes the answer to the client's hello, and its future does the I/O.
+            self.pool.run_job(|| hello.into_stream(config)).await?.await
+        };
+        Ok(Box::new(timeout(ACCEPT_TIMEOUT, handshake).await??))
     }
 }

@@ -44,7 +44,7 @@ async fn exchange_bytes(
     tokio::join!(receive, send)
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn trusted_certificate_is_accepted() {
     let (_directory, config) = generate_config("server");
     let (received, sent) = exchange_bytes(&config, &config).await;
@@ -52,7 +52,7 @@ async fn trusted_certificate_is_accepted() {
     assert_eq!(received.unwrap(), 7);
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn certificate_of_another_authority_or_host_is_refused() {
     let (_directory, config) = generate_config("server");
     let (_other_directory, other_authority) = generate_config("server");
@@ -65,13 +65,13 @@ async fn certificate_of_another_authority_or_host_is_refused() {
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn plaintext_client_is_refused() {
     let (_directory, config) = generate_config("server");
     assert!(exchange_bytes(&config, &TlsConfig::default()).await.0.is_err());
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn partial_configuration_never_falls_back_to_plaintext() {
     let (_directory, config) = generate_config("server");
     let environment = Environment::simulated(&SimulatedNetwork::new(1), "server");
