@@ -29,7 +29,7 @@ pub struct ObjectServerConfig {
     #[arg(long, value_name = "NAME", value_delimiter = ',', default_value = "pagestore")]
     pub buckets: Vec<String>,
 
-    /// Further connections are closed immediately. Each connection has one thread. The value is
+    /// A further connection waits until it has replaced another. Each has one thread. The value is
     /// lowered to what the limit on file descriptors allows
     #[arg(long, value_name = "COUNT", default_value_t = 8192)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..=1_000_000))]

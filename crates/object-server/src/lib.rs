@@ -8,6 +8,7 @@ mod admin_client;
 mod bandwidth;
 mod body;
 mod config;
+mod connection_slots;
 mod continuity;
 mod faults;
 mod metrics;

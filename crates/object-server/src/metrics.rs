@@ -36,7 +36,7 @@ pub(crate) struct Metrics {
     pub injected_faults: Counter,
     pub storage_errors: Counter,
     pub authentication_failures: Counter,
-    pub refused_connections: Counter,
+    pub delayed_connections: Counter,
 }
 
 impl Metrics {
@@ -68,10 +68,10 @@ impl Metrics {
                 "authentication_failures",
                 "Requests without a valid signature",
             ),
-            refused_connections: register_metric(
+            delayed_connections: register_metric(
                 registry,
-                "refused_connections",
-                "Connections above max-connections",
+                "delayed_connections",
+                "Connections that have waited to replace another at max-connections",
             ),
             registry: owned_registry,
         }

@@ -3,7 +3,7 @@
 //! HTTP/1.1 carries one request at a time, so a request may block its thread on the disk. That
 //! saves two thread wake-ups per request, and a commit to the store cannot be cancelled halfway.
 //!
-//! Invariant: a connection thread holds a permit until it has released the store.
+//! Invariant: a connection thread holds its slot until it has released the store.
 
 use std::{
     io,
@@ -25,11 +25,15 @@ use pagestore_node::secure_node_environment;
 use pagestore_platform::{AcceptedConnection, Environment, Listener};
 use pagestore_types::ApiError;
 use rustix::process::{Resource, getrlimit};
-use tokio::{sync::Semaphore, task::JoinHandle};
+use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
-    ObjectServerConfig, bandwidth::RateLimitedStream, body::IdleTimer, service::Service,
+    ObjectServerConfig,
+    bandwidth::RateLimitedStream,
+    body::IdleTimer,
+    connection_slots::{ConnectionSlot, ConnectionSlots},
+    service::Service,
     store::FILE_BATCH_SIZE,
 };
 
@@ -82,14 +86,13 @@ impl ObjectServer {
         let max_connections = limit_connection_count(config.max_connections, descriptor_limit);
         let context = ConnectionContext {
             environment,
-            permits: Arc::new(Semaphore::new(max_connections as usize)),
-            max_connections,
             service,
             idle_timeout: config.idle_timeout,
             bytes_per_s: config.connection_bandwidth.map(|size| size.as_u64()),
             shutdown: shutdown.clone(),
         };
-        let accept_task = tokio::spawn(accept_connections(listener, context));
+        let slots = ConnectionSlots::new(max_connections);
+        let accept_task = tokio::spawn(accept_connections(listener, slots, context));
         Ok(Self { address, accept_task, shutdown_guard: shutdown.drop_guard() })
     }
 
@@ -122,42 +125,43 @@ fn limit_connection_count(max_connections: u32, descriptor_limit: u64) -> u32 {
 #[derive(Clone)]
 struct ConnectionContext {
     environment: Environment,
-    permits: Arc<Semaphore>,
-    max_connections: u32,
     service: Arc<Service>,
     idle_timeout: Duration,
     bytes_per_s: Option<u64>,
     shutdown: CancellationToken,
 }
 
-async fn accept_connections(mut listener: Box<dyn Listener>, context: ConnectionContext) {
-    let permits = &context.permits;
-    while let Some(result) = context.shutdown.run_until_cancelled(listener.accept()).await {
-        let result = result.and_then(|connection| {
-            let Ok(permit) = permits.clone().try_acquire_owned() else {
-                context.service.metrics.refused_connections.inc();
-                return Ok(());
-            };
-            let context = context.clone();
-            let thread = thread::Builder::new().name("connection".to_owned()).spawn(move || {
-                if let Err(error) = run_connection_thread(connection, context) {
-                    tracing::debug!(%error, "a connection failed");
-                }
-                drop(permit);
-            });
-            thread.map(drop)
-        });
+/// While no slot is free, further connections wait in the kernel's backlog.
+async fn accept_connections(
+    mut listener: Box<dyn Listener>,
+    slots: Arc<ConnectionSlots>,
+    context: ConnectionContext,
+) {
+    let mut accept_connection = async || {
+        let connection = listener.accept().await?;
+        if slots.is_full() {
+            context.service.metrics.delayed_connections.inc();
+        }
+        let (slot, context) = (slots.acquire_slot(&context.shutdown).await, context.clone());
+        thread::Builder::new().name("connection".to_owned()).spawn(move || {
+            if let Err(error) = run_connection_thread(connection, &slot, context) {
+                tracing::debug!(%error, "a connection failed");
+            }
+        })
+    };
+    while let Some(result) = context.shutdown.run_until_cancelled(accept_connection()).await {
         if let Err(error) = result {
             tracing::warn!(%error, "cannot accept a connection");
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
         }
     }
     drop(listener);
-    let _ = permits.acquire_many(context.max_connections).await;
+    slots.wait_until_empty().await;
 }
 
 fn run_connection_thread(
     connection: Box<dyn AcceptedConnection>,
+    slot: &ConnectionSlot,
     context: ConnectionContext,
 ) -> io::Result<()> {
     // The default timer slack would add 50 microseconds to the injected latency.
@@ -174,7 +178,7 @@ fn run_connection_thread(
         };
         tokio::select! {
             biased;
-            result = serve_connection(connection, &context, &idle_timer) => result,
+            result = serve_connection(connection, slot, &context, &idle_timer) => result,
             () = idle_timer.wait_until_expired() => Ok(()),
             () = shutdown_deadline => Ok(()),
         }
@@ -183,6 +187,7 @@ fn run_connection_thread(
 
 async fn serve_connection(
     connection: Box<dyn AcceptedConnection>,
+    slot: &ConnectionSlot,
     context: &ConnectionContext,
     idle_timer: &IdleTimer,
 ) -> io::Result<()> {
@@ -192,9 +197,9 @@ async fn serve_connection(
     }
     let stream = TokioIo::new(stream);
     let service = service_fn(|request| async {
+        slot.record_request();
         let mut response = context.service.handle_request(request, idle_timer).await?;
-        // Otherwise the idle connections that a burst leaves in pools would exclude other clients.
-        if context.permits.available_permits() < context.max_connections as usize / 4 {
+        if slot.record_response() {
             response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         // The cached date of hyper stays ahead after the clock has gone back, and nodes rely on this one.
@@ -208,7 +213,7 @@ async fn serve_connection(
     // As on S3, a complete request is executed even if its client has disconnected.
     builder.half_close(true).max_buf_size(MAX_SOCKET_BUFFER_SIZE);
     let mut connection = pin!(builder.serve_connection(stream, service));
-    if let Some(result) = context.shutdown.run_until_cancelled(connection.as_mut()).await {
+    if let Some(result) = slot.get_closing_token().run_until_cancelled(connection.as_mut()).await {
         return result.map_err(io::Error::other);
     }
     connection.as_mut().graceful_shutdown();

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use crate::support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content, wait_until};
+use crate::support::{ACCESS_KEY_ID, SECRET_ACCESS_KEY, TestServer, generate_content};
 use bytesize::ByteSize;
+use futures::future::join_all;
 use pagestore_bucket::{Bucket, BucketConfig, BucketError, RetryPolicy};
 use pagestore_object_server::{AdminClient, AdminError, ObjectServer, ObjectServerConfig};
 use pagestore_platform::{Environment, SimulatedNetwork};
@@ -216,13 +217,28 @@ async fn closes_idle_and_invalid_connections() {
 }
 
 #[tokio::test]
-async fn refuses_connections_above_the_limit() {
+async fn connection_above_the_limit_replaces_an_idle_one() {
     let server = TestServer::start_with(|config| config.max_connections = 1).await;
-    let first_connection = TcpStream::connect(server.server.get_address()).await.unwrap();
-    assert_eq!(send_unsigned_request(&server, "GET", "/health").await, "");
-    drop(first_connection);
-    wait_until(async || send_unsigned_request(&server, "GET", "/health").await.contains("200"))
-        .await;
+    let mut first_connection = TcpStream::connect(server.server.get_address()).await.unwrap();
+    assert!(send_unsigned_request(&server, "GET", "/health").await.contains("200 OK"));
+    assert_eq!(first_connection.read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn burst_of_connections_above_the_limit_is_served() {
+    let server = TestServer::start_with(|config| config.max_connections = 16).await;
+    let timeout = Duration::from_secs(60);
+    let policy = RetryPolicy { request_timeout: timeout, retry_period: timeout };
+    let read_key = async |bucket: Bucket| {
+        assert_eq!(bucket.get("key").await, Ok(None));
+        // Its pool keeps the connection open.
+        bucket
+    };
+    let reads = (0..64).map(|_| read_key(server.connect().with_retry_policy(policy)));
+    let buckets = join_all(reads).await;
+    // On a slow machine, a connection can count as idle before its request is read.
+    let failure_count: u64 = buckets.iter().map(|it| it.get_statistics().get.failure_count).sum();
+    assert!(failure_count <= 16, "{failure_count} requests have failed");
 }
 
 #[tokio::test]
