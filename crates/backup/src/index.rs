@@ -57,12 +57,12 @@ impl DatabaseEntry {
 
     fn decode(stored: StoredEntry) -> Result<Self, FormatError> {
         let manifest = Manifest::decode(&stored.manifest)?;
-        validate_descriptors(&manifest, manifest.layers.iter().map(Arc::as_ref))?;
+        validate_descriptors(&manifest, manifest.layers.inline.iter().map(Arc::as_ref))?;
         let locations: Vec<_> = (stored.location_runs.into_iter())
             .flat_map(|(location, count)| std::iter::repeat_n(location, count))
-            .take(manifest.layers.len())
+            .take(manifest.layers.inline.len())
             .collect();
-        if locations.len() < manifest.layers.len() {
+        if locations.len() < manifest.layers.inline.len() {
             return Err(FormatError::Truncated);
         }
         Ok(Self { database: stored.database, manifest, locations })

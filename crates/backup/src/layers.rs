@@ -22,7 +22,7 @@ pub(crate) struct LayerFile {
 impl LayerFile {
     /// `manifest` must have no layer lists.
     pub fn iter_files(manifest: &Manifest) -> impl Iterator<Item = Self> {
-        manifest.layers.iter().map(|descriptor| Self {
+        manifest.layers.inline.iter().map(|descriptor| Self {
             descriptor: descriptor.clone(),
             identity: LayerIdentity {
                 database_id: descriptor.get_database_id(manifest.database_id),

@@ -78,11 +78,12 @@ impl Coverage {
     /// Returns what `manifest` covers of the entries of `stream`, unless it precedes that generation.
     /// [`Self::All`] then says nothing about lower generations, which the manifest may inherit.
     pub fn from_manifest(manifest: &Manifest, stream: LogStream) -> Option<Self> {
-        if manifest.list_log_streams().contains(&stream) {
+        if manifest.owner.list_log_streams().contains(&stream) {
             let (flushed_lsn, writer_epoch) = (manifest.flushed.lsn, manifest.get_writer_epoch());
             return Some(Self::Through { flushed_lsn, writer_epoch });
         }
-        (manifest.generation >= stream.generation || manifest.ownership == Ownership::Deleted)
+        (manifest.owner.generation >= stream.generation
+            || manifest.owner.ownership == Ownership::Deleted)
             .then_some(Self::All)
     }
 }

@@ -102,8 +102,8 @@ impl Leader {
         settings: RestoredSettings,
     ) -> Result<(), ApiError> {
         let stored = read_existing_manifest(&self.term.bucket, id).await?;
-        let Manifest { version, has_restored_settings, ownership, .. } = &stored.manifest;
-        if *version == 0 && !has_restored_settings && *ownership != Ownership::Deleted {
+        let Manifest { version, settings: stored_settings, owner, .. } = &stored.manifest;
+        if *version == 0 && !stored_settings.is_restored && owner.ownership != Ownership::Deleted {
             let mut manifest = stored.manifest.clone();
             manifest.set_restored_settings(settings.retention_s, settings.limits);
             replace_manifest(&self.term.bucket, &stored, manifest).await?;
@@ -165,11 +165,11 @@ impl Leader {
         }
         if options.retention_s.is_some() || options.is_retention_unlimited {
             let manifest = self.term.read_manifest(record.id).await?;
-            if manifest.ownership == Ownership::Deleted {
+            if manifest.owner.ownership == Ownership::Deleted {
                 begin_delete_of_tombstone(&self.catalog, record.id).await?;
                 return Err(DatabaseSelector::from(record.id).to_not_found_error());
             }
-            match manifest.retention_s {
+            match manifest.settings.retention_s {
                 retention_s if retention_s == options.retention_s => {}
                 Some(retention_s) => return refuse(format!("with retention_s {retention_s}")),
                 None => return refuse("with unlimited retention".into()),

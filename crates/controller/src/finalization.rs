@@ -139,7 +139,7 @@ impl Finalization<'_> {
             return Ok(());
         }
         while !stored.manifest.format_level.is_finalized() {
-            match &stored.manifest.ownership {
+            match &stored.manifest.owner.ownership {
                 Ownership::Deleted => return Ok(()),
                 Ownership::Owned { server, log_id }
                     if catalog.get_state().get_live_process(&server.id, *log_id).is_some() =>

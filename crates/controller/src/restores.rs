@@ -23,7 +23,7 @@ pub(crate) async fn ensure_restored(
         return Ok(());
     };
     let manifest = term.read_manifest(record.id).await?;
-    if manifest.generation < RESTORED_GENERATION {
+    if manifest.owner.generation < RESTORED_GENERATION {
         return Err(ApiError::permission_denied(format!(
             "the bucket is not that of the cluster, which lacks the restored manifest of database \
              {}; check s3_endpoints and s3_bucket",

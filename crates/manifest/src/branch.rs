@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use pagestore_types::{
-    BranchPoint, CommitInfo, DatabaseId, DatabaseSettings, Generation, Lsn, ServerAddress,
-    Timestamp, WriterEpoch, WriterEpochStart, WriterToken,
+    BranchPoint, CommitInfo, DatabaseId, Generation, Lsn, ServerAddress, Timestamp, WriterEpoch,
+    WriterEpochStart, WriterToken,
 };
 
-use crate::{LayerDescriptor, LayerOrigin, Manifest, VersionHold};
+use crate::{LayerDescriptor, LayerOrigin, LayerSet, Manifest, ManifestSettings, VersionHold};
 
 /// Each one adds 16 bytes to every write of the parent's manifest.
 pub const MAX_BRANCH_COUNT: usize = 10_000;
@@ -58,17 +58,20 @@ impl Manifest {
     ) -> Self {
         let CommitInfo { lsn, time, .. } = commit;
         let token = WriterToken(branch.id.0);
+        let ManifestSettings { retention_s, limits, .. } = self.settings;
         Self {
             format_level: self.format_level,
             flushed: commit,
             oldest_lsn: lsn,
             writer_epochs: vec![WriterEpochStart { epoch: branch.epoch, start_lsn: lsn, token }],
             // The first owner moves them into lists, so that a branch is created by one write.
-            layers: layers.map(|layer| Arc::new(self.inherit_layer(layer, commit))).collect(),
+            layers: LayerSet::from_inline(
+                layers.map(|layer| Arc::new(self.inherit_layer(layer, commit))).collect(),
+            ),
             branch_point: Some(BranchPoint { parent_id: self.database_id, lsn, time }),
             origin_id: Some(self.database_id),
-            settings: DatabaseSettings { token_generation: 0, ..self.settings },
-            ..Self::new(branch.id, self.page_size, self.retention_s, Some(branch.server))
+            settings: ManifestSettings { retention_s, limits, ..ManifestSettings::default() },
+            ..Self::new(branch.id, self.page_size, None, Some(branch.server))
         }
     }
 
@@ -83,16 +86,16 @@ impl Manifest {
         layers: impl Iterator<Item = &'a LayerDescriptor>,
     ) -> Self {
         let layers = Vec::from_iter(layers);
-        let &Self { oldest_lsn, branch_point, usage, retention_version, .. } = self;
+        let &Self { oldest_lsn, branch_point, usage, .. } = self;
         let mut manifest = Self {
             oldest_lsn,
             branch_point,
             usage,
-            retention_version,
             version_holds: self.version_holds.clone(),
             hold_signing_key_ids: self.hold_signing_key_ids.clone(),
             ..self.create_branch(database, self.flushed, layers.iter().copied())
         };
+        manifest.settings.retention_version = self.settings.retention_version;
         if let Some(point) = branch_point {
             manifest.earlier_ids = (layers.iter())
                 .filter(|layer| layer.end_lsn <= point.lsn && self.is_own_layer(layer))
@@ -123,7 +126,7 @@ impl Manifest {
 
     /// Without a retention, the hold matters once one is set.
     fn add_undelete_hold_duration(&self, start_time: Timestamp) -> Timestamp {
-        let duration_s = self.retention_s.unwrap_or(0).max(MIN_UNDELETE_HOLD_S);
+        let duration_s = self.settings.retention_s.unwrap_or(0).max(MIN_UNDELETE_HOLD_S);
         start_time.saturating_add(Duration::from_secs(duration_s))
     }
 
@@ -177,17 +180,20 @@ mod tests {
         let (origin_id, time) = (DatabaseId(1), Timestamp(0));
         let origin = LayerOrigin { database_id: origin_id, is_truncated: false };
         let mut manifest = Manifest {
-            layers: [create_image(0, None), create_image(1, Some(origin))].map(Arc::new).into(),
+            layers: LayerSet::from_inline(
+                [create_image(0, None), create_image(1, Some(origin))].map(Arc::new).into(),
+            ),
             branch_point: Some(BranchPoint { parent_id: DatabaseId(2), lsn: Lsn::ZERO, time }),
             origin_id: Some(origin_id),
             ..Manifest::new(DatabaseId(3), PageSize::DEFAULT, None, None)
         };
         for id in (4..8).map(DatabaseId) {
-            let owned = Vec::from_iter(manifest.layers.iter().map(|it| manifest.is_own_layer(it)));
+            let owned =
+                Vec::from_iter(manifest.layers.inline.iter().map(|it| manifest.is_own_layer(it)));
             assert_eq!(owned, [true, false], "before the undelete as {id}");
             let server = ServerAddress { id: "server".parse().unwrap(), address: "host:1".into() };
             let database = NewDatabase { id, server, epoch: WriterEpoch(1) };
-            let layers = manifest.layers.iter().map(AsRef::as_ref);
+            let layers = manifest.layers.inline.iter().map(AsRef::as_ref);
             manifest = manifest.create_undeleted(database, time, layers);
         }
     }

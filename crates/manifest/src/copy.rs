@@ -76,7 +76,7 @@ pub async fn replace_copies(bucket: &Bucket, manifest: &Manifest) -> Result<(), 
 /// any other earlier version, that shows neither the origin nor the inherited layers of its database.
 pub fn may_precede_restore(manifest: &Manifest) -> bool {
     manifest.origin_id.is_none()
-        && manifest.generation < RESTORED_GENERATION
+        && manifest.owner.generation < RESTORED_GENERATION
         && manifest.flushed.lsn == Lsn::ZERO
         && !manifest.is_purged()
 }

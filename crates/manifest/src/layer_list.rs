@@ -14,6 +14,24 @@ use crate::{LayerDescriptor, LayerId, Manifest, ManifestError, ObjectName, get_l
 
 const LOAD_CONCURRENCY: usize = 64;
 
+/// The layers that a manifest refers to. A [`LayerCatalog`] has the content of its lists.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct LayerSet {
+    /// Immutable objects that list the older layers.
+    pub lists: Vec<ObjectName>,
+    /// The layers that no object of `lists` has.
+    pub inline: Vec<Arc<LayerDescriptor>>,
+    /// Whether an earlier generation may have left objects that no manifest lists.
+    pub may_have_orphans: bool,
+}
+
+impl LayerSet {
+    /// Returns a set without lists.
+    pub fn from_inline(inline: Vec<Arc<LayerDescriptor>>) -> Self {
+        Self { inline, ..Self::default() }
+    }
+}
+
 /// An immutable object that lists layers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerList {
@@ -57,7 +75,7 @@ impl LayerCatalog {
                 })
                 .map_err(|source| ManifestError::Corrupt { key, source })
         };
-        let requests: Vec<_> = manifest.layer_lists.iter().map(|&name| load_list(name)).collect();
+        let requests: Vec<_> = manifest.layers.lists.iter().map(|&name| load_list(name)).collect();
         Ok(Self { lists: stream::iter(requests).buffered(LOAD_CONCURRENCY).try_collect().await? })
     }
 
@@ -66,7 +84,7 @@ impl LayerCatalog {
         &'a self,
         manifest: &'a Manifest,
     ) -> impl Iterator<Item = &'a Arc<LayerDescriptor>> {
-        self.lists.iter().flat_map(|list| &list.layers).chain(&manifest.layers)
+        self.lists.iter().flat_map(|list| &list.layers).chain(&manifest.layers.inline)
     }
 
     /// Applies `edit` to `manifest` and to this catalog. Returns the new lists, which must be
@@ -83,7 +101,7 @@ impl LayerCatalog {
     ) -> Vec<Arc<LayerList>> {
         let is_removed = |layer: &Arc<LayerDescriptor>| edit.removed.contains(&layer.name.id);
         let count_removed = |layers: &[_]| layers.iter().filter(|layer| is_removed(layer)).count();
-        let mut found_count = count_removed(&manifest.layers);
+        let mut found_count = count_removed(&manifest.layers.inline);
         // Lists that never change collect at the front, where the search rarely arrives.
         for index in (0..self.lists.len()).rev() {
             if found_count == edit.removed.len() {
@@ -91,15 +109,16 @@ impl LayerCatalog {
             }
             if let removed_count @ 1.. = count_removed(&self.lists[index].layers) {
                 found_count += removed_count;
-                manifest.layers.extend_from_slice(&self.lists.remove(index).layers);
+                manifest.layers.inline.extend_from_slice(&self.lists.remove(index).layers);
             }
         }
-        manifest.layers.retain(|layer| !is_removed(layer));
-        manifest.layers.extend_from_slice(&edit.added);
-        manifest.layers.sort_by_key(|layer| layer.end_lsn);
+        manifest.layers.inline.retain(|layer| !is_removed(layer));
+        manifest.layers.inline.extend_from_slice(&edit.added);
+        manifest.layers.inline.sort_by_key(|layer| layer.end_lsn);
 
-        let spilled_list_count = (manifest.layers.len() / list_length).saturating_sub(1);
-        let spilled: Vec<_> = manifest.layers.drain(..spilled_list_count * list_length).collect();
+        let spilled_list_count = (manifest.layers.inline.len() / list_length).saturating_sub(1);
+        let spilled: Vec<_> =
+            manifest.layers.inline.drain(..spilled_list_count * list_length).collect();
         let new_lists: Vec<_> = spilled
             .chunks(list_length)
             .map(|layers| {
@@ -111,7 +130,7 @@ impl LayerCatalog {
             })
             .collect();
         self.lists.extend_from_slice(&new_lists);
-        manifest.layer_lists = self.lists.iter().map(|list| list.name).collect();
+        manifest.layers.lists = self.lists.iter().map(|list| list.name).collect();
         new_lists
     }
 }

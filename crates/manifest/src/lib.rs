@@ -7,11 +7,14 @@ mod branch;
 mod copy;
 mod descriptor;
 mod format;
+mod handover;
 mod keys;
 mod layer_list;
 mod manifest;
+mod ownership;
 mod recovery_bounds;
 mod references;
+mod settings;
 mod sharing_changes;
 mod store;
 mod tombstone_cache;
@@ -25,18 +28,23 @@ pub use copy::{
     read_latest_copy, read_manifest_copy, replace_copies, store_copy,
 };
 pub use descriptor::{CommitRange, Extent, LayerDescriptor, LayerId, LayerKind, LayerOrigin};
-pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};
-pub use layer_list::{LayerCatalog, LayerEdit, LayerList};
-pub use manifest::{
-    DurabilityMark, ErasureProgress, GrowthAllowance, HOLD_RESEND_PERIOD, LogStream, Manifest,
-    Ownership, RateDebt, RecoverableDeletion, ReservationToken, SUSPENSION_HOLD_ID,
-    StoredRateDebts, StoredRefusal, StoredReservation, VersionHold,
+pub use handover::{
+    ErasureProgress, HandoverState, RateDebt, ReservationToken, StoredRateDebts, StoredRefusal,
+    StoredReservation,
 };
+pub use keys::{ObjectName, RESTORED_GENERATION, get_layer_prefix, get_manifest_key};
+pub use layer_list::{LayerCatalog, LayerEdit, LayerList, LayerSet};
+pub use manifest::{
+    DurabilityMark, HOLD_RESEND_PERIOD, Manifest, RecoverableDeletion, SUSPENSION_HOLD_ID,
+    VersionHold,
+};
+pub use ownership::{LogStream, OwnerState, Ownership};
 pub use recovery_bounds::{EPOCH_BLOCK_LENGTH, RecoveryBound, record_epoch_bound};
 pub use references::{
     BranchReferences, list_inherited_layers, list_purged_origins, purge_unreferenced_objects,
     visit_descendants,
 };
+pub use settings::{GrowthAllowance, ManifestSettings};
 pub use sharing_changes::SharingChanges;
 pub use store::{
     CasOutcome, ManifestError, StoredManifest, create_derived_manifest, create_manifest,

@@ -61,7 +61,7 @@ impl BranchReferences {
             // The id of a purged branch without descendants is removed, so no search reads it again.
             if id != branch_id || !descendant.is_purged() || !descendant.branch_ids.is_empty() {
                 references.repetition_delay +=
-                    REPETITION_DELAY_PER_REQUEST * (1 + descendant.layer_lists.len() as u32);
+                    REPETITION_DELAY_PER_REQUEST * (1 + descendant.layers.lists.len() as u32);
             }
             if !descendant.is_purged() {
                 references.purged_branch_ids.remove(&branch_id);

@@ -147,7 +147,7 @@ pub async fn create_manifest(
     let outcome = decode_outcome(manifest, outcome)?;
     let (CasOutcome::Written(stored) | CasOutcome::Conflict(stored)) = &outcome;
     // An earlier attempt may have ended before this. Later versions are copied by their owner.
-    if stored.manifest.version == 0 && stored.manifest.ownership != Ownership::Deleted {
+    if stored.manifest.version == 0 && stored.manifest.owner.ownership != Ownership::Deleted {
         store_copy(bucket, &stored.manifest).await?;
     }
     Ok(outcome)
@@ -163,7 +163,7 @@ pub async fn create_derived_manifest(bucket: &Bucket, manifest: Manifest) -> Res
 
 /// Checks the manifest that a branch or an undelete has found under its new id.
 pub fn ensure_not_abandoned(manifest: &Manifest) -> Result<(), ApiError> {
-    if manifest.ownership == Ownership::Deleted {
+    if manifest.owner.ownership == Ownership::Deleted {
         return Err(ApiError::already_exists(format!(
             "an earlier attempt has abandoned the creation of database id {}",
             manifest.database_id
@@ -218,15 +218,15 @@ where
                 create_manifest(bucket, tombstone).await?
             }
             Some(stored) => {
-                match &stored.manifest.ownership {
+                match &stored.manifest.owner.ownership {
                     Ownership::Deleted if stored.manifest.is_purged() => return Ok(()),
                     // No lease is renewed while this version of the manifest is current.
-                    Ownership::Released { .. } if stored.manifest.may_have_followers => {
+                    Ownership::Released { .. } if stored.manifest.owner.may_have_followers => {
                         tokio::time::sleep(crate::FOLLOWER_LEASE_DURATION).await;
                     }
                     Ownership::Deleted | Ownership::Released { .. } => {}
                     Ownership::Owned { server, .. } => {
-                        let streams = stored.manifest.list_log_streams().into_iter();
+                        let streams = stored.manifest.owner.list_log_streams().into_iter();
                         let stops =
                             streams.map(|it| ensure_owner_stopped(server.clone(), it.log_id));
                         try_join_all(stops).await?;

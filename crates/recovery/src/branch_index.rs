@@ -149,7 +149,7 @@ async fn load_entry(bucket: &Bucket, id: DatabaseId) -> Result<Option<Entry>, Ma
         is_origin_unknown,
         is_copy,
         is_purged: manifest.is_purged(),
-        log_ids: manifest.list_log_streams().iter().map(|stream| stream.log_id).collect(),
+        log_ids: manifest.owner.list_log_streams().iter().map(|stream| stream.log_id).collect(),
         layer_owner_ids: list_layer_owner_ids(bucket, &manifest)
             .await?
             .filter(|_| !is_origin_unknown),

@@ -56,27 +56,27 @@ impl ManifestIndex {
         for (stream, max_lsn) in repair.cuts {
             self.cuts.entry(stream.log_id).or_default().insert((id, stream.generation), max_lsn);
         }
-        if let Some(Manifest { ownership: Ownership::Owned { log_id, .. }, generation, .. }) =
-            &repair.manifest
+        if let Some(Manifest { owner, .. }) = &repair.manifest
+            && let Ownership::Owned { log_id, .. } = owner.ownership
         {
-            self.owned_streams.entry(*log_id).or_default().insert((id, *generation));
+            self.owned_streams.entry(log_id).or_default().insert((id, owner.generation));
         }
         let is_current = repair.manifest.is_some();
         let Some(manifest) = repair.manifest.or(repair.outdated_manifest) else { return };
         // It may have replaced a tombstone, so it is no evidence against the catalog.
         if !manifest.is_purged() && catalog.excludes_database(id) && !catalog.is_purge_pending(id)
-            || manifest.ownership != Ownership::Deleted
+            || manifest.owner.ownership != Ownership::Deleted
                 && (catalog.get_deletion(id).is_some() || catalog.is_purge_pending(id))
         {
             return;
         }
         let summary = ManifestSummary {
-            ownership: manifest.ownership,
+            ownership: manifest.owner.ownership,
             page_size: manifest.page_size,
             deletion: manifest.deletion,
-            name_version: manifest.name_version,
+            name_version: manifest.settings.name_version,
             token_generation: is_current.then_some(manifest.settings.token_generation),
-            is_restored: manifest.generation >= RESTORED_GENERATION,
+            is_restored: manifest.owner.generation >= RESTORED_GENERATION,
         };
         self.summaries.insert(id, summary);
     }

@@ -60,7 +60,7 @@ pub(crate) fn append_complete_flushes(
         reachable.get(&flush.previous_commit.lsn)
     }));
     for flush in chain.into_iter().rev() {
-        base.layers.extend_from_slice(&flush.layers);
+        base.layers.inline.extend_from_slice(&flush.layers);
         base.flushed = flush.last_commit;
     }
     Ok(base)

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use pagestore_layers::RunPosition;
-use pagestore_manifest::{LayerDescriptor, Manifest};
+use pagestore_manifest::{LayerDescriptor, LayerSet, Manifest};
 use pagestore_types::{CommitInfo, Lsn};
 
 use crate::{
@@ -41,7 +41,12 @@ pub(crate) fn rebuild_from_images(
     let rebuild = |(lsn, images)| {
         let flushed = *commits.get(&lsn)?;
         let images = select_covering_images(images, flushed)?;
-        let base = Manifest { flushed, oldest_lsn: lsn, layers: images, ..empty.clone() };
+        let base = Manifest {
+            flushed,
+            oldest_lsn: lsn,
+            layers: LayerSet::from_inline(images),
+            ..empty.clone()
+        };
         let (manifest, last_lsn) = append_flushes(base, layers, logged_lsns.clone()).ok()?;
         // Such a commit is known only from the summary of an empty image.
         commits.keys().all(|&lsn| lsn <= last_lsn).then_some((manifest, last_lsn))

@@ -98,7 +98,8 @@ pub(crate) async fn prefetch_layers(
     let bucket = files.get_bucket(Priority::Prefetch);
     let read_catalog = async {
         let stored = read_manifest(bucket, database_id).await?;
-        let manifest = stored.map(|it| it.manifest).filter(|it| it.ownership != Ownership::Deleted);
+        let manifest =
+            stored.map(|it| it.manifest).filter(|it| it.owner.ownership != Ownership::Deleted);
         let Some(manifest) = manifest else { return Ok(None) };
         let catalog = match LayerCatalog::load(bucket, &manifest).await {
             // The source has replaced a list meanwhile. The newest layers are in the manifest itself.

@@ -152,7 +152,7 @@ async fn list_object_leaks(bucket: &Bucket) -> Result<Vec<String>> {
             }
             ["databases", database_id, "manifest"] => {
                 let stored = read_manifest(bucket, database_id.parse()?).await?;
-                stored.is_some_and(|stored| stored.manifest.ownership == Ownership::Deleted)
+                stored.is_some_and(|stored| stored.manifest.owner.ownership == Ownership::Deleted)
             }
             _ => false,
         };

@@ -74,8 +74,8 @@ impl Objects<'_> {
 
     fn load_map(&self) -> Option<LayerMap<LayerDescriptor>> {
         let manifest: Manifest = self.decode_object("manifest")?;
-        let mut layers = manifest.layers.clone();
-        for name in &manifest.layer_lists {
+        let mut layers = manifest.layers.inline.clone();
+        for name in &manifest.layers.lists {
             layers.extend(self.decode_object::<LayerList>(&format!("layers/{name}.list"))?.layers);
         }
         validate_descriptors(&manifest, layers.iter().map(Arc::as_ref)).ok()?;

@@ -22,10 +22,11 @@ pub(crate) fn encode_objects() -> [(&'static str, Bytes); 4] {
     let mut manifest = Manifest::decode(MANIFEST).expect("the fixture is valid");
     let (time, debt) = (Timestamp(1), Some(RateDebt { limit: 2, cost: 3 }));
     let token = ReservationToken { generation: 4, expiration_time: time, signing_key_id: Some(5) };
-    manifest.rate_debts = Some(Box::new(StoredRateDebts { time, reads: debt, ingest: debt }));
+    manifest.handover.rate_debts =
+        Some(Box::new(StoredRateDebts { time, reads: debt, ingest: debt }));
     let stream = LogStream { generation: Generation(1), log_id: LogId(2) };
-    manifest.refusal = Some(Box::new(StoredRefusal { stream, lsn: Lsn(3) }));
-    manifest.reservation = Some(Box::new(StoredReservation {
+    manifest.handover.refusal = Some(Box::new(StoredRefusal { stream, lsn: Lsn(3) }));
+    manifest.handover.reservation = Some(Box::new(StoredReservation {
         holder_id: 6,
         previous_lsn: Lsn(7),
         duration_ms: 8,

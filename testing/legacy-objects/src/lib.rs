@@ -49,7 +49,7 @@ pub fn downgrade_databases(objects: &mut BTreeMap<String, Bytes>, level: FormatL
             update_descriptors(&mut list.layers);
             *content = list.encode();
         } else if let Ok(ManifestCopy { mut manifest, .. }) = ManifestCopy::decode(content) {
-            update_descriptors(&mut manifest.layers);
+            update_descriptors(&mut manifest.layers.inline);
             manifest.commit_digests.clear();
             *content = manifest.encode();
         }

@@ -171,7 +171,7 @@ async fn list_referenced_objects(
     let manifest = read_manifest(&bucket, id).await?.ok_or("a manifest has been deleted")?.manifest;
     let catalog = LayerCatalog::load(&bucket, &manifest).await?;
     let layer_keys = catalog.iter_layers(&manifest).map(|layer| layer.get_key(id));
-    let list_keys = manifest.layer_lists.iter().map(|&name| LayerList::get_key(id, name));
+    let list_keys = manifest.layers.lists.iter().map(|&name| LayerList::get_key(id, name));
     let keys = layer_keys.chain(list_keys).chain([get_manifest_key(id)]).collect();
     Ok((manifest, keys))
 }

@@ -16,8 +16,8 @@ use futures::TryStreamExt;
 use pagestore_client::{Database, DatabaseInfo};
 use pagestore_layers::validate_descriptors;
 use pagestore_manifest::{
-    LayerCatalog, LayerId, Manifest, ManifestError, ObjectName, Ownership, get_manifest_key,
-    read_existing_manifest,
+    LayerCatalog, LayerId, LayerSet, Manifest, ManifestError, ObjectName, Ownership,
+    get_manifest_key, read_existing_manifest,
 };
 use pagestore_types::{ApiError, CommitInfo, DatabaseId, ErrorCode, Lsn, VersionQuery};
 use parking_lot::Mutex;
@@ -63,7 +63,7 @@ impl DatabaseCopier {
         for base in bases {
             let Some(index) = store.read_intact_index(base).await? else { continue };
             for entry in index.entries {
-                for (layer, location) in entry.manifest.layers.iter().zip(entry.locations) {
+                for (layer, location) in entry.manifest.layers.inline.iter().zip(entry.locations) {
                     layers_by_location.entry(location).or_default().insert(layer.name.id);
                 }
             }
@@ -137,7 +137,8 @@ impl DatabaseCopier {
                 manifest = target.limit_manifest(manifest).await?;
             }
             let copies = target.hold_during(self.copy_layers(&manifest)).await?;
-            let locations = manifest.layers.iter().map(|layer| copies[&layer.name.id].clone());
+            let locations =
+                manifest.layers.inline.iter().map(|layer| copies[&layer.name.id].clone());
             if let Some(locations) = locations.collect() {
                 return Ok(DatabaseEntry {
                     database: describe_database(info, &manifest),
@@ -159,7 +160,7 @@ impl DatabaseCopier {
         let (bucket, mut suspect_version) = (&self.cluster.bucket, None);
         loop {
             let manifest = read_existing_manifest(bucket, id).await?.manifest;
-            if manifest.ownership == Ownership::Deleted {
+            if manifest.owner.ownership == Ownership::Deleted {
                 return Err(ApiError::database_not_found(format!("database {id} is deleted")));
             }
             let catalog = match LayerCatalog::load(bucket, &manifest).await {
@@ -173,7 +174,8 @@ impl DatabaseCopier {
             let layers: Vec<_> = catalog.iter_layers(&manifest).cloned().collect();
             validate_descriptors(&manifest, layers.iter().map(Arc::as_ref))
                 .map_err(|error| create_corruption_error(&get_manifest_key(id), &error))?;
-            return Ok(Manifest { layers, layer_lists: Vec::new(), ..manifest });
+            let layers = LayerSet { lists: Vec::new(), inline: layers, ..manifest.layers };
+            return Ok(Manifest { layers, ..manifest });
         }
     }
 
@@ -235,7 +237,7 @@ fn describe_database(info: &DatabaseInfo, manifest: &Manifest) -> BackedUpDataba
         id: info.id,
         lsn: manifest.flushed.lsn,
         oldest_lsn: manifest.oldest_lsn,
-        stored_bytes: manifest.layers.iter().map(|layer| layer.byte_count).sum(),
+        stored_bytes: manifest.layers.inline.iter().map(|layer| layer.byte_count).sum(),
         is_protected: info.is_protected,
     }
 }

@@ -42,11 +42,12 @@ impl TargetVersion {
             result => result?,
         };
         let mut limited = Manifest { flushed, ..manifest.clone() };
-        limited.layers.retain(|layer| layer.end_lsn <= end_lsn);
+        limited.layers.inline.retain(|layer| layer.end_lsn <= end_lsn);
         limited.commit_digests.clear();
         limited.durability_marks.clear();
         let is_valid = flushed.lsn == end_lsn
-            && validate_descriptors(&limited, limited.layers.iter().map(Arc::as_ref)).is_ok();
+            && validate_descriptors(&limited, limited.layers.inline.iter().map(Arc::as_ref))
+                .is_ok();
         Ok(if is_valid { limited } else { manifest })
     }
 
@@ -81,7 +82,8 @@ impl TargetVersion {
 
 /// Returns the lowest LSN at or above `lsn` that no layer spans.
 fn find_layer_boundary(manifest: &Manifest, lsn: Lsn) -> Lsn {
-    let mut ranges = Vec::from_iter(manifest.layers.iter().map(|it| (it.start_lsn, it.end_lsn)));
+    let mut ranges =
+        Vec::from_iter(manifest.layers.inline.iter().map(|it| (it.start_lsn, it.end_lsn)));
     ranges.sort();
     let extend = |boundary: Lsn, (start_lsn, end_lsn): (Lsn, Lsn)| {
         if start_lsn < boundary { boundary.max(end_lsn) } else { boundary }

@@ -8,9 +8,9 @@ use std::{collections::BTreeMap, iter::successors, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt};
 use pagestore_client::{DatabaseInfo, DatabaseState, DatabaseUpdate, RestoredSettings};
 use pagestore_manifest::{
-    LayerCatalog, LayerDescriptor, LayerEdit, LayerList, LayerOrigin, Manifest, Ownership,
-    RESTORED_GENERATION, generate_first_epoch, may_precede_restore, read_existing_manifest,
-    record_epoch_bound,
+    LayerCatalog, LayerDescriptor, LayerEdit, LayerList, LayerOrigin, Manifest, ManifestSettings,
+    Ownership, RESTORED_GENERATION, generate_first_epoch, may_precede_restore,
+    read_existing_manifest, record_epoch_bound,
 };
 use pagestore_types::{
     ApiError, BranchPoint, DatabaseId, DatabaseName, WriterEpochStart, envelope::StoredFormat,
@@ -80,23 +80,25 @@ impl Restorer {
     }
 
     fn select_settings(&self, source: &Manifest) -> RestoredSettings {
-        let retention_s = source.retention_s.filter(|_| !self.keeps_history);
+        let retention_s = source.settings.retention_s.filter(|_| !self.keeps_history);
         RestoredSettings { retention_s, limits: source.settings.limits }
     }
 
     /// Returns whether each setting of the empty `import` is that of the backup, or the result of a call. In
     /// one that did not start with the backup's settings, a difference may also be a cluster default.
     fn has_known_settings(&self, member: &Member, import: &Manifest) -> bool {
-        let settings =
-            RestoredSettings { retention_s: import.retention_s, limits: import.settings.limits };
-        import.has_restored_settings || settings == self.select_settings(&member.entry.manifest)
+        let settings = RestoredSettings {
+            retention_s: import.settings.retention_s,
+            limits: import.settings.limits,
+        };
+        import.settings.is_restored || settings == self.select_settings(&member.entry.manifest)
     }
 
     async fn create_member_target(&self, entry: &DatabaseEntry) -> Result<DatabaseInfo, ApiError> {
         let BackedUpDatabase { name, id, .. } = &entry.database;
         let (source, page_size) = (format!("database {id}"), entry.manifest.page_size);
         let settings = Some(self.select_settings(&entry.manifest));
-        if !self.keeps_history || entry.manifest.retention_s.is_none() {
+        if !self.keeps_history || entry.manifest.settings.retention_s.is_none() {
             return self.create_target(name, &source, page_size, settings).await;
         }
         // A call with the other option must not take this result for its own.
@@ -230,7 +232,7 @@ impl Restorer {
                 "did not start with the retention and limits of the backup, and has others".into(),
             ));
         }
-        if manifest.generation < RESTORED_GENERATION {
+        if manifest.owner.generation < RESTORED_GENERATION {
             return Ok(Some(format!(
                 "has received commits up to LSN {lsn}, which a restore does not replace"
             )));
@@ -243,7 +245,7 @@ impl Restorer {
         // A purge that has not seen this manifest deletes the layers that it lists.
         let Some(origin_id) = manifest.origin_id else { return Ok(None) };
         let origin = read_existing_manifest(&self.cluster.bucket, origin_id).await?.manifest;
-        Ok((origin.ownership == Ownership::Deleted)
+        Ok((origin.owner.ownership == Ownership::Deleted)
             .then(|| format!("needs the layers of database {origin_id}, which was deleted")))
     }
 
@@ -306,7 +308,6 @@ impl Restorer {
         let RestoredSettings { retention_s, limits } = self.select_settings(source);
         let mut manifest = Manifest {
             format_level: self.cluster.bucket.get_format_level(),
-            generation: RESTORED_GENERATION,
             flushed: source.flushed,
             oldest_lsn: source.oldest_lsn,
             writer_epochs: vec![WriterEpochStart {
@@ -318,7 +319,7 @@ impl Restorer {
             origin_id: family.origin_id,
             ..Manifest::new(id, source.page_size, retention_s, None)
         };
-        manifest.settings.limits = limits;
+        (manifest.owner.generation, manifest.settings.limits) = (RESTORED_GENERATION, limits);
         manifest
     }
 }
@@ -349,17 +350,18 @@ fn list_published_ancestors(
 fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
     let mut manifest = Manifest {
         version: import.version,
-        ownership: import.ownership.clone(),
-        retention_s: import.retention_s,
-        retention_version: import.retention_version,
-        may_have_orphans: import.may_have_orphans,
-        name_version: import.name_version,
-        settings: import.settings,
+        settings: ManifestSettings {
+            growth_allowance: None,
+            is_restored: false,
+            ..import.settings
+        },
         version_holds: import.version_holds.clone(),
         hold_token_generations: import.hold_token_generations.clone(),
         hold_signing_key_ids: import.hold_signing_key_ids.clone(),
         ..restored.clone()
     };
+    manifest.owner.ownership = import.owner.ownership.clone();
+    manifest.layers.may_have_orphans = import.layers.may_have_orphans;
     manifest.retain_holds(|hold| hold.lsn >= restored.oldest_lsn);
     let first_epoch = &mut manifest.writer_epochs[0].epoch;
     first_epoch.0 = first_epoch.0.max(import.get_writer_epoch().0 + 1);

@@ -104,7 +104,8 @@ fn group_families(entries: Vec<DatabaseEntry>) -> Vec<Vec<DatabaseEntry>> {
         id
     };
     for entry in &entries {
-        let origin_ids = entry.manifest.layers.iter().filter_map(|it| Some(it.origin?.database_id));
+        let origin_ids =
+            entry.manifest.layers.inline.iter().filter_map(|it| Some(it.origin?.database_id));
         for related_id in origin_ids.chain(entry.manifest.branch_point.map(|point| point.parent_id))
         {
             let [left, right] =

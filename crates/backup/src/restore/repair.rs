@@ -39,8 +39,8 @@ impl Restorer {
     async fn list_restored_files(&self, id: DatabaseId) -> Result<Vec<LayerFile>, ApiError> {
         let mut manifest = self.read_live_manifest(id).await?.manifest;
         let catalog = LayerCatalog::load(&self.cluster.bucket, &manifest).await?;
-        manifest.layers = catalog.iter_layers(&manifest).cloned().collect();
-        manifest.layers.retain(|layer| layer.name.generation == RESTORED_GENERATION);
+        manifest.layers.inline = catalog.iter_layers(&manifest).cloned().collect();
+        manifest.layers.inline.retain(|layer| layer.name.generation == RESTORED_GENERATION);
         Ok(LayerFile::iter_files(&manifest).collect())
     }
 

@@ -123,7 +123,7 @@ impl Restorer {
                 "the bucket is not that of the cluster: it lacks the new database {id}"
             ))
         })?;
-        if stored.manifest.ownership == Ownership::Deleted {
+        if stored.manifest.owner.ownership == Ownership::Deleted {
             return Err(create_deletion_error(id));
         }
         Ok(stored)
@@ -144,7 +144,7 @@ impl Restorer {
                 // The copy exposes a store that goes back to the manifest of the empty database.
                 return Ok(replace_copies(bucket, &manifest).await?);
             }
-            if let Ownership::Owned { .. } = manifest.ownership {
+            if let Ownership::Owned { .. } = manifest.owner.ownership {
                 client.open_database(target.id).await?.detach().await?;
             } else if let CasOutcome::Written(written) =
                 replace_manifest(bucket, &stored, manifest).await?

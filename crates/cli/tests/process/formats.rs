@@ -218,7 +218,7 @@ fn update_checksum(envelope: &mut [u8]) {
 async fn create_layer_list(bucket: &Bucket, database_id: &str) {
     let key = format!("databases/{database_id}/manifest");
     let mut manifest = Manifest::decode(&read_object(bucket, &key).await).unwrap();
-    let layer = manifest.layers.remove(0);
+    let layer = manifest.layers.inline.remove(0);
     let name = ObjectName { id: LayerId { sequence: 1000, ..layer.name.id }, ..layer.name };
     let list_key = LayerList::get_key(manifest.database_id, name);
     bucket
@@ -228,7 +228,7 @@ async fn create_layer_list(bucket: &Bucket, database_id: &str) {
         )
         .await
         .unwrap();
-    manifest.layer_lists.push(name);
+    manifest.layers.lists.push(name);
     bucket.put(&key, manifest.encode()).await.unwrap();
 }
 

@@ -186,9 +186,9 @@ impl CommitLog {
 
     /// Allows the entries to be trimmed that `manifest`, which has been committed, does not need.
     pub fn mark_covered_by(&self, manifest: &Manifest) {
-        let mut streams = manifest.list_log_streams();
+        let mut streams = manifest.owner.list_log_streams();
         streams.retain(|stream| stream.log_id == self.get_id());
-        let ended_generation = (streams.first()).map_or(manifest.generation, |stream| {
+        let ended_generation = (streams.first()).map_or(manifest.owner.generation, |stream| {
             Generation(stream.generation.0.saturating_sub(1))
         });
         self.mark_covered(manifest.database_id, ended_generation, Coverage::All);

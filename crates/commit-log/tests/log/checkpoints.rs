@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_commit_log::{CommitLog, Coverage, IoRuntime, LogConfig, LogPayload, LogRuntimes};
-use pagestore_manifest::{Manifest, Ownership};
+use pagestore_manifest::{Manifest, OwnerState, Ownership};
 use pagestore_platform::FailpointAction;
 use pagestore_types::{DatabaseId, LogId, Lsn, PageSize, ServerAddress};
 use tokio::time::{Instant, sleep};
@@ -237,8 +237,7 @@ async fn manifest_of_the_next_owner_covers_a_released_generation() {
     fixture.write_commits(FIRST, 1..=3).await;
     let server = ServerAddress { id: "other".parse().unwrap(), address: "other:1".into() };
     fixture.log.mark_covered_by(&Manifest {
-        generation: GENERATION.next(),
-        ownership: Ownership::Owned { server, log_id: LogId(7) },
+        owner: OwnerState::new(GENERATION.next(), Ownership::Owned { server, log_id: LogId(7) }),
         ..Manifest::new(FIRST, PageSize::DEFAULT, None, None)
     });
     advance_until_idle().await;

@@ -151,8 +151,8 @@ impl Fixture {
     pub fn store_manifest(&self, database_id: DatabaseId, edit: impl FnOnce(&mut Manifest)) {
         let mut manifest = Manifest::new(database_id, PageSize::DEFAULT, None, None);
         let server = ServerAddress { id: "server".parse().unwrap(), address: "host:1".into() };
-        manifest.generation = GENERATION;
-        manifest.ownership = Ownership::Owned { server, log_id: self.log.get_id() };
+        manifest.owner.generation = GENERATION;
+        manifest.owner.ownership = Ownership::Owned { server, log_id: self.log.get_id() };
         edit(&mut manifest);
         self.store.set_object(&get_manifest_key(database_id), manifest.encode());
     }

@@ -151,7 +151,7 @@ async fn run_history(seed: u64) -> u64 {
         let (database_id, above_lsn) = (DatabaseId(index as u128), Lsn(history.flushed_lsn));
         let payloads = read_entries(&recovery, log_id, database_id, GENERATION, above_lsn).await;
         history.verify_recovery(payloads.unwrap_or_else(|e| panic!("seed {seed}: {e}")), seed);
-        fixture.store_manifest(database_id, |manifest| manifest.generation = Generation(2));
+        fixture.store_manifest(database_id, |manifest| manifest.owner.generation = Generation(2));
     }
     fixture.log.close().await.unwrap();
     fixture.assert_only_fences_remain().await;

@@ -35,7 +35,7 @@ async fn owner_is_fenced_after_its_log_is_sealed_and_trimmed() {
     let fixture = Fixture::new().await;
     fixture.write_commits(FIRST, 1..=3).await;
     assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=3));
-    fixture.store_manifest(FIRST, |manifest| manifest.generation = Generation(2));
+    fixture.store_manifest(FIRST, |manifest| manifest.owner.generation = Generation(2));
     assert!(fixture.create_recovery().trim_sealed_log(fixture.log.get_id()).await.unwrap());
     fixture.assert_only_fences_remain().await;
 
@@ -158,9 +158,9 @@ async fn sealed_log_is_trimmed_only_when_manifests_cover_every_entry() {
 
     let released = Ownership::Released { successor: None };
     fixture.store_manifest(FIRST, |manifest| manifest.flushed.lsn = Lsn(1));
-    fixture.store_manifest(database_ids[1], |manifest| manifest.ownership = released);
+    fixture.store_manifest(database_ids[1], |manifest| manifest.owner.ownership = released);
     fixture.store_manifest(database_ids[2], |manifest| manifest.mark_deleted());
-    fixture.store_manifest(database_ids[3], |manifest| manifest.generation = Generation(2));
+    fixture.store_manifest(database_ids[3], |manifest| manifest.owner.generation = Generation(2));
     assert_eq!(recovery.list_databases(log_id).await.unwrap(), database_ids);
     assert_eq!(recovery.list_uncovered_databases(log_id).await.unwrap(), [FIRST]);
     assert!(!recovery.trim_sealed_log(log_id).await.unwrap());

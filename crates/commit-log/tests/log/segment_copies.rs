@@ -83,7 +83,7 @@ async fn copies_are_trimmed_and_erased() {
 
     fixture.write_commits(FIRST, 4..=4).await;
     fixture.recover(FIRST, 0).await.unwrap();
-    fixture.store_manifest(FIRST, |manifest| manifest.ownership = Ownership::Deleted);
+    fixture.store_manifest(FIRST, |manifest| manifest.owner.ownership = Ownership::Deleted);
     let (recovery, log_id) = (fixture.create_recovery(), fixture.log.get_id());
     recovery.erase_ended_streams(log_id).await.unwrap();
     assert!(fixture.store.get_object(&fixture.get_copy_key(3)).unwrap().ends_with(&[0; 100]));

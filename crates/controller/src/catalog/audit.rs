@@ -48,7 +48,7 @@ pub(super) async fn check_manifests_are_listed(
     ids.truncate(MAX_AUDITED_MANIFEST_COUNT);
     let check_manifest = |id| async move {
         match read_manifest(bucket, id).await {
-            Ok(Some(found)) if found.manifest.ownership != Ownership::Deleted => {
+            Ok(Some(found)) if found.manifest.owner.ownership != Ownership::Deleted => {
                 Err(create_outdated_error(stored, &get_manifest_key(id)))
             }
             Err(ManifestError::Bucket(error)) => Err(error.into()),

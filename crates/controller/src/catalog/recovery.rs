@@ -285,7 +285,7 @@ impl CatalogRecovery {
     pub fn raise_counters(&self, manifest: &mut Manifest, floors: CounterFloors) -> bool {
         if let Some(record) = self.state.databases.get(&manifest.database_id) {
             let (counters, settings) = (record.counters, &mut manifest.settings);
-            manifest.name_version = manifest.name_version.max(counters.name_version);
+            settings.name_version = settings.name_version.max(counters.name_version);
             settings.token_generation = settings.token_generation.max(counters.token_generation);
         }
         let may_be_outdated = !(self.is_complete && self.is_head_current);

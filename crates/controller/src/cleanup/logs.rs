@@ -171,7 +171,11 @@ impl LogCleaner {
     async fn attach_databases(&self, ids: Vec<DatabaseId>) {
         let has_ended_owner = |manifest: &Manifest| {
             let state = self.term.catalog.get_state();
-            manifest.list_log_streams().iter().any(|stream| state.has_log_ended(stream.log_id))
+            manifest
+                .owner
+                .list_log_streams()
+                .iter()
+                .any(|stream| state.has_log_ended(stream.log_id))
         };
         let attach_database = async |id| {
             self.budget.acquire_permits(WorkKind::Cleanup, 1).await;

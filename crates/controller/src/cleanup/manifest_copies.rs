@@ -49,7 +49,7 @@ pub(super) async fn store_missing_copies(
 
 async fn store_missing_copy(term: &Term, id: DatabaseId) -> Result<(), ApiError> {
     let manifest = term.read_manifest(id).await?;
-    if manifest.ownership != Ownership::Deleted {
+    if manifest.owner.ownership != Ownership::Deleted {
         store_copy(&term.bucket, &manifest).await?;
     }
     Ok(())

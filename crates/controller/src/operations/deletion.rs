@@ -27,7 +27,7 @@ impl Attempt {
         let mut is_verified = false;
         let Manifest { page_size, deletion, .. } = loop {
             let stored = read_existing_manifest(&term.bucket, id).await?;
-            match &stored.manifest.ownership {
+            match &stored.manifest.owner.ownership {
                 Ownership::Deleted => break stored.manifest,
                 Ownership::Owned { server, log_id } => {
                     self.release_database(Some((server, *log_id))).await?;
@@ -36,18 +36,15 @@ impl Attempt {
                 // Only an attach notices that the store has gone back to an earlier manifest. Its
                 // release also waits for the followers of earlier owners.
                 Ownership::Released { .. }
-                    if !is_verified || stored.manifest.may_have_followers =>
+                    if !is_verified || stored.manifest.owner.may_have_followers =>
                 {
                     self.release_database(None).await?;
                     is_verified = true;
                 }
                 Ownership::Released { .. } => {
                     let deletion = Some(self.describe_deletion(grace_period_s));
-                    let tombstone = Manifest {
-                        ownership: Ownership::Deleted,
-                        deletion,
-                        ..stored.manifest.clone()
-                    };
+                    let mut tombstone = Manifest { deletion, ..stored.manifest.clone() };
+                    tombstone.owner.ownership = Ownership::Deleted;
                     if let CasOutcome::Written(stored) =
                         replace_manifest(&term.bucket, &stored, tombstone).await?
                     {

@@ -34,16 +34,17 @@ impl Attempt {
     async fn replace_successor(&self, destination_id: &ServerId) -> Option<Manifest> {
         let (bucket, id) = (&self.term.bucket, self.record.id);
         let stored = read_existing_manifest(bucket, id).await.ok()?;
-        match &stored.manifest.ownership {
+        match &stored.manifest.owner.ownership {
             Ownership::Released { successor: Some(source) } if source.id == self.record.server => {}
             _ => return None,
         }
         // A write would raise the version of an outdated manifest, and so hide the loss of its commits.
         let copy_version = find_latest_copy_version(bucket, id).await.ok()?;
         stored.check_version(copy_version.unwrap_or(0)).ok()?;
-        let successor = self.find_needed_destination(&stored.manifest.ownership, destination_id)?;
-        let ownership = Ownership::Released { successor: Some(successor) };
-        let mut manifest = Manifest { ownership, ..stored.manifest.clone() };
+        let successor =
+            self.find_needed_destination(&stored.manifest.owner.ownership, destination_id)?;
+        let mut manifest = stored.manifest.clone();
+        manifest.owner.ownership = Ownership::Released { successor: Some(successor) };
         // A hold may be waiting for an attach by the source.
         let now = self.term.environment.get_cluster_time().latest;
         manifest.suspend_expiry(now.saturating_add(HOLD_RESEND_PERIOD));

@@ -41,7 +41,7 @@ async fn a_refill_that_has_failed_is_repeated_only_after_a_delay() {
     let mut served_count = 0;
     for _ in 0..1800 {
         sleep(Duration::from_secs(1)).await;
-        let ownership = cluster.get_manifest(counter.id).await.ownership;
+        let ownership = cluster.get_manifest(counter.id).await.owner.ownership;
         served_count += usize::from(ownership.get_server().unwrap().id == get_server_id(1));
     }
     assert!(served_count > 1200, "{served_count}");

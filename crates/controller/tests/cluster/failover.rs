@@ -175,7 +175,7 @@ async fn a_quickly_restarted_server_keeps_and_recovers_its_databases() {
     sleep(Duration::from_secs(1)).await;
     let new_log_id = cluster.get_server(0).await.log_id;
     for counter in &counters {
-        let ownership = cluster.get_manifest(counter.id).await.ownership;
+        let ownership = cluster.get_manifest(counter.id).await.owner.ownership;
         assert!(matches!(ownership, Ownership::Owned { log_id, .. } if log_id == new_log_id));
     }
     verify_all(&mut counters).await;

@@ -360,8 +360,10 @@ async fn a_purge_waits_for_the_leases_of_all_inherited_logs_at_once() {
         .await;
     }
     let manifest = cluster.get_manifest(counter.id).await;
-    assert_eq!(manifest.inherited_logs.len(), 2);
-    cluster.kill_server(parse_server_index(&manifest.ownership.get_server().unwrap().id)).await;
+    assert_eq!(manifest.owner.inherited_logs.len(), 2);
+    cluster
+        .kill_server(parse_server_index(&manifest.owner.ownership.get_server().unwrap().id))
+        .await;
     let start_time = Instant::now();
     cluster.client.purge_database(counter.id).await.unwrap();
     // The controller fences the last server only after 5 s.
@@ -384,7 +386,7 @@ async fn claims_with_a_waiting_commit_precede_those_of_databases_that_are_only_r
     let reads = futures::future::try_join_all(readers.iter().map(Counter::check_value));
     tokio::try_join!(reads, writer.increment()).unwrap();
     let is_unclaimed = async |counter: &Counter| {
-        cluster.get_manifest(counter.id).await.ownership.get_server().unwrap().id
+        cluster.get_manifest(counter.id).await.owner.ownership.get_server().unwrap().id
             == get_server_id(0)
     };
     let results = futures::future::join_all(readers.iter().map(is_unclaimed)).await;

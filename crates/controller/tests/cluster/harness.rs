@@ -434,12 +434,12 @@ impl Cluster {
     pub async fn assert_served_by(&self, database: &Counter, index: usize) {
         let route = self.client.get_database(database.id).await.unwrap().server;
         assert_eq!(route.id, get_server_id(index));
-        assert_eq!(self.get_manifest(database.id).await.ownership.get_server(), Some(&route));
+        assert_eq!(self.get_manifest(database.id).await.owner.ownership.get_server(), Some(&route));
     }
 
     /// Checks that only the tombstone is left, and that no server attaches the database.
     pub async fn assert_deleted(&self, id: DatabaseId) {
-        assert_eq!(self.get_manifest(id).await.ownership, Ownership::Deleted);
+        assert_eq!(self.get_manifest(id).await.owner.ownership, Ownership::Deleted);
         assert_eq!(self.store.list_keys(&format!("databases/{id}/")).len(), 1);
         let not_found = Some(ErrorCode::DatabaseNotFound);
         assert_eq!(get_error_code(self.client.get_database(id).await), not_found);

@@ -450,7 +450,7 @@ async fn an_update_that_a_deletion_refuses_keeps_the_retention() {
         };
         let is_refused = !join(send_update, delete_database).await.0["error"].is_null();
         refusal_count += usize::from(is_refused);
-        let retention_s = cluster.get_manifest(id).await.retention_s;
+        let retention_s = cluster.get_manifest(id).await.settings.retention_s;
         assert_eq!(retention_s.is_none(), is_refused, "{delay_ms} ms");
     }
     assert!((1..20).contains(&refusal_count), "{refusal_count}");

@@ -34,7 +34,7 @@ async fn start_cluster() -> Cluster {
 
 async fn wait_for_release(cluster: &Cluster, counter: &Counter) -> Manifest {
     wait_until(async || {
-        matches!(cluster.get_manifest(counter.id).await.ownership, Ownership::Released { .. })
+        matches!(cluster.get_manifest(counter.id).await.owner.ownership, Ownership::Released { .. })
     })
     .await;
     cluster.get_manifest(counter.id).await
@@ -180,13 +180,16 @@ async fn only_an_idle_database_is_released_and_its_first_read_takes_at_most_four
     let cluster = start_cluster().await;
     let (idle, busy) =
         (cluster.create_counter("idle", 0).await, cluster.create_counter("busy", 0).await);
-    let generation = cluster.get_manifest(busy.id).await.generation;
+    let generation = cluster.get_manifest(busy.id).await.owner.generation;
     for _ in 0..8 {
         busy.check_value().await.unwrap();
         sleep(IDLE_TIMEOUT / 2).await;
     }
-    assert!(cluster.get_manifest(busy.id).await.is_owned_in(generation));
-    assert!(matches!(cluster.get_manifest(idle.id).await.ownership, Ownership::Released { .. }));
+    assert!(cluster.get_manifest(busy.id).await.owner.is_owned_in(generation));
+    assert!(matches!(
+        cluster.get_manifest(idle.id).await.owner.ownership,
+        Ownership::Released { .. }
+    ));
     let latency = Duration::from_millis(50);
     cluster.store.set_faults(MemoryFaults::with_latency(latency));
     let start_time = Instant::now();
@@ -200,7 +203,7 @@ async fn released_databases_fail_over_return_and_drain_without_an_attach() {
     let mut counters = cluster.create_counters(50, 0).await;
     let mut generations = Vec::new();
     for counter in &counters {
-        generations.push(wait_for_release(&cluster, counter).await.generation);
+        generations.push(wait_for_release(&cluster, counter).await.owner.generation);
     }
     sleep(IDLE_TIMEOUT).await;
     cluster.kill_server(0).await;
@@ -211,7 +214,7 @@ async fn released_databases_fail_over_return_and_drain_without_an_attach() {
     wait_until(async || cluster.list_database_counts().await == [0, 50]).await;
     sleep(Duration::from_secs(70)).await;
     for (counter, generation) in counters.iter().zip(generations) {
-        assert_eq!(cluster.get_manifest(counter.id).await.generation, generation);
+        assert_eq!(cluster.get_manifest(counter.id).await.owner.generation, generation);
         cluster.assert_served_by(counter, 1).await;
     }
     verify_all(&mut counters).await;
@@ -258,7 +261,7 @@ async fn a_released_database_expires_its_history_after_a_failover_and_then_stays
     sleep(Duration::from_secs(2 * RETENTION_S)).await;
     let manifest = wait_for_release(&cluster, &counter).await;
     assert_eq!((manifest.oldest_lsn, manifest.get_maintenance_time()), (Lsn(2), None));
-    assert!(manifest.layers.iter().all(|layer| layer.is_image()));
+    assert!(manifest.layers.inline.iter().all(|layer| layer.is_image()));
 
     counter.check_value().await.unwrap();
     let manifest = wait_for_release(&cluster, &counter).await;

@@ -250,7 +250,11 @@ async fn a_null_retention_without_is_retention_unlimited_overrides_the_default()
     ] {
         let options = serde_json::from_str(options).unwrap();
         let id = cluster.client.create_database(parse_name(name), options).await.unwrap().id;
-        assert_eq!(cluster.get_manifest(id).await.retention_s, expected_retention_s, "{name}");
+        assert_eq!(
+            cluster.get_manifest(id).await.settings.retention_s,
+            expected_retention_s,
+            "{name}"
+        );
     }
 }
 
@@ -352,7 +356,9 @@ async fn the_excess_over_both_rates_survives_crashes() {
     sleep(Duration::from_millis(1100)).await;
     for _ in 0..2 {
         let manifest = cluster.get_manifest(database.get_id()).await;
-        cluster.kill_server(parse_server_index(&manifest.ownership.get_server().unwrap().id)).await;
+        cluster
+            .kill_server(parse_server_index(&manifest.owner.ownership.get_server().unwrap().id))
+            .await;
         database.get_status().await.unwrap();
     }
     let read_page = async {

@@ -125,10 +125,10 @@ async fn a_late_attach_does_not_take_the_database_from_its_owner() {
         cluster.client.move_database(counter.id, get_server_id(index)).await.unwrap();
         counter.verify().await;
     }
-    let generation = cluster.get_manifest(counter.id).await.generation;
+    let generation = cluster.get_manifest(counter.id).await.owner.generation;
     let result = cluster.call_server(0, counter.id, ServerRequest::Attach).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::Unavailable));
-    assert_eq!(cluster.get_manifest(counter.id).await.generation, generation);
+    assert_eq!(cluster.get_manifest(counter.id).await.owner.generation, generation);
     counter.verify().await;
 }
 
@@ -168,12 +168,12 @@ async fn a_backlog_of_stuck_moves_is_bounded_delays_nothing_and_is_dropped_when_
         async { cluster.client.purge_database(cluster.create_counter("orders", 0).await.id).await };
     timeout(Duration::from_millis(500), create_and_delete).await.unwrap().unwrap();
 
-    let generation = cluster.get_manifest(counters[999].id).await.generation;
+    let generation = cluster.get_manifest(counters[999].id).await.owner.generation;
     cluster.kill_server(1).await;
     failpoint.release();
     cluster.wait_until_settled().await;
     for counter in &counters {
-        assert_eq!(cluster.get_manifest(counter.id).await.generation, generation);
+        assert_eq!(cluster.get_manifest(counter.id).await.owner.generation, generation);
     }
 }
 
@@ -185,7 +185,7 @@ async fn a_database_returns_after_a_late_attach_has_taken_it_elsewhere() {
     cluster.call_server(1, info.id, ServerRequest::Attach).await.unwrap();
     cluster.client.get_database(info.id).await.unwrap();
     wait_until(async || {
-        cluster.get_manifest(info.id).await.ownership.get_server() == Some(&info.server)
+        cluster.get_manifest(info.id).await.owner.ownership.get_server() == Some(&info.server)
     })
     .await;
 }

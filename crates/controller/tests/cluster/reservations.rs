@@ -28,7 +28,10 @@ async fn a_reservation_outlasts_the_move_of_a_released_database_but_not_its_dura
     let counter = cluster.create_counter("orders", 0).await;
     assert!(reserve_commit(&counter.database, 1, DURATION).await);
     sleep(DURATION / 2).await;
-    assert!(matches!(cluster.get_manifest(counter.id).await.ownership, Ownership::Released { .. }));
+    assert!(matches!(
+        cluster.get_manifest(counter.id).await.owner.ownership,
+        Ownership::Released { .. }
+    ));
     cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
     assert!(!reserve_commit(&counter.database, 2, DURATION).await);
     sleep(DURATION / 2 + Duration::from_secs(3)).await;

@@ -30,7 +30,7 @@ async fn a_controller_without_the_lease_releases_no_database() {
     sleep(Duration::from_secs(3)).await;
     drop(pause);
     sleep(Duration::from_secs(3)).await;
-    let ownership = cluster.get_manifest(counter.id).await.ownership;
+    let ownership = cluster.get_manifest(counter.id).await.owner.ownership;
     assert_eq!(ownership.get_server().unwrap().id, get_server_id(0));
 
     cluster.store.set_disconnected(CONTROLLER, false);

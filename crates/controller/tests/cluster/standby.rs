@@ -198,7 +198,7 @@ async fn a_former_leader_that_continues_a_move_loses_no_data() {
         // The lookups make the active controller compare its route with the manifest.
         wait_until(async || {
             let route = cluster.client.get_database(counter.id).await.unwrap().server;
-            cluster.get_manifest(counter.id).await.ownership.get_server() == Some(&route)
+            cluster.get_manifest(counter.id).await.owner.ownership.get_server() == Some(&route)
         })
         .await;
     }

@@ -180,8 +180,8 @@ impl Layer {
                     // inherited layer does not wait for the readers of other databases.
                     let stored = read_existing_manifest(bucket, store.database_id).await?;
                     // Competing attaches have the same generation, and the winner sweeps the others' layers.
-                    let is_owner = stored.manifest.generation == store.generation
-                        && matches!(stored.manifest.ownership,
+                    let is_owner = stored.manifest.owner.generation == store.generation
+                        && matches!(stored.manifest.owner.ownership,
                             Ownership::Owned { log_id, .. } if log_id == store.process.log_id);
                     if (self.descriptor.origin.is_some() || !is_owner)
                         && !self.is_listed_in(bucket, &stored.manifest).await
@@ -201,7 +201,7 @@ impl Layer {
 
     /// Returns whether `manifest` is that of a live database and certainly needs this layer.
     async fn is_listed_in(&self, bucket: &Bucket, manifest: &Manifest) -> bool {
-        manifest.ownership != Ownership::Deleted
+        manifest.owner.ownership != Ownership::Deleted
             && LayerCatalog::load(bucket, manifest).await.is_ok_and(|catalog| {
                 catalog.iter_layers(manifest).any(|layer| layer.name == self.descriptor.name)
             })

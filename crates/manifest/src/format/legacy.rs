@@ -21,8 +21,9 @@ use pagestore_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CommitRange, DurabilityMark, Extent, LayerDescriptor, LayerKind, LayerList, Manifest,
-    ObjectName, Ownership, RESTORED_GENERATION, RecoverableDeletion, VersionHold,
+    CommitRange, DurabilityMark, Extent, LayerDescriptor, LayerKind, LayerList, LayerSet, Manifest,
+    ManifestSettings, ObjectName, OwnerState, Ownership, RESTORED_GENERATION, RecoverableDeletion,
+    VersionHold,
 };
 
 /// Versions 1 and 2 store a durability mark as a hold with this `expiration_time`.
@@ -100,42 +101,34 @@ impl LegacyFormat for Manifest {
         let Self {
             database_id,
             version,
-            generation,
-            ownership,
             page_size,
-            retention_s,
             flushed,
             oldest_lsn,
             mut writer_epochs,
             version_holds,
-            may_have_orphans,
-            layer_lists,
-            layers,
             branch_point,
             branch_ids,
             origin_id,
             deletion,
-            name_version,
-            settings,
             usage,
             commit_digests,
             hold_token_generations,
             durability_marks,
             earlier_ids,
-            retention_version,
             hold_signing_key_ids,
-            has_restored_settings,
-            max_rewind_lsn: _,
-            may_have_followers: _,
-            erasure_progress: _,
-            reservation: _,
-            rate_debts: _,
-            growth_allowance: _,
-            handover_time: _,
-            refusal: _,
-            format_level: _,
-            inherited_logs: _,
+            owner: OwnerState { generation, ownership, .. },
+            layers: LayerSet { lists: layer_lists, inline: layers, may_have_orphans },
+            settings:
+                ManifestSettings {
+                    retention_s,
+                    retention_version,
+                    name_version,
+                    is_restored: has_restored_settings,
+                    ..
+                },
+            ..
         } = self.clone();
+        let settings = self.settings.get_enforced();
         if has_restored_settings && flushed.lsn == Lsn::ZERO {
             writer_epochs.insert(0, create_restore_marker(database_id));
         }
@@ -212,34 +205,36 @@ fn convert_manifest(
     }
     Manifest {
         version: v1.version,
-        generation: v1.generation,
-        ownership: v1.ownership,
+        owner: OwnerState::new(v1.generation, v1.ownership),
+        layers: LayerSet {
+            lists: v1.layer_lists,
+            inline: layers,
+            may_have_orphans: v1.may_have_orphans,
+        },
+        settings: ManifestSettings {
+            retention_s: v1.retention_s,
+            retention_version: v5.retention_version,
+            name_version: v2.name_version,
+            token_generation: v2.settings.token_generation,
+            limits: v2.settings.limits,
+            growth_allowance: None,
+            is_restored: has_restored_settings,
+        },
         flushed: v1.flushed,
         oldest_lsn: v1.oldest_lsn,
         writer_epochs: v1.writer_epochs,
         version_holds: v1.version_holds,
-        may_have_orphans: v1.may_have_orphans,
-        layer_lists: v1.layer_lists,
-        layers,
         branch_point: v2.branch_point,
         branch_ids: v2.branch_ids,
         origin_id: v2.origin_id,
         deletion: v2.deletion,
-        name_version: v2.name_version,
-        settings: v2.settings,
         usage: v2.usage,
         commit_digests: v3.commit_digests,
         hold_token_generations: v3.hold_token_generations,
         durability_marks: v3.durability_marks,
         earlier_ids: v4.earlier_ids,
-        retention_version: v5.retention_version,
         hold_signing_key_ids: v5.hold_signing_key_ids,
-        has_restored_settings,
-        max_rewind_lsn: Lsn::ZERO,
-        may_have_followers: false,
-        erasure_progress: None,
-        reservation: None,
-        ..Manifest::new(v1.database_id, v1.page_size, v1.retention_s, None)
+        ..Manifest::new(v1.database_id, v1.page_size, None, None)
     }
 }
 

@@ -1,10 +1,12 @@
 //! The stored form of manifests and layer lists.
 
 mod legacy;
+mod stored_fields;
 #[cfg(test)]
 mod tests;
 
 use pagestore_types::implement_tagged_format;
+pub(crate) use stored_fields::StoredFields;
 
 use crate::{LayerList, Manifest};
 

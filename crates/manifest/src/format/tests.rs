@@ -8,11 +8,7 @@ use pagestore_types::{
     *,
 };
 
-use crate::{
-    CasOutcome, CommitRange, DurabilityMark, Extent, LayerDescriptor, LayerId, LayerKind,
-    LayerList, LayerOrigin, Manifest, ObjectName, Ownership, RecoverableDeletion, VersionHold,
-    read_existing_manifest, replace_manifest,
-};
+use crate::*;
 
 fn read_fixture(name: &str) -> Vec<u8> {
     std::fs::read(format!("{}/fixtures/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
@@ -66,8 +62,7 @@ fn create_manifest(format_version: u32) -> Manifest {
     let server = ServerAddress { id: "server".parse().unwrap(), address: "host:1".into() };
     let mut manifest = Manifest {
         version: 30,
-        generation: Generation(3),
-        ownership: Ownership::Owned { server, log_id: LogId(31) },
+        owner: OwnerState::new(Generation(3), Ownership::Owned { server, log_id: LogId(31) }),
         flushed: CommitInfo { lsn: Lsn(32), time: Timestamp(33), page_count: 34 },
         oldest_lsn: Lsn(5),
         writer_epochs: vec![WriterEpochStart {
@@ -77,9 +72,11 @@ fn create_manifest(format_version: u32) -> Manifest {
         }],
         version_holds: vec![VersionHold { id: 37, lsn: Lsn(7), expiration_time: Timestamp(38) }],
         durability_marks: vec![DurabilityMark { lsn: Lsn(8), time: Timestamp(39) }],
-        may_have_orphans: true,
-        layer_lists: vec![create_name(4)],
-        layers: create_layer_list(format_version >= 2).layers,
+        layers: LayerSet {
+            lists: vec![create_name(4)],
+            inline: create_layer_list(format_version >= 2).layers,
+            may_have_orphans: true,
+        },
         ..Manifest::new(DatabaseId(u128::MAX - 1), PageSize::MIN, Some(40), None)
     };
     if format_version >= 2 {
@@ -90,8 +87,8 @@ fn create_manifest(format_version: u32) -> Manifest {
         manifest.branch_ids = [DatabaseId(43)].into();
         manifest.origin_id = Some(DatabaseId(44));
         manifest.deletion = Some(RecoverableDeletion { name, deletion_time, purge_time });
-        manifest.name_version = 47;
-        manifest.settings = DatabaseSettings { token_generation: 48, limits: LIMITS };
+        manifest.settings.name_version = 47;
+        (manifest.settings.token_generation, manifest.settings.limits) = (48, LIMITS);
         manifest.usage = UsageCounters { read_count: 52, ingested_bytes: 53 };
     }
     if format_version >= 3 {
@@ -102,7 +99,7 @@ fn create_manifest(format_version: u32) -> Manifest {
         manifest.earlier_ids = [DatabaseId(55)].into();
     }
     if format_version >= 5 {
-        manifest.retention_version = 56;
+        manifest.settings.retention_version = 56;
         manifest.hold_signing_key_ids = [(37, 57)].into();
     }
     manifest
@@ -132,7 +129,7 @@ fn every_field_of_every_version_is_decoded() {
         let mut expected = create_manifest(version);
         // No attach at level 3 has written these fixtures, so the three attachments have counted in memory.
         if version <= 3 {
-            expected.retention_version = 3 << 20;
+            expected.settings.retention_version = 3 << 20;
         }
         assert_eq!(Manifest::decode(&read_fixture(&format!("manifest-v{version}"))), Ok(expected));
     }
@@ -158,7 +155,8 @@ fn level_3_has_the_bytes_of_release_0_3_0() {
 #[test]
 fn level_4_keeps_every_field_under_its_stored_name() {
     let format_level = FormatLevel::V4;
-    let manifest = Manifest { format_level, has_restored_settings: true, ..create_manifest(5) };
+    let mut manifest = Manifest { format_level, ..create_manifest(5) };
+    manifest.settings.is_restored = true;
     for content in [read_fixture("manifest-v6"), manifest.encode().into()] {
         assert_eq!((content[4], Manifest::decode(&content)), (6, Ok(manifest.clone())));
     }
@@ -166,6 +164,57 @@ fn level_4_keeps_every_field_under_its_stored_name() {
     for content in [read_fixture("list-v3"), list.encode().into()] {
         assert_eq!((content[4], LayerList::decode(&content)), (3, Ok(list.clone())));
     }
+}
+
+/// Returns a manifest that sets every field of release 0.5.0.
+fn create_level_4_manifest() -> Manifest {
+    let mut manifest =
+        Manifest { format_level: FormatLevel::V4, max_rewind_lsn: Lsn(61), ..create_manifest(5) };
+    let stream = LogStream { generation: Generation(1), log_id: LogId(62) };
+    manifest.owner.inherited_logs = vec![stream];
+    manifest.owner.may_have_followers = true;
+    manifest.settings.is_restored = true;
+    manifest.settings.limits.follower_count = Some(2);
+    manifest.settings.growth_allowance = Some(Box::new(GrowthAllowance {
+        previous_lsn: Lsn(63),
+        page_count: 64,
+        max_page_count: 65,
+        max_size_bytes: 66,
+    }));
+    let token = ReservationToken {
+        generation: 67,
+        expiration_time: Timestamp(68),
+        signing_key_id: Some(69),
+    };
+    let (reads, ingest) =
+        (Some(RateDebt { limit: 70, cost: 71 }), Some(RateDebt { limit: 72, cost: 73 }));
+    manifest.handover = HandoverState {
+        erasure_progress: Some(ErasureProgress {
+            generation: Generation(3),
+            period_index: 74,
+            erased_lsn: Lsn(75),
+            due_time: Some(Timestamp(76)),
+        }),
+        reservation: Some(Box::new(StoredReservation {
+            holder_id: 77,
+            previous_lsn: Lsn(78),
+            duration_ms: 79,
+            expiration_time: Timestamp(80),
+            token: Some(token),
+            admin_key_id: Some(81),
+        })),
+        rate_debts: Some(Box::new(StoredRateDebts { time: Timestamp(82), reads, ingest })),
+        time: Some(Timestamp(83)),
+        refusal: Some(Box::new(StoredRefusal { stream, lsn: Lsn(84) })),
+    };
+    manifest
+}
+
+#[test]
+fn level_4_has_the_bytes_of_release_0_5_0() {
+    let (content, manifest) = (read_fixture("all-fields-v6"), create_level_4_manifest());
+    assert_eq!(manifest.encode(), content);
+    assert_eq!(Manifest::decode(&content), Ok(manifest));
 }
 
 #[tokio::test]

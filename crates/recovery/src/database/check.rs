@@ -38,7 +38,7 @@ impl DatabaseRecovery<'_> {
         if evidence.is_none() {
             evidence = self.find_later_commit(manifest).await?;
             check.has_unlisted_commit = evidence.is_some()
-                && manifest.ownership != Ownership::Deleted
+                && manifest.owner.ownership != Ownership::Deleted
                 && !self.catalog.excludes_database(self.id)
                 && find_copy_version(&self.list_objects().await?).is_some();
         }
@@ -64,7 +64,7 @@ impl DatabaseRecovery<'_> {
         if let Some(version) = find_copy_version(&objects).filter(|&it| it > manifest.version) {
             return Ok(Some(get_copy_key(id, version)));
         }
-        if manifest.generation < RESTORED_GENERATION
+        if manifest.owner.generation < RESTORED_GENERATION
             && catalog.is_published(id)
             && let Some(key) = objects.into_keys().find(|key| is_restored(key))
         {
@@ -78,7 +78,7 @@ impl DatabaseRecovery<'_> {
         let mut unlisted = self.list_unlisted_objects(manifest).await?;
         unlisted.retain(|key, _| !is_superseded(key, manifest));
         // The commits of a flush that did not finish may be lost with a log. Its salvage reports that.
-        if !self.logs.are_intact(&manifest.list_log_streams()) {
+        if !self.logs.are_intact(&manifest.owner.list_log_streams()) {
             return Ok(None);
         }
         let last_lsn = self.find_last_logged_lsn(manifest).await?;

@@ -92,7 +92,7 @@ impl DatabaseRecovery<'_> {
         &self,
         manifest: &Manifest,
     ) -> Result<LogChain, RecoveryError> {
-        self.read_log_chain(&manifest.list_log_streams(), manifest.flushed.lsn).await
+        self.read_log_chain(&manifest.owner.list_log_streams(), manifest.flushed.lsn).await
     }
 
     /// Returns the LSN at which the process that owns `manifest` has logged a later generation. It has refused
@@ -101,7 +101,7 @@ impl DatabaseRecovery<'_> {
         &self,
         manifest: &Manifest,
     ) -> Result<Option<Lsn>, RecoveryError> {
-        let Some(own) = manifest.list_log_streams().pop() else { return Ok(None) };
+        let Some(own) = manifest.owner.list_log_streams().pop() else { return Ok(None) };
         for stream in self.logs.list_streams(self.id) {
             if stream.log_id == own.log_id && stream.generation > own.generation {
                 let spans = self.logs.list_entry_spans(self.cluster, self.id, stream, Lsn::ZERO);

@@ -84,7 +84,7 @@ fn is_restored(key: &str) -> bool {
 
 /// Whatever such an object has of the history is in the layers that `manifest` lists.
 fn is_superseded(key: &str, manifest: &Manifest) -> bool {
-    ObjectName::parse(key).is_some_and(|name| name.generation < manifest.generation)
+    ObjectName::parse(key).is_some_and(|name| name.generation < manifest.owner.generation)
 }
 
 /// Returns the version of the newest manifest copy among `objects`.
@@ -216,7 +216,8 @@ impl DatabaseRecovery<'_> {
         let floors = counters.compute_floors();
         counters.record_time(&self.cluster.bucket).await?;
         if !has_current_retention {
-            manifest.retention_version = manifest.retention_version.max(floors.retention_version);
+            manifest.settings.retention_version =
+                manifest.settings.retention_version.max(floors.retention_version);
         }
         self.start_epoch(&mut manifest, counters.skip_lost_epochs(known_epoch), lsn).await?;
         let mut detail = format!(
@@ -242,7 +243,7 @@ impl DatabaseRecovery<'_> {
         let now = environment.get_wall_time();
         let epoch = generate_first_epoch(min_epoch, now, environment.generate_u64());
         // As in a branch, the database id as the token means that there has been no writer.
-        let was_attached = manifest.generation > Generation::ZERO;
+        let was_attached = manifest.owner.generation > Generation::ZERO;
         let token = WriterToken(if was_attached { environment.generate_u128() } else { self.id.0 });
         manifest.writer_epochs = vec![WriterEpochStart { epoch, start_lsn: last_lsn, token }];
         Ok(record_epoch_bound(&self.cluster.bucket, epoch, now).await?)
@@ -250,8 +251,8 @@ impl DatabaseRecovery<'_> {
 
     /// A restore may have ended between `manifest` and its copy, and a rebuilt catalog publishes it.
     async fn store_restored_copy(&self, manifest: &Manifest) -> Result<(), RecoveryError> {
-        if manifest.generation >= RESTORED_GENERATION
-            && manifest.ownership != Ownership::Deleted
+        if manifest.owner.generation >= RESTORED_GENERATION
+            && manifest.owner.ownership != Ownership::Deleted
             && !self.catalog.is_published(self.id)
             && find_copy_version(&self.list_objects().await?) < Some(manifest.version)
         {
@@ -269,7 +270,7 @@ impl DatabaseRecovery<'_> {
         counters: &LostCounters,
     ) -> Result<DatabaseRepair, RecoveryError> {
         let (mut manifest, mut repair) = (stored.manifest.clone(), DatabaseRepair::default());
-        if problem.is_some() || !self.logs.are_intact(&manifest.list_log_streams()) {
+        if problem.is_some() || !self.logs.are_intact(&manifest.owner.list_log_streams()) {
             manifest = self.append_unlogged_flushes(manifest).await?;
         }
         self.truncate_history(&mut manifest, problem, None, counters, &mut repair).await?;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use pagestore_manifest::{
-    LayerCatalog, LogStream, Manifest, ObjectName, Ownership, RESTORED_GENERATION,
+    LayerCatalog, LayerSet, LogStream, Manifest, ObjectName, Ownership, RESTORED_GENERATION,
     compute_epoch_bound, may_precede_restore, read_manifest_copy,
 };
 use pagestore_types::{Generation, Lsn, PageSize, ServerAddress, WriterEpoch};
@@ -48,7 +48,7 @@ impl DatabaseRecovery<'_> {
         &self,
         current: Option<&Manifest>,
     ) -> Result<RebuiltManifest, Failure> {
-        if current.is_some_and(|manifest| manifest.ownership == Ownership::Deleted) {
+        if current.is_some_and(|manifest| manifest.owner.ownership == Ownership::Deleted) {
             return Err(Failure::Damage("the database is deleted".into()));
         }
         let objects = self.list_objects().await?;
@@ -109,18 +109,20 @@ impl DatabaseRecovery<'_> {
                     manifest.oldest_lsn, latest.version, latest.oldest_lsn, latest.flushed.lsn
                 )));
             }
-            (manifest.name_version, manifest.settings, manifest.usage) =
-                (latest.name_version, latest.settings, latest.usage);
+            (manifest.settings.name_version, manifest.usage) =
+                (latest.settings.name_version, latest.usage);
+            manifest.settings.set_enforced(latest.settings.get_enforced());
             manifest.oldest_lsn =
                 manifest.oldest_lsn.max(latest.oldest_lsn.min(manifest.flushed.lsn));
-            manifest.retention_version = latest.retention_version;
+            manifest.settings.retention_version = latest.settings.retention_version;
             manifest.version_holds.clone_from(&latest.version_holds);
             manifest.hold_token_generations.clone_from(&latest.hold_token_generations);
             manifest.hold_signing_key_ids.clone_from(&latest.hold_signing_key_ids);
             let oldest_lsn = manifest.oldest_lsn;
             manifest.retain_holds(|hold| hold.lsn >= oldest_lsn);
             // An outdated retention could expire history.
-            manifest.retention_s = latest.retention_s.filter(|_| has_current_retention);
+            manifest.settings.retention_s =
+                latest.settings.retention_s.filter(|_| has_current_retention);
         }
         // A copy is stored with each branch.
         manifest.branch_ids.extend(match copy.is_some() {
@@ -129,7 +131,7 @@ impl DatabaseRecovery<'_> {
         });
         let last_version = copy_version.max(current.map(|manifest| manifest.version));
         manifest.version = last_version.map_or(0, |version| version + 1);
-        manifest.may_have_orphans = true;
+        manifest.layers.may_have_orphans = true;
         // The layers that follow the copy may hold a rewind.
         manifest.max_rewind_lsn = manifest.max_rewind_lsn.max(flushed_lsn);
         let last_generation = streams.last().map(|stream| stream.generation);
@@ -148,23 +150,25 @@ impl DatabaseRecovery<'_> {
         if let Some(&LogStream { generation, log_id }) = needed_streams.last() {
             let id = self.cluster.logs.get_header(log_id).await?.server_id;
             let server = ServerAddress { id, address: String::new() };
-            manifest.ownership = Ownership::Owned { server, log_id };
-            manifest.generation = manifest.generation.max(last_generation.unwrap_or(generation));
-            needed_streams.retain(|stream| stream.generation < manifest.generation);
-            manifest.inherited_logs = needed_streams;
+            manifest.owner.ownership = Ownership::Owned { server, log_id };
+            manifest.owner.generation =
+                manifest.owner.generation.max(last_generation.unwrap_or(generation));
+            needed_streams.retain(|stream| stream.generation < manifest.owner.generation);
+            manifest.owner.inherited_logs = needed_streams;
         } else {
             // A restore takes its generation for proof that it has finished.
             let keys = objects.keys().filter(|key| !is_restored(key));
             let names = keys.filter_map(|key| ObjectName::parse(key));
-            let names = names
-                .chain(manifest.layers.iter().filter(|it| it.origin.is_none()).map(|it| it.name));
-            manifest.generation = (names.map(|name| name.generation))
+            let names = names.chain(
+                manifest.layers.inline.iter().filter(|it| it.origin.is_none()).map(|it| it.name),
+            );
+            manifest.owner.generation = (names.map(|name| name.generation))
                 .chain(last_generation)
-                .chain(current.map(|manifest| manifest.generation))
-                .fold(manifest.generation, Generation::max);
+                .chain(current.map(|manifest| manifest.owner.generation))
+                .fold(manifest.owner.generation, Generation::max);
         }
         let now = self.cluster.environment.get_wall_time();
-        let known_epoch = compute_epoch_bound(manifest.generation.next(), now)
+        let known_epoch = compute_epoch_bound(manifest.owner.generation.next(), now)
             .max(latest.map_or(WriterEpoch::ZERO, Manifest::get_writer_epoch));
         // The next owner deletes them, and only a lost copy would show that they are a whole commit.
         for key in self.list_unlisted_objects(&manifest).await?.keys() {
@@ -204,15 +208,15 @@ impl DatabaseRecovery<'_> {
     ) -> Result<(Manifest, Lsn), Failure> {
         let has_copy = copy.is_some();
         // An outdated epoch could admit a fenced writer.
-        let base = Manifest {
-            ownership: Ownership::Released { successor: None },
-            inherited_logs: Vec::new(),
+        let mut base = Manifest {
             writer_epochs: Vec::new(),
             commit_digests: Vec::new(),
             ..copy.unwrap_or(empty).clone()
         };
+        base.owner.ownership = Ownership::Released { successor: None };
+        base.owner.inherited_logs.clear();
         let mut objects = self.list_unlisted_objects(&base).await?;
-        let is_restore_missing = base.generation < RESTORED_GENERATION
+        let is_restore_missing = base.owner.generation < RESTORED_GENERATION
             && (!has_copy || self.catalog.is_published(self.id));
         let is_unproven = |key: &&String| {
             is_provisional(key) && !has_copy || is_restored(key) && is_restore_missing
@@ -264,7 +268,7 @@ impl DatabaseRecovery<'_> {
         };
         // The next owner deletes the others, and only the lost manifest would show that it may.
         for StoredLayer { descriptor, .. } in &layers {
-            if manifest.layers.iter().all(|selected| selected.name != descriptor.name) {
+            if manifest.layers.inline.iter().all(|selected| selected.name != descriptor.name) {
                 self.cluster.keep_copy(&descriptor.get_key(self.id)).await?;
             }
         }
@@ -298,6 +302,7 @@ impl DatabaseRecovery<'_> {
             .check_single_partition(layers, empty.page_size, self.cluster.min_target_layer_bytes)
             .map_err(Failure::Damage)?;
         let Selection { layers, oldest_lsn, flushed, last_lsn } = selection;
+        let layers = LayerSet::from_inline(layers);
         Ok((Manifest { flushed, oldest_lsn, layers, ..empty.clone() }, last_lsn))
     }
 

@@ -44,11 +44,11 @@ impl DatabaseRecovery<'_> {
         let names =
             objects.keys().filter(|key| !is_restored(key)).filter_map(|key| ObjectName::parse(key));
         let layer_generation = names.map(|name| name.generation).max().unwrap_or_default();
-        let is_current = latest.is_some_and(|latest| latest.generation >= layer_generation);
+        let is_current = latest.is_some_and(|latest| latest.owner.generation >= layer_generation);
         let mut streams: BTreeSet<_> =
-            copy.into_iter().chain(latest).flat_map(Manifest::list_log_streams).collect();
+            copy.into_iter().chain(latest).flat_map(|it| it.owner.list_log_streams()).collect();
         if !(is_current && has_generation_copies) {
-            let min_generation = copy.map_or(Generation::ZERO, |copy| copy.generation);
+            let min_generation = copy.map_or(Generation::ZERO, |copy| copy.owner.generation);
             let listed_generations = BTreeSet::from_iter(streams.iter().map(|it| it.generation));
             streams.extend(self.logs.list_streams(self.id).into_iter().filter(|stream| {
                 stream.generation >= min_generation
@@ -76,13 +76,14 @@ impl DatabaseRecovery<'_> {
             next == LogStream { generation: stream.generation.skip_refused_commits(), ..stream }
         });
         if let Some(latest) = latest {
-            let listed_streams = latest.list_log_streams();
+            let listed_streams = latest.owner.list_log_streams();
             let owner_end_lsn = self.find_owner_end_lsn(latest).await?.unwrap_or(Lsn::MAX);
             for (stream, spans) in &mut chain.0 {
                 if listed_streams.last() == Some(stream) {
                     spans.retain(|span| span.lsn <= owner_end_lsn);
                 }
-                if stream.generation <= latest.generation && !listed_streams.contains(stream) {
+                if stream.generation <= latest.owner.generation && !listed_streams.contains(stream)
+                {
                     spans.retain(|span| span.lsn <= latest.flushed.lsn);
                 }
             }

@@ -60,7 +60,7 @@ impl DatabaseRecovery<'_> {
             if !self.catalog.excludes_database(id) {
                 return Ok(None);
             }
-            if let Some(manifest) = current.filter(|it| it.ownership != Ownership::Deleted) {
+            if let Some(manifest) = current.filter(|it| it.owner.ownership != Ownership::Deleted) {
                 return Err(Failure::Damage(format!(
                     "either the database is purged or the catalog is outdated; remove the object if \
                      it is purged, or else copy it to {}, and run the recovery again",
@@ -99,7 +99,7 @@ impl DatabaseRecovery<'_> {
                 );
                 return Err(Failure::Damage(message));
             }
-            (manifest.ownership, manifest.deletion) = (Ownership::Deleted, Some(deletion));
+            (manifest.owner.ownership, manifest.deletion) = (Ownership::Deleted, Some(deletion));
         }
         Ok((manifest, last_lsn))
     }

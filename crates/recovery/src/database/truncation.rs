@@ -62,7 +62,7 @@ impl DatabaseRecovery<'_> {
                     add_cause(log_id, "its entries do not continue the database without a gap");
                     repair.cuts.push((stream, Some(*prefix.lsns.end())));
                 }
-            } else if max_lsn.is_some() || !manifest.inherited_logs.is_empty() {
+            } else if max_lsn.is_some() || !manifest.owner.inherited_logs.is_empty() {
                 // Otherwise the salvage continues the manifest and reports the loss itself.
                 if !is_rebuilt {
                     add_cause(log_id, "it is damaged");
@@ -85,7 +85,7 @@ impl DatabaseRecovery<'_> {
         }
         let now = self.cluster.environment.get_wall_time();
         let generations = logs.list_streams(self.id).into_iter().map(|stream| stream.generation);
-        let last_generation = generations.fold(manifest.generation, Ord::max);
+        let last_generation = generations.fold(manifest.owner.generation, Ord::max);
         let known_epoch =
             compute_epoch_bound(last_generation.next(), now).max(manifest.get_writer_epoch());
         self.start_epoch(manifest, counters.skip_lost_epochs(known_epoch), last_lsn).await?;

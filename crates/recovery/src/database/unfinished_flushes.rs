@@ -11,7 +11,7 @@ impl DatabaseRecovery<'_> {
         &self,
         manifest: Manifest,
     ) -> Result<Manifest, RecoveryError> {
-        let streams = manifest.list_log_streams();
+        let streams = manifest.owner.list_log_streams();
         let extension = async {
             let mut unlisted = self.list_unlisted_objects(&manifest).await?;
             unlisted.retain(|key, _| key.ends_with(".delta"));

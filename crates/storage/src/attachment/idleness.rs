@@ -91,7 +91,7 @@ impl Attachment {
             || self.retention.is_expiry_suspended()
             // The signing key of a hold can be removed at any time.
             || manifest.version_holds.iter().any(|hold| {
-                let is_unlimited = manifest.retention_s.is_none();
+                let is_unlimited = manifest.settings.retention_s.is_none();
                 hold.expiration_time > now
                     && !(is_unlimited && hold.id == manifest.get_undelete_hold_id())
             })
@@ -103,7 +103,7 @@ impl Attachment {
             return Duration::ZERO;
         }
         let compute_delay = |time: Timestamp| Duration::from_micros(time.0.saturating_sub(now.0));
-        let expiry_delay = (map.find_oldest_file_time().zip(manifest.retention_s))
+        let expiry_delay = (map.find_oldest_file_time().zip(manifest.settings.retention_s))
             .map(|(time, retention_s)| time.saturating_add(Duration::from_secs(retention_s)))
             .map(compute_delay);
         let sweep_delay = objects.sweeps.get_due_time() - Instant::now();
@@ -135,7 +135,8 @@ impl Attachment {
             return None;
         }
         let mut progress = self.compute_erasure_progress(map.branch_lsn > Lsn::ZERO);
-        if let Some((due_time, retention_s)) = progress.due_time.as_mut().zip(manifest.retention_s)
+        if let Some((due_time, retention_s)) =
+            progress.due_time.as_mut().zip(manifest.settings.retention_s)
         {
             // The final flush writes the oldest file if there is no other.
             let file_time =
@@ -198,7 +199,7 @@ impl Attachment {
     /// precedes the first check.
     pub(crate) fn resume_maintenance(&self, deferred: Option<DeferredMaintenance>) {
         let is_latest = |it: &ErasureProgress| it.generation.next() == self.store.generation;
-        let stored = self.manifest.peek_committed().stored.manifest.erasure_progress;
+        let stored = self.manifest.peek_committed().stored.manifest.handover.erasure_progress;
         if let Some(progress) = stored.filter(is_latest).or(deferred.as_ref().map(|it| it.erasure))
         {
             let erased_lsn = if is_latest(&progress) { progress.erased_lsn } else { Lsn::ZERO };

@@ -27,8 +27,7 @@ use pagestore_commit_log::{Coverage, LogEntry, LogPayload};
 use pagestore_layer_store::{FileMap, OutputOptions, Priority, RunWriter};
 use pagestore_lifecycle::Spawner;
 use pagestore_manifest::{
-    CasOutcome, MAX_READ_PERIOD, Manifest, Ownership, StoredRefusal, replace_manifest,
-    write_tombstone,
+    CasOutcome, MAX_READ_PERIOD, Ownership, StoredRefusal, replace_manifest, write_tombstone,
 };
 use pagestore_scheduler::Permit;
 use pagestore_types::{ApiError, ServerAddress, Timestamp, WriterEpochStart};
@@ -331,7 +330,7 @@ impl Attachment {
             store.may_leave_objects(map.iter_files().len()) || has_refused_commit;
         let mut current = self.manifest.peek_committed().stored.clone();
         let (mut flushed, mut memory) = (None, Some(memory));
-        while current.manifest.is_owned_in(store.generation) {
+        while current.manifest.owner.is_owned_in(store.generation) {
             let start_lsn = current.manifest.flushed.lsn;
             let layers = match flushed.take() {
                 Some((flushed_start_lsn, layers)) if flushed_start_lsn == start_lsn => layers,
@@ -346,14 +345,14 @@ impl Attachment {
                 }
             };
             let mut manifest = current.manifest.clone();
-            manifest.ownership = Ownership::Released { successor: successor.clone() };
-            manifest.inherited_logs.clear();
+            manifest.owner.ownership = Ownership::Released { successor: successor.clone() };
+            manifest.owner.inherited_logs.clear();
             if has_refused_commit {
                 // Until this CAS lands, an attach can replay that commit into layers of the next
                 // generation. Only layers of an earlier generation prove no manifest out of date.
-                manifest.generation = store.generation.skip_refused_commits();
+                manifest.owner.generation = store.generation.skip_refused_commits();
                 let lsn = frozen.commit.lsn.max(start_lsn);
-                manifest.refusal = (current.manifest.list_log_streams().pop())
+                manifest.handover.refusal = (current.manifest.owner.list_log_streams().pop())
                     .filter(|_| store.get_format_level().is_finalized())
                     .map(|stream| Box::new(StoredRefusal { stream, lsn }));
             }
@@ -365,12 +364,12 @@ impl Attachment {
             manifest.writer_epochs.clone_from(&frozen.writer_epochs);
             self.queue.store_digests(&mut manifest);
             self.pending_holds.store_pending_holds(&mut manifest);
-            let is_move = current.manifest.ownership.get_server().map(|it| &it.id)
+            let is_move = current.manifest.owner.ownership.get_server().map(|it| &it.id)
                 != successor.as_ref().map(|it| &it.id);
-            manifest.handover_time = (is_move && manifest.retention_s.is_some())
+            manifest.handover.time = (is_move && manifest.settings.retention_s.is_some())
                 .then_some(self.get_shutdown().expiry_time);
-            manifest.rate_debts = self.limits.export_debts();
-            manifest.reservation = successor.as_ref().and_then(|_| {
+            manifest.handover.rate_debts = self.limits.export_debts();
+            manifest.handover.reservation = successor.as_ref().and_then(|_| {
                 let keeper = self
                     .services
                     .reservations
@@ -386,12 +385,12 @@ impl Attachment {
             });
             // A failed upload of the final flush has scheduled a sweep, which the successor inherits.
             may_have_orphans |= store.objects.lock().sweeps.has_early_sweep();
-            manifest.may_have_orphans |= may_have_orphans;
-            manifest.erasure_progress = self.create_erasure_record(&current.manifest, map);
-            manifest.may_have_followers = self.feed.may_have_followers();
+            manifest.layers.may_have_orphans |= may_have_orphans;
+            manifest.handover.erasure_progress = self.create_erasure_record(&current.manifest, map);
+            manifest.owner.may_have_followers = self.feed.may_have_followers();
             for layer in &layers {
                 layer.set_listed(true);
-                manifest.layers.push(Arc::new(layer.descriptor.clone()));
+                manifest.layers.inline.push(Arc::new(layer.descriptor.clone()));
             }
             store.reach_failpoint("shutdown.before_release").await?;
             let (bucket, _guard) = store.enter_bucket(options.priority, "release manifest")?;
@@ -404,7 +403,8 @@ impl Attachment {
         // The log has the refused commits until its next checkpoint. This entry ends them for an attach
         // or a recovery that finds no current manifest. It opens no epoch, and is covered at once.
         let mut refusal = None;
-        if let Manifest { ownership: Ownership::Released { .. }, generation, .. } = current.manifest
+        let generation = current.manifest.owner.generation;
+        if let Ownership::Released { .. } = current.manifest.owner.ownership
             && has_refused_commit
             && generation == store.generation.skip_refused_commits()
             && let Some(&start) = current.manifest.writer_epochs.last()
@@ -424,7 +424,7 @@ impl Attachment {
 
     async fn write_tombstone(&self) -> Result<()> {
         // The attach has sealed the inherited logs.
-        let streams = self.manifest.peek_committed().stored.manifest.list_log_streams();
+        let streams = self.manifest.peek_committed().stored.manifest.owner.list_log_streams();
         let ensure_owner_stopped = |owner: ServerAddress, log_id| {
             let refusal = || self.store.create_refusal().with_owner(Some(owner));
             let is_stopped = streams.iter().any(|stream| stream.log_id == log_id);

@@ -27,8 +27,8 @@ pub(super) struct AttachMemory {
 impl AttachMemory {
     /// Fails with a retryable error if the layers of `manifest` do not fit.
     pub fn charge_layers(&mut self, files: &FileServices, manifest: &Manifest) -> Result<()> {
-        let layer_count =
-            manifest.layers.len() + manifest.layer_lists.len() * files.config.layer_list_length;
+        let layer_count = manifest.layers.inline.len()
+            + manifest.layers.lists.len() * files.config.layer_list_length;
         let byte_count = compute_attachment_bytes(&files.config, manifest, layer_count);
         let (resource, held_bytes) = (&files.memory.attachments, self.permit.get_cost());
         if byte_count <= held_bytes {

@@ -72,7 +72,7 @@ impl StorageEngine {
         loop {
             let stored =
                 self.takeover.read_live_manifest(database_id, Priority::Foreground).await?;
-            let ownership = &stored.manifest.ownership;
+            let ownership = &stored.manifest.owner.ownership;
             let named_id = ownership.get_server().map(|server| &server.id);
             let is_owned = matches!(ownership, Ownership::Owned { .. });
             let is_named =
@@ -87,7 +87,7 @@ impl StorageEngine {
                 return Err(create_not_owner_error(database_id, ownership.get_server().cloned()));
             }
             let mut manifest = stored.manifest.clone();
-            manifest.ownership = Ownership::Released { successor: successor.clone() };
+            manifest.owner.ownership = Ownership::Released { successor: successor.clone() };
             let bucket = self.files.get_bucket(Priority::Foreground);
             if let CasOutcome::Written(_) = replace_manifest(bucket, &stored, manifest).await? {
                 return Ok(true);
@@ -220,7 +220,7 @@ impl StorageEngine {
     async fn is_handed_over(&self, database_id: DatabaseId) -> bool {
         let own_log_id = self.attachments.log.get_id();
         self.takeover.read_live_manifest(database_id, Priority::Foreground).await.is_ok_and(|stored| {
-            !matches!(stored.manifest.ownership, Ownership::Owned { log_id, .. } if log_id == own_log_id)
+            !matches!(stored.manifest.owner.ownership, Ownership::Owned { log_id, .. } if log_id == own_log_id)
         })
     }
 

@@ -299,7 +299,7 @@ impl StorageEngine {
         let _operation = slot.operation_lock.lock().await;
         let is_gone =
             match self.takeover.read_live_manifest(database_id, Priority::Foreground).await {
-                Ok(stored) => (stored.manifest.ownership.get_server())
+                Ok(stored) => (stored.manifest.owner.ownership.get_server())
                     .is_none_or(|server| server.id != self.takeover.server.id),
                 Err(error) => error.code == ErrorCode::DatabaseNotFound,
             };

@@ -46,7 +46,9 @@ pub(super) async fn check_manifest_is_current(
         .filter(|object| object.key.ends_with(".delta") || object.key.ends_with(".image"))
         .filter_map(|object| Some((ObjectName::parse(&object.key)?, object)))
         .filter(|(name, _)| !name.is_provisional() && name.generation != RESTORED_GENERATION)
-        .filter(|(name, _)| name.generation >= manifest.generation && !listed_names.contains(name))
+        .filter(|(name, _)| {
+            name.generation >= manifest.owner.generation && !listed_names.contains(name)
+        })
         .collect();
     if !manifest.branch_ids.is_empty() {
         // Branches can keep thousands of dropped layers, and a later commit would be in the newest files.

@@ -85,7 +85,8 @@ impl ManifestChange {
         added: impl IntoIterator<Item = &'a LayerDescriptor>,
         removed: impl IntoIterator<Item = &'a LayerDescriptor>,
     ) -> Self {
-        let &Manifest { version, flushed, oldest_lsn, settings, .. } = manifest;
+        let &Manifest { version, flushed, oldest_lsn, .. } = manifest;
+        let settings = manifest.settings.get_enforced();
         let added = added.into_iter().cloned().collect();
         let removed = removed.into_iter().cloned().collect();
         Self { version, flushed, oldest_lsn, expiring_lsn, settings, added, removed }

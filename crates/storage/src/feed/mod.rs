@@ -77,7 +77,7 @@ impl FollowerFeed {
         view: Arc<DatabaseView>,
         manifest: &Manifest,
     ) -> Arc<Self> {
-        let delay = FOLLOWER_LEASE_DURATION * u32::from(manifest.may_have_followers);
+        let delay = FOLLOWER_LEASE_DURATION * u32::from(manifest.owner.may_have_followers);
         let (receipt_key, has_links, expiring_lsn, has_pending_start, state) = Default::default();
         let earlier_lease_deadline = Instant::now() + delay;
         Arc::new(Self {

@@ -368,7 +368,8 @@ impl PendingHolds {
         let delay_end = self.expiry_delay.get().map(|delay| &delay.end_time);
         let &deadline =
             self.resend_deadline.get().max(self.stored_deadline.get()).max(delay_end)?;
-        let has_retention = self.manifest.peek_committed().stored.manifest.retention_s.is_some();
+        let has_retention =
+            self.manifest.peek_committed().stored.manifest.settings.retention_s.is_some();
         (has_retention && Instant::now() < deadline).then_some(deadline)
     }
 

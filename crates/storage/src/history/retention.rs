@@ -50,7 +50,7 @@ fn update_marks(
 
 /// Returns the time before which history has expired, and the lowest LSN that is held anyway.
 fn get_retention_limits(manifest: &Manifest, now: Timestamp) -> Option<(Timestamp, Lsn)> {
-    let cutoff_time = now.saturating_sub(Duration::from_secs(manifest.retention_s?));
+    let cutoff_time = now.saturating_sub(Duration::from_secs(manifest.settings.retention_s?));
     let holds = manifest.version_holds.iter().filter(|hold| hold.expiration_time > now);
     Some((cutoff_time, holds.map(|hold| hold.lsn).min().unwrap_or(Lsn::MAX)))
 }
@@ -149,9 +149,9 @@ impl Retention {
         let now = self.store.process.environment.get_cluster_time().latest;
         self.settings
             .update_history_settings(&self.admin_queue, move |manifest| {
-                let old_s = manifest.retention_s;
-                check_condition(old_s, manifest.retention_version)?;
-                manifest.retention_version += 1;
+                let old_s = manifest.settings.retention_s;
+                check_condition(old_s, manifest.settings.retention_version)?;
+                manifest.settings.retention_version += 1;
                 if let Some(hold) = find_undelete_hold(manifest)
                     && hold.expiration_time > now
                 {
@@ -159,7 +159,7 @@ impl Retention {
                     hold.expiration_time =
                         compute_undelete_hold_end(hold.expiration_time, old_s, new_s, now);
                 }
-                manifest.retention_s = retention_s;
+                manifest.settings.retention_s = retention_s;
                 Ok(())
             })
             .await
@@ -289,7 +289,7 @@ impl Retention {
 
     /// Returns the time plus the phase of this database, and its erasure period, in seconds.
     fn get_erasure_clock(&self) -> Option<(u64, u64)> {
-        let retention_s = self.manifest.peek_committed().stored.manifest.retention_s?;
+        let retention_s = self.manifest.peek_committed().stored.manifest.settings.retention_s?;
         let period_s = (retention_s / 2).clamp(MIN_ERASURE_PERIOD_S, MAX_ERASURE_PERIOD_S);
         let now_s = self.store.process.environment.get_cluster_time().earliest.0 / 1_000_000;
         Some((now_s + self.store.database_id.0 as u64 % period_s, period_s))
@@ -342,7 +342,8 @@ impl Retention {
 
     /// Waits until the expiry of history is no longer suspended for holds that clients must resend.
     pub(crate) async fn wait_for_suspension_end(&self) {
-        let has_retention = self.manifest.peek_committed().stored.manifest.retention_s.is_some();
+        let has_retention =
+            self.manifest.peek_committed().stored.manifest.settings.retention_s.is_some();
         let delay_end = self.expiry_clock.get_delay_end().filter(|_| has_retention);
         let hold_end = self.pending_holds.find_early_hold_end();
         if let Some(deadline) = self.pending_holds.get_suspension_end().max(delay_end).max(hold_end)

@@ -93,14 +93,14 @@ impl VersionQueries {
             durable_lsn: durable.commit.lsn,
             // Reads are refused by the view, which gets a new manifest first.
             oldest_lsn: self.view.get_oldest_lsn().min(durable.commit.lsn),
-            retention_s: manifest.retention_s,
-            retention_version: manifest.retention_version,
+            retention_s: manifest.settings.retention_s,
+            retention_version: manifest.settings.retention_version,
             limits: self.limits.get_limits(),
             branch_point: manifest.branch_point,
             former_ids: (manifest.earlier_ids.iter().copied())
                 .chain(manifest.get_former_id().filter(|id| !manifest.earlier_ids.contains(id)))
                 .collect(),
-            name_version: manifest.name_version,
+            name_version: manifest.settings.name_version,
             writer_epoch: durable.get_writer_epoch(),
         }
     }

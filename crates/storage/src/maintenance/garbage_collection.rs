@@ -143,7 +143,7 @@ impl GarbageCollector {
             if let Some(key) = missing_key {
                 // A later owner can have compacted it away, or the database can have been purged.
                 let stored = read_existing_manifest(bucket, store.database_id).await?;
-                if stored.manifest.is_owned_in(store.generation) {
+                if stored.manifest.owner.is_owned_in(store.generation) {
                     tracing::error!(key, "a layer object does not exist, so no orphan is deleted");
                 }
                 store.objects.lock().sweeps.record_sweep(start_time, &store.process.environment);
@@ -154,7 +154,7 @@ impl GarbageCollector {
         store.record_manifest_copies(&objects);
         {
             let _updater = self.manifest.lock_updates().await;
-            let lists = &self.manifest.peek_committed().stored.manifest.layer_lists;
+            let lists = &self.manifest.peek_committed().stored.manifest.layers.lists;
             let lists: BTreeSet<_> = lists.iter().collect();
             let mut tracker = store.objects.lock();
             // Until shutdown begins, every listed layer has a handle, and no CAS is abandoned.
@@ -176,7 +176,7 @@ impl GarbageCollector {
         self.manifest
             .update_manifest(Priority::Compaction, Vec::new(), Vec::new(), |manifest| {
                 // The flag is set again if this attachment ends while an early sweep is scheduled.
-                manifest.may_have_orphans = false;
+                manifest.layers.may_have_orphans = false;
                 Ok(())
             })
             .await

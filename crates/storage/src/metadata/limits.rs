@@ -87,7 +87,7 @@ impl LimitEnforcer {
     /// Stores the debts if a crash would forget a long wait, or restore one that a higher limit has ended.
     pub(crate) fn check_unsaved_debts(self: &Arc<Self>) {
         let (debts, committed) = (self.export_debts(), self.manifest.peek_committed());
-        let stored_debts = committed.stored.manifest.rate_debts.as_deref();
+        let stored_debts = committed.stored.manifest.handover.rate_debts.as_deref();
         if debts.is_none() && stored_debts.is_none() {
             return;
         }
@@ -96,7 +96,8 @@ impl LimitEnforcer {
             [debts.as_deref(), stored_debts].map(|debts| compute_waits_s(debts, time));
         if waits_s.iter().zip(stored_waits_s).any(|(a, b)| (a - b).abs() > MAX_UNSAVED_WAIT_S) {
             let limits = self.clone();
-            self.manifest.start_usage_update(move |it| it.rate_debts = limits.export_debts());
+            self.manifest
+                .start_usage_update(move |it| it.handover.rate_debts = limits.export_debts());
         }
     }
 
@@ -119,7 +120,8 @@ impl LimitEnforcer {
         let CommitHeader { previous_lsn, page_count, .. } = header;
         let page_size = u64::from(self.store.page_size);
         let has_allowance = |max_size_bytes| {
-            let allowance = &self.manifest.peek_committed().stored.manifest.growth_allowance;
+            let allowance =
+                &self.manifest.peek_committed().stored.manifest.settings.growth_allowance;
             allowance.as_ref().is_some_and(|it| {
                 (it.previous_lsn, it.page_count, it.max_size_bytes)
                     == (previous_lsn, page_count, max_size_bytes)
@@ -151,7 +153,7 @@ impl LimitEnforcer {
     /// Returns the size without the pages that allowances may have added, if there has been one.
     pub fn get_max_content_bytes(&self) -> Option<u64> {
         let committed = self.manifest.peek_committed();
-        let allowance = committed.stored.manifest.growth_allowance.as_deref().copied();
+        let allowance = committed.stored.manifest.settings.growth_allowance.as_deref().copied();
         let page_count = self.select_bound(allowance)? / MAX_GROWTH_FACTOR;
         Some(page_count.saturating_mul(u64::from(self.store.page_size)))
     }

@@ -57,7 +57,7 @@ impl Settings {
     }
 
     pub fn get_settings(&self) -> DatabaseSettings {
-        self.manifest.peek_committed().stored.manifest.settings
+        self.manifest.peek_committed().stored.manifest.settings.get_enforced()
     }
 
     /// Stores new settings in the manifest.
@@ -67,9 +67,11 @@ impl Settings {
     ) -> Result<()> {
         let queue = &self.update_queue;
         self.change_manifest_settings(queue, move |manifest| {
-            change(&mut manifest.settings);
+            let mut settings = manifest.settings.get_enforced();
+            change(&mut settings);
+            manifest.settings.set_enforced(settings);
             let max_size_bytes = manifest.settings.limits.max_size_bytes;
-            (manifest.growth_allowance)
+            (manifest.settings.growth_allowance)
                 .take_if(|it| max_size_bytes.is_some_and(|limit| limit != it.max_size_bytes));
         })
         .await
@@ -83,9 +85,9 @@ impl Settings {
         let limits = self.limits.clone();
         self.update_settings(move |manifest| {
             drop(permit);
-            let current = manifest.growth_allowance.as_deref().copied();
+            let current = manifest.settings.growth_allowance.as_deref().copied();
             let allowance = limits.compute_allowance(current, previous_lsn, page_count)?;
-            manifest.growth_allowance = allowance.map(Box::new);
+            manifest.settings.growth_allowance = allowance.map(Box::new);
             Ok(())
         })
         .await
@@ -105,14 +107,14 @@ impl Settings {
     }
 
     pub fn get_name_version(&self) -> u64 {
-        self.manifest.peek_committed().stored.manifest.name_version
+        self.manifest.peek_committed().stored.manifest.settings.name_version
     }
 
     /// Makes clients stop trusting a name that they have looked up at a lower `name_version`.
     pub async fn raise_name_version(self: &Arc<Self>, name_version: u64) -> Result<()> {
         self.view.ensure_active()?;
         self.update_settings(move |manifest| {
-            manifest.name_version = manifest.name_version.max(name_version);
+            manifest.settings.name_version = manifest.settings.name_version.max(name_version);
             Ok(())
         })
         .await?;

@@ -215,12 +215,13 @@ async fn run_uniform_writes(policy: CompactionPolicy, duration: Duration) -> Amp
 fn load_descriptors(cluster: &Cluster, id: DatabaseId) -> Vec<Arc<LayerDescriptor>> {
     let read_object = |key: String| cluster.store.get_object(&key).unwrap();
     let mut manifest = Manifest::decode(&read_object(get_manifest_key(id))).unwrap();
-    for &name in &manifest.layer_lists {
+    for &name in &manifest.layers.lists {
         manifest
             .layers
+            .inline
             .extend(LayerList::decode(&read_object(LayerList::get_key(id, name))).unwrap().layers);
     }
-    manifest.layers
+    manifest.layers.inline
 }
 
 fn count_files_of_page(layers: &[Arc<LayerDescriptor>], page: u64, write_lsns: &[Lsn]) -> usize {

@@ -33,7 +33,10 @@ async fn wait_for_eviction(cluster: &Cluster, server: &Server, database: &Databa
     sleep(Duration::from_secs(10)).await;
     assert!(server.engine.get_attachment(database.id).is_none());
     let successor = Some(server.address.clone());
-    assert_eq!(cluster.read_manifest(database).await.ownership, Ownership::Released { successor });
+    assert_eq!(
+        cluster.read_manifest(database).await.owner.ownership,
+        Ownership::Released { successor }
+    );
 }
 
 async fn overwrite_secret(database: &mut Database) {
@@ -118,7 +121,7 @@ async fn a_failed_eviction_loses_nothing_and_is_repeated() {
     drop(failure);
     sleep(Duration::from_secs(600)).await;
     assert!(a.engine.get_statistics().evicted_attachments > 1);
-    let layer_count = cluster.read_manifest(&database).await.layers.len();
+    let layer_count = cluster.read_manifest(&database).await.layers.inline.len();
     assert_eq!((layer_count, cluster.list_layer_keys(&database).len()), (1, 1));
     cluster.verify_after_crash(&a, &mut database).await;
 }
@@ -204,7 +207,7 @@ async fn an_evicted_parent_deletes_its_unshared_layers_as_soon_as_any_other_data
         parent.attachment.flusher.flush().await.unwrap();
     }
     wait_for_eviction(&cluster, &a, &parent).await;
-    let listed_count = cluster.read_manifest(&parent).await.layers.len();
+    let listed_count = cluster.read_manifest(&parent).await.layers.inline.len();
     assert!(cluster.list_layer_keys(&parent).len() > listed_count);
     sleep(2 * sweep_delay).await;
     assert_eq!(cluster.list_layer_keys(&parent).len(), listed_count);

@@ -166,8 +166,8 @@ async fn check_sharing(parent_steps: &[Step], branch_lsn: u64, branch_steps: &[S
     tokio::time::sleep(Duration::from_secs(900)).await;
     verify_without_caches(&branch).await;
     let manifest = cluster.read_manifest(&branch).await;
-    assert!(manifest.layer_lists.is_empty());
-    let is_shared = manifest.layers.iter().any(|layer| layer.origin.is_some());
+    assert!(manifest.layers.lists.is_empty());
+    let is_shared = manifest.layers.inline.iter().any(|layer| layer.origin.is_some());
     assert_eq!(cluster.list_layer_keys(&branch).is_empty(), is_shared);
     is_shared
 }

@@ -112,9 +112,9 @@ async fn an_orphan_sweep_spares_the_output_of_a_flush_in_progress() {
     let pause = a.pause_at("flush.before_manifest", &database);
     let flush = database.start_flush();
     pause.wait_until_reached().await;
-    assert!(cluster.read_manifest(&database).await.may_have_orphans);
+    assert!(cluster.read_manifest(&database).await.layers.may_have_orphans);
     wait_for_background_work().await;
-    assert!(!cluster.read_manifest(&database).await.may_have_orphans);
+    assert!(!cluster.read_manifest(&database).await.layers.may_have_orphans);
     pause.release();
     flush.await.unwrap().unwrap();
     cluster.verify_after_crash(&a, &mut database).await;

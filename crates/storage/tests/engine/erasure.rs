@@ -93,7 +93,9 @@ async fn compacting_a_branch_copies_no_overwritten_data_of_its_parent() {
         branch.attachment.maintenance.compact().await.unwrap();
         assert!(!has_secret(&cluster, &branch), "{flush_count} flushes");
         let manifest = cluster.read_manifest(&branch).await;
-        assert!(manifest.layers.iter().all(|layer| layer.origin.is_none() || layer.is_image()));
+        assert!(
+            manifest.layers.inline.iter().all(|layer| layer.origin.is_none() || layer.is_image())
+        );
         branch.verify(&[1, 2, 41]).await;
     }
 }

@@ -20,7 +20,10 @@ async fn a_delayed_attach_does_not_seal_the_open_log_that_the_owner_has_inherite
     let outage = cluster.intercept(&a, RequestKind::Put, ".delta", Interception::Fail);
     assert_retryable(a.start_release(&database, &a).await.unwrap());
     database.attach(&a).await;
-    assert_eq!(cluster.read_manifest(&database).await.inherited_logs[0].log_id, a.log.get_id());
+    assert_eq!(
+        cluster.read_manifest(&database).await.owner.inherited_logs[0].log_id,
+        a.log.get_id()
+    );
     // The seal of the inherited stream races the refusal for the owner's stream.
     let latency = Duration::from_millis(1)..=Duration::from_millis(20);
     cluster.store.set_faults(MemoryFaults { latency, ..Default::default() });

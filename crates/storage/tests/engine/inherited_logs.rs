@@ -14,7 +14,7 @@ use crate::support::*;
 
 async fn list_inherited_logs(cluster: &Cluster, database: &Database) -> Vec<LogId> {
     let manifest = cluster.read_manifest(database).await;
-    manifest.inherited_logs.iter().map(|stream| stream.log_id).collect()
+    manifest.owner.inherited_logs.iter().map(|stream| stream.log_id).collect()
 }
 
 async fn trim_log(cluster: &Cluster, server: &Server) -> bool {
@@ -72,7 +72,10 @@ async fn an_owner_that_finds_a_claim_keeps_its_commits_in_its_open_log() {
         database.commit_additions(4).await;
         let pause = b.pause_at("attach.after_claim", &database);
         claim_database(&b, &database, &a).await;
-        assert_eq!(cluster.read_manifest(&database).await.ownership.get_server(), Some(&b.address));
+        assert_eq!(
+            cluster.read_manifest(&database).await.owner.ownership.get_server(),
+            Some(&b.address)
+        );
         database.commit_additions(4).await;
         if is_released {
             a.start_release(&database, &b).await.unwrap().unwrap();

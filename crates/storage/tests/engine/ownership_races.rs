@@ -151,7 +151,7 @@ async fn a_deleted_database_is_never_attached_again() {
     let prefix = format!("databases/{}/layers/", database.id);
     b.engine.purge(database.id).await.unwrap();
     assert_eq!(cluster.store.list_keys(&prefix), [""; 0]);
-    assert_eq!(cluster.read_manifest(&database).await.ownership, Ownership::Deleted);
+    assert_eq!(cluster.read_manifest(&database).await.owner.ownership, Ownership::Deleted);
     assert_eq!(restarted.disk.list_files(), []);
 }
 
@@ -218,6 +218,7 @@ async fn a_cold_read_takes_at_most_five_round_trips() {
             .read_manifest(&database)
             .await
             .layers
+            .inline
             .iter()
             .all(|layer| layer.byte_count > 500_000)
     );
@@ -277,7 +278,7 @@ async fn prepare_batched_replay() -> (Cluster, Server, Server, Database) {
 async fn a_log_that_is_replayed_in_batches_keeps_every_version() {
     let (mut cluster, a, b, mut database) = prepare_batched_replay().await;
     cluster.fail_over(&mut database, &a, &b).await;
-    assert!(cluster.read_manifest(&database).await.layers.len() > 3);
+    assert!(cluster.read_manifest(&database).await.layers.inline.len() > 3);
     database.verify(&[0, 3]).await;
     cluster.verify_after_crash(&b, &mut database).await;
 }

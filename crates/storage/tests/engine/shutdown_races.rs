@@ -316,6 +316,6 @@ async fn the_layers_of_a_cancelled_manifest_update_are_swept_although_a_flush_fo
 
     database.attach(&b).await;
     sleep(Duration::from_secs(600)).await;
-    let layer_count = cluster.read_manifest(&database).await.layers.len();
+    let layer_count = cluster.read_manifest(&database).await.layers.inline.len();
     assert_eq!(cluster.list_layer_keys(&database).len(), layer_count);
 }

@@ -70,7 +70,8 @@ pub(super) fn find_rollback(
     let manifest = read_stored_manifest(context, id)?;
     let is_later_layer = |key: &String| {
         context.store.get_object(key).is_none()
-            && ObjectName::parse(key).is_some_and(|name| name.generation >= manifest.generation)
+            && ObjectName::parse(key)
+                .is_some_and(|name| name.generation >= manifest.owner.generation)
     };
     (damaged_keys.contains(&get_manifest_key(id)) && damaged_keys.iter().any(is_later_layer))
         .then_some(manifest.flushed.lsn.0)
@@ -116,7 +117,7 @@ pub(super) fn damage_objects(
 ) -> BTreeSet<String> {
     let Context { random, store, recorder, .. } = context;
     let streams =
-        read_stored_manifest(context, id).map(|it| it.list_log_streams()).unwrap_or_default();
+        read_stored_manifest(context, id).map(|it| it.owner.list_log_streams()).unwrap_or_default();
     let list_log_keys = |log_id| store.list_keys(&format!("{LOG_PREFIX}{log_id}/"));
     let mut keys = store.list_keys(&get_layer_prefix(id));
     keys.extend(streams.iter().flat_map(|stream| list_log_keys(stream.log_id)));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagestore_backup::{BackupId, RestoreOptions};
 use pagestore_client::{CreateOptions, Database, DatabaseUpdate, Lsn};
 use pagestore_manifest::{
-    Manifest, RESTORED_GENERATION, get_manifest_key, read_existing_manifest, replace_manifest,
+    RESTORED_GENERATION, get_manifest_key, read_existing_manifest, replace_manifest,
 };
 use pagestore_platform::WriteFault;
 use tokio::time::sleep;
@@ -180,7 +180,8 @@ async fn a_resumed_restore_does_not_publish_a_manifest_with_other_commits() {
     // `cluster recover` of release 0.2.0 rebuilt such a manifest from the uploaded layers.
     let id = cluster.client.list_all_databases(true).await.unwrap()[0].id;
     let stored = read_existing_manifest(&cluster.bucket, id).await.unwrap();
-    let manifest = Manifest { generation: RESTORED_GENERATION, ..stored.manifest.clone() };
+    let mut manifest = stored.manifest.clone();
+    manifest.owner.generation = RESTORED_GENERATION;
     replace_manifest(&cluster.bucket, &stored, manifest).await.unwrap();
 
     let report = backups.restore_databases(&cluster, "next", select_database("orders")).await;
@@ -248,11 +249,11 @@ async fn a_restore_keeps_whether_a_database_has_had_a_writer_and_who_pays_for_sh
     for (name, is_branch) in [("orders", false), ("test", true)] {
         let database = cluster.client.open_database(parse_name(name)).await.unwrap();
         let manifest = cluster.get_manifest(database.get_id()).await;
-        assert!(!manifest.layers.is_empty());
+        assert!(!manifest.layers.inline.is_empty());
         let expected_epoch = Some(pagestore_types::WriterEpoch::ZERO);
         let condition = pagestore_client::WriterCondition { expected_epoch, expected_lsn: None };
         let outcome = database.open_epoch_if(pagestore_types::WriterToken(1), condition).await;
-        let is_charged = manifest.layers.iter().any(|layer| manifest.is_own_layer(layer));
+        let is_charged = manifest.layers.inline.iter().any(|layer| manifest.is_own_layer(layer));
         assert_eq!((outcome.is_ok(), is_charged), (is_branch, !is_branch), "{name}");
     }
 }
@@ -377,7 +378,7 @@ async fn a_restored_streamed_commit_does_not_expire_versions_by_a_delay_that_was
     let cluster = start_other_cluster(MemoryStore::new()).await;
     assert_eq!(backups.restore_all(&cluster, "fast").await.failures, []);
     let id = cluster.client.get_catalog_entry(parse_name("orders")).await.unwrap().id;
-    let layers = cluster.get_manifest(id).await.layers;
+    let layers = cluster.get_manifest(id).await.layers.inline;
     // The retention takes the delay of such a layer for unknown, until its rewrite records one.
     assert!(layers.iter().map(|layer| layer.name.is_provisional()).eq([false, true]), "{layers:?}");
 }

@@ -66,7 +66,11 @@ async fn a_recovery_that_publishes_an_interrupted_restore_stores_its_manifest_co
     }
     let manifest = snapshot.create_cluster().get_manifest(import.get_id()).await;
     assert_eq!(
-        (manifest.flushed.lsn, manifest.retention_s, manifest.settings.limits.max_size_bytes),
+        (
+            manifest.flushed.lsn,
+            manifest.settings.retention_s,
+            manifest.settings.limits.max_size_bytes
+        ),
         (Lsn(1), BACKUP_RETENTION_S, BACKUP_LIMIT)
     );
 }
@@ -127,7 +131,7 @@ async fn a_restore_at_format_level_3_keeps_a_shorter_retention_of_its_import() {
 /// Gives `import` the manifest with which release 0.2.0 creates it: the cluster defaults.
 async fn remove_restored_settings(cluster: &Cluster, import: &Database) {
     let stored = read_manifest(&cluster.bucket, import.get_id()).await.unwrap().unwrap();
-    let successor = stored.manifest.ownership.get_server().cloned();
+    let successor = stored.manifest.owner.ownership.get_server().cloned();
     let manifest = Manifest::new(import.get_id(), stored.manifest.page_size, None, successor);
     replace_manifest(&cluster.bucket, &stored, manifest).await.unwrap();
 }
@@ -242,10 +246,11 @@ async fn a_resumed_restore_is_not_deleted_as_abandoned_while_it_verifies_its_lay
 async fn a_restore_keeps_the_orphan_flag_of_its_import() {
     let (backups, cluster, import) = interrupt_restore(FormatLevel::LATEST, ".delta").await;
     let stored = read_manifest(&cluster.bucket, import.get_id()).await.unwrap().unwrap();
-    let manifest = Manifest { may_have_orphans: true, ..stored.manifest.clone() };
+    let mut manifest = stored.manifest.clone();
+    manifest.layers.may_have_orphans = true;
     replace_manifest(&cluster.bucket, &stored, manifest).await.unwrap();
     assert_eq!(backups.restore_all(&cluster, "next").await.failures, []);
-    assert!(cluster.get_manifest(import.get_id()).await.may_have_orphans);
+    assert!(cluster.get_manifest(import.get_id()).await.layers.may_have_orphans);
 }
 
 #[tokio::test(start_paused = true)]

@@ -239,5 +239,5 @@ async fn recovery_does_not_finish_an_interrupted_restore() {
     intact.objects.remove(&get_manifest_key(id));
     intact.run_recovery(false).await.unwrap();
     let manifest = intact.create_cluster().get_manifest(id).await;
-    assert_eq!((manifest.generation.0, manifest.layers.len()), (0, 0));
+    assert_eq!((manifest.owner.generation.0, manifest.layers.inline.len()), (0, 0));
 }

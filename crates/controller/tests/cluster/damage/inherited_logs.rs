@@ -50,7 +50,7 @@ fn create_chain(
                 }));
                 assert!(!late_objects.is_empty());
             }
-            (database.get_id(), stored.manifest.list_log_streams(), epoch)
+            (database.get_id(), stored.manifest.owner.list_log_streams(), epoch)
         });
         database_id = Some(id);
         assert_eq!(streams.len() as u64, snapshot.start_count);
@@ -104,7 +104,7 @@ async fn create_crashed_owners(crash_count: usize) -> (Snapshot, DatabaseId, Log
     let mut counter = cluster.create_counter("orders", 0).await;
     counter.database.flush().await.unwrap();
     counter.increment().await.unwrap();
-    let log_id = cluster.get_manifest(counter.id).await.list_log_streams()[0].log_id;
+    let log_id = cluster.get_manifest(counter.id).await.owner.list_log_streams()[0].log_id;
     let mut snapshot = Snapshot::default();
     snapshot.capture_state(&cluster);
     for index in 1..=crash_count {

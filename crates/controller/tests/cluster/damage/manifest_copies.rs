@@ -84,7 +84,7 @@ async fn a_rebuilt_manifest_keeps_the_retention_the_holds_and_the_oldest_lsn() {
     let (id, database) = (counter.id, &counter.database);
     add_flushed_commit(database).await;
     database.set_retention(Some(900)).await.unwrap();
-    assert_eq!(rebuild_manifest(&cluster, id).await.retention_s, Some(900));
+    assert_eq!(rebuild_manifest(&cluster, id).await.settings.retention_s, Some(900));
     database.hold_version(7, Lsn(2), Duration::from_secs(600)).await.unwrap();
     assert_eq!(rebuild_manifest(&cluster, id).await.version_holds[0].lsn, Lsn(2));
     database.expire_versions(Lsn(2)).await.unwrap();
@@ -94,7 +94,7 @@ async fn a_rebuilt_manifest_keeps_the_retention_the_holds_and_the_oldest_lsn() {
     let mut snapshot = Snapshot::default();
     snapshot.capture_state(&cluster);
     downgrade_databases(&mut snapshot.objects, FormatLevel::V2);
-    assert_eq!(rebuild_manifest(&snapshot.create_cluster(), id).await.retention_s, None);
+    assert_eq!(rebuild_manifest(&snapshot.create_cluster(), id).await.settings.retention_s, None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -129,7 +129,7 @@ async fn a_rebuild_does_not_end_below_its_copy() {
     counter.database.flush().await.unwrap();
     add_flushed_commit(&counter.database).await;
     counter.database.set_retention(Some(900)).await.unwrap();
-    let last_key = cluster.get_manifest(counter.id).await.layers[1].get_key(counter.id);
+    let last_key = cluster.get_manifest(counter.id).await.layers.inline[1].get_key(counter.id);
     // The log drops the flushed commits.
     sleep(Duration::from_secs(30)).await;
     let mut snapshot = Snapshot::default();
@@ -146,7 +146,7 @@ async fn an_idle_database_has_the_copy_that_commits_wait_for_right_after_its_mov
         cluster.client.move_database(counter.id, get_server_id(1)).await.unwrap();
         sleep(2 * STORE_LATENCY).await;
         let copy = read_latest_copy(&cluster.bucket, counter.id).await.unwrap().unwrap();
-        assert_eq!(copy.generation, cluster.get_manifest(counter.id).await.generation);
+        assert_eq!(copy.owner.generation, cluster.get_manifest(counter.id).await.owner.generation);
     }
 }
 
@@ -170,7 +170,7 @@ async fn restore_shared_layer(cluster: &Cluster) -> (DatabaseId, Bytes) {
 async fn a_restored_database_is_rebuilt_with_its_retention_and_never_as_empty() {
     let cluster = Cluster::start(1).await;
     let (id, first_content) = restore_shared_layer(&cluster).await;
-    assert_eq!(rebuild_manifest(&cluster, id).await.retention_s, Some(900));
+    assert_eq!(rebuild_manifest(&cluster, id).await.settings.retention_s, Some(900));
     let mut snapshot = Snapshot::default();
     snapshot.capture_state(&cluster);
     snapshot.objects.retain(|key, _| !key.contains(&id.to_string()));
@@ -219,12 +219,12 @@ async fn check_recovery_with_refused_commit(level: FormatLevel) {
     let forked_database = forked_cluster.client.open_database(id).await.unwrap();
     crate::branches::add_value(&forked_database, [0], 7, 1).await;
     forked_database.flush().await.unwrap();
-    let layer = forked_cluster.get_manifest(id).await.layers.pop().unwrap();
+    let layer = forked_cluster.get_manifest(id).await.layers.inline.pop().unwrap();
     for index in [1, 0] {
         cluster.client.move_database(id, get_server_id(index)).await.unwrap();
     }
     crate::branches::add_value(&database, [0], 1, 1).await;
-    assert!(layer.name.generation < cluster.get_manifest(id).await.generation);
+    assert!(layer.name.generation < cluster.get_manifest(id).await.owner.generation);
 
     let (mut snapshot, key) = (Snapshot::default(), layer.get_key(id));
     snapshot.capture_state(&cluster);
@@ -250,7 +250,13 @@ async fn a_branch_is_rebuilt_if_the_copy_after_its_compaction_is_not_stored() {
     let filter = RequestFilter::new(RequestKind::Put, ".manifest");
     let _failure = cluster.store.intercept_requests(filter, Interception::Reject);
     let has_inherited_layer = async || {
-        cluster.get_manifest(branch.get_id()).await.layers.iter().any(|it| it.origin.is_some())
+        cluster
+            .get_manifest(branch.get_id())
+            .await
+            .layers
+            .inline
+            .iter()
+            .any(|it| it.origin.is_some())
     };
     assert!(has_inherited_layer().await);
     _ = cluster.call_server(0, branch.get_id(), ServerRequest::Compact).await;

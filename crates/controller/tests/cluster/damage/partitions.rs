@@ -41,7 +41,7 @@ async fn create_partitioned_database() -> (Cluster, Database) {
         database.flush().await.unwrap();
     }
     cluster.call_server(0, id, ServerRequest::Compact).await.unwrap();
-    let layers = cluster.get_manifest(id).await.layers;
+    let layers = cluster.get_manifest(id).await.layers.inline;
     assert!(layers.iter().any(|layer| layer.first_page > 0), "{layers:?}");
     (cluster, database)
 }
@@ -86,7 +86,9 @@ async fn version_1_layers_without_their_second_partition_serve_no_outdated_page(
     database.flush().await.unwrap();
     let expected = database.read_page(LAST_PAGE, Lsn(3)).await.unwrap();
     let mut snapshot = capture_without_manifests(&cluster, FormatLevel::V1).await;
-    for layer in cluster.get_manifest(id).await.layers.iter().filter(|layer| layer.first_page > 0) {
+    for layer in
+        cluster.get_manifest(id).await.layers.inline.iter().filter(|layer| layer.first_page > 0)
+    {
         snapshot.objects.remove(&layer.get_key(id)).unwrap();
     }
     let findings = snapshot.run_recovery(false).await.unwrap();
@@ -153,7 +155,7 @@ async fn images_and_later_flushes_are_rebuilt_unless_one_of_their_files_is_lost(
         add_value(&database, [0, LAST_PAGE], 1, PAGE_COUNT).await;
         database.flush().await.unwrap();
         let intact = capture_without_manifests(&cluster, level).await;
-        let layers = cluster.get_manifest(id).await.layers;
+        let layers = cluster.get_manifest(id).await.layers.inline;
         assert!(layers.iter().all(|layer| layer.start_lsn == Lsn(2)), "{layers:?}");
         assert!(recover_and_compare(intact.clone(), &database).await, "{level:?}");
         for layer in layers {

@@ -39,7 +39,10 @@ async fn a_commit_that_a_release_has_refused_does_not_return() {
         let stall = cluster.store.intercept_requests(filter, Interception::StallResponse);
         send_stalled_commits(&database, epoch, &[2, 3]).await;
         database.detach().await.unwrap();
-        assert!(matches!(cluster.get_manifest(id).await.ownership, Ownership::Released { .. }));
+        assert!(matches!(
+            cluster.get_manifest(id).await.owner.ownership,
+            Ownership::Released { .. }
+        ));
         sleep(Duration::from_millis(100)).await;
         // The log stays like this if its owner crashes before its next checkpoint.
         let log_objects = copy_log_objects(&cluster);
@@ -100,8 +103,10 @@ async fn nodes_that_start_on_an_older_copy_do_not_replay_a_refused_commit() {
                 cluster.start_server(index);
                 sleep(Duration::from_millis(200)).await;
                 let _stall = cluster.store.intercept_requests(filter, Interception::Stall);
-                wait_until(async || !cluster.get_manifest(id).await.inherited_logs.is_empty())
-                    .await;
+                wait_until(async || {
+                    !cluster.get_manifest(id).await.owner.inherited_logs.is_empty()
+                })
+                .await;
                 cluster.kill_server(index).await;
             }
             for _ in 0..2 {
@@ -179,5 +184,5 @@ async fn the_record_of_a_refusal_is_trimmed_with_its_log() {
     drop(stalls);
     sleep(Duration::from_secs(20)).await;
     assert_eq!(count_records(&cluster), 0);
-    assert_eq!(cluster.get_manifest(database.get_id()).await.refusal, None);
+    assert_eq!(cluster.get_manifest(database.get_id()).await.handover.refusal, None);
 }

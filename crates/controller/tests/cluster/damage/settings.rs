@@ -76,7 +76,7 @@ async fn a_manifest_that_is_rebuilt_without_its_newest_copy_has_no_outdated_rete
         snapshot.objects.remove(&key).unwrap();
     }
     snapshot.run_recovery(false).await.unwrap();
-    assert_eq!(snapshot.create_cluster().get_manifest(id).await.retention_s, None);
+    assert_eq!(snapshot.create_cluster().get_manifest(id).await.settings.retention_s, None);
 }
 
 #[tokio::test(start_paused = true)]
