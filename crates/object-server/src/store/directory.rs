@@ -38,10 +38,16 @@ impl FileId {
         let id = Self(u64::from_str_radix(name.to_str()?, 16).ok()?);
         (name == id.format_name().as_str()).then_some(id)
     }
+
+    /// Returns whether `name` is that of a file whose creation has not finished.
+    fn is_new_name(name: &OsStr) -> bool {
+        let stem = name.to_str().and_then(|name| name.strip_suffix(NEW_FILE_SUFFIX));
+        stem.is_some_and(|stem| Self::parse_name(stem.as_ref()).is_some())
+    }
 }
 
-/// Recognizes the layout of release 0.1.0: only numbered files in `objects/`, and either the empty
-/// lock file or a file with a header.
+/// Recognizes a directory without a marker: only numbered files in `objects/`, and either the empty
+/// lock file of release 0.1.0 or a file with a header.
 fn has_unmarked_layout(root: &Path) -> io::Result<bool> {
     let Some(files) = list_directory_entries(&root.join(OBJECTS_DIRECTORY))? else {
         return Ok(false);
@@ -52,7 +58,9 @@ fn has_unmarked_layout(root: &Path) -> io::Result<bool> {
             && magic == MAGIC
     };
     let has_lock_file = root.join(LOCK_FILE).metadata().is_ok_and(|metadata| metadata.len() == 0);
-    Ok(files.iter().all(|entry| FileId::parse_name(&entry.file_name()).is_some())
+    let is_numbered =
+        |name: &OsStr| FileId::parse_name(name).is_some() || FileId::is_new_name(name);
+    Ok(files.iter().all(|entry| is_numbered(&entry.file_name()))
         && (has_lock_file || files.iter().any(has_header)))
 }
 
@@ -112,12 +120,10 @@ impl Directory {
         let mut ids = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let name = entry?.file_name();
-            match name.to_str().and_then(|name| name.strip_suffix(NEW_FILE_SUFFIX)) {
-                Some(stem) if FileId::parse_name(stem.as_ref()).is_some() => {
-                    fs::remove_file(self.path.join(name))?
-                }
-                _ => ids.extend(FileId::parse_name(&name)),
+            if FileId::is_new_name(&name) {
+                fs::remove_file(self.path.join(&name))?;
             }
+            ids.extend(FileId::parse_name(&name));
         }
         Ok(ids)
     }

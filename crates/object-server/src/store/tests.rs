@@ -368,3 +368,12 @@ fn write_sequence_is_never_a_skipped_one() {
         assert_eq!(store.is_sequence_skipped(50), !is_file_ignored);
     }
 }
+
+#[test]
+fn directory_without_a_marker_opens_after_a_crash_during_the_creation_of_a_file() {
+    let directory = tempfile::tempdir().unwrap();
+    put_object(&open_store(&directory), "key", &[1]);
+    fs::remove_file(directory.path().join("pagestore-object-server.marker")).unwrap();
+    fs::write(directory.path().join("objects/00000000000000ff.new"), "").unwrap();
+    assert_eq!(get_object(&open_store(&directory), "key").unwrap(), [1]);
+}
