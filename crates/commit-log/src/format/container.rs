@@ -120,6 +120,11 @@ pub(crate) struct Container {
 }
 
 impl Container {
+    /// Returns the log and the name that the index of `content` states, if that index is intact.
+    pub fn find_identity(content: &Bytes) -> Option<(LogId, ObjectName)> {
+        ContainerIndex::split(content).ok().map(|(index, _)| (index.log_id, index.kind.get_name()))
+    }
+
     /// Decodes `content` and checks that it is the object `name` of the log `log_id`.
     pub fn decode(log_id: LogId, name: ObjectName, content: &Bytes) -> Result<Self, LogError> {
         let decode = || {

@@ -4,6 +4,7 @@ mod altered_uploads;
 mod checkpoints;
 mod corruption;
 mod durability;
+mod erasure;
 mod fixture;
 mod large_commits;
 mod lost_store;

@@ -381,7 +381,6 @@ async fn a_compaction_and_a_purge_erase_a_former_log_that_cannot_be_sealed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the damaged pack keeps purged content")]
 async fn a_purge_erases_a_pack_with_a_corrupt_index_in_the_log_of_a_crashed_server() {
     let mut cluster = Cluster::start(2).await;
     let counter = create_shared_pack(&cluster).await;
