@@ -86,7 +86,9 @@ fn compute_undelete_hold_end(
     let get_period = |retention_s: u64| {
         Duration::from_secs(retention_s.clamp(MIN_UNDELETE_HOLD_S, u32::MAX.into()))
     };
-    let Some(old_s) = old_s else { return now.saturating_add(get_period(new_s)) };
+    // A retention that was unlimited at the undelete has the shortest period, and one that became so the longest.
+    let has_longest_period = end_time > now.saturating_add(get_period(u64::MAX) / 2);
+    let old_s = old_s.unwrap_or(if has_longest_period { u64::MAX } else { 0 });
     let (old_period, new_period) = (get_period(old_s), get_period(new_s));
     if new_s >= old_s {
         return end_time.saturating_add(new_period - old_period);

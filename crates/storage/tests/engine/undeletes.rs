@@ -220,6 +220,23 @@ async fn an_unlimited_retention_extends_the_period_after_an_undelete_unless_that
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_late_change_from_an_unlimited_retention_does_not_repeat_the_minute_after_an_undelete() {
+    for first_retention_s in [Some(8), None] {
+        let (cluster, a, _, mut database) = start_cluster(create_manual_config()).await;
+        database.attachment.retention.set_retention(first_retention_s).await.unwrap();
+        database.create_deltas(3).await;
+        delete_and_undelete(&cluster, &a, &mut database, 10).await;
+        database.attachment.retention.set_retention(None).await.unwrap();
+        sleep(Duration::from_secs(50)).await;
+        database.attachment.retention.set_retention(Some(1)).await.unwrap();
+        for (delay_s, expected_lsn) in [(8, 0), (5, 3)] {
+            sleep(Duration::from_secs(delay_s)).await;
+            assert_eq!(compute_oldest_lsn(&database).await, expected_lsn, "{first_retention_s:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_sequence_of_retentions_shortens_the_minute_after_an_undelete() {
     let sequences: [&[Option<u64>]; 6] = [
         &[Some(3600), Some(9)],
