@@ -37,8 +37,8 @@ The seeds were 98000000 to 98004999.
 
 | Seed | Failure | Diagnosis |
 |---|---|---|
-| `recovery` 98002276 | "the former name is opened" | By the trace, an error of the check: another database had been created with that name 3 ms earlier. The check is not corrected yet. |
-| `backups` 98003657 | A pack has expired data 45 s after a compaction. | **Open.** The compaction wrote nothing to the log, as if a hold had kept all versions. The trace shows no unfinished rewind or undelete, and the hold of a backup was not ruled out. |
+| `recovery` 98002276 | "the former name is opened" | By the trace, an error of the check: another database had been created with that name 3 ms earlier. The check now compares the id. |
+| `backups` 98003657 | A pack has expired data 45 s after a compaction. | The compaction wrote nothing to the log, because [the hold of an undelete](bugs/unlimited-retention-repeats-the-undelete-minute.md) had been extended. That was found and fixed after the release. |
 
 A review by another model left these checks looser than necessary:
 
@@ -46,3 +46,12 @@ A review by another model left these checks looser than necessary:
 - The wait for a hold's end includes the clock jumps of all hosts.
 - A blocked drain may name any damaged object of a log or the catalog.
 - A purge's deadline is bounded from the start of the check, not from the deletion.
+
+All four were tightened after the release, and 500 seeds of `damage`, 700 of `recovery` and 400 of `branching` passed with that:
+
+| Check | Now |
+|---|---|
+| A lost segment and copy | They excuse only the commits from that position on, in a log that is not sealed and has no later proof of that position. |
+| A hold's end | It may be late only by the largest difference between the clocks of servers, controllers and the store. |
+| A blocked drain | It must name an object of that database, or of a log that its manifest lists. |
+| A purge's deadline | It counts from the return of that database's deletion. |

@@ -4,7 +4,6 @@ use std::{
     cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     rc::Rc,
-    time::Duration,
 };
 
 use pagestore_bucket::MemoryStore;
@@ -14,6 +13,7 @@ use pagestore_types::DatabaseId;
 use tokio::sync::watch;
 
 use crate::{
+    clock_offsets::ClockOffsets,
     cluster::Role,
     random::Random,
     report::Recorder,
@@ -32,10 +32,7 @@ pub(crate) struct Context {
     pub has_lost_witness: Cell<bool>,
     /// A fault has been injected after which the controller may fail a server over.
     pub may_have_failed_over: Cell<bool>,
-    /// The sum of the sizes of all jumps of wall clocks.
-    pub total_clock_jump: Cell<Duration>,
-    /// How far the wall clock of each controller's host is ahead, and the maximum of that so far.
-    pub controller_clock_offsets_ms: RefCell<BTreeMap<String, (i64, i64)>>,
+    pub clock_offsets: RefCell<ClockOffsets>,
     /// The store has been restored or damaged on purpose, so the operator accepts it for any reason.
     pub is_store_replaced: Cell<bool>,
     /// No host with one of these roles restarts.
@@ -70,8 +67,7 @@ impl Context {
             has_intact_witnesses: Cell::new(false),
             has_lost_witness: Cell::new(false),
             may_have_failed_over: Cell::new(false),
-            total_clock_jump: Cell::default(),
-            controller_clock_offsets_ms: RefCell::default(),
+            clock_offsets: RefCell::default(),
             is_store_replaced: Cell::new(false),
             stopped_roles: watch::Sender::default(),
             ended_token_generations: RefCell::default(),

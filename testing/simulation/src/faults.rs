@@ -243,15 +243,7 @@ async fn inject_fault(context: &Context, cluster: &Cluster, fault: Fault) {
         Fault::ClockJump => {
             let shift_ms: i64 = random.generate_in_range(-60_000..60_000);
             network.shift_wall_clock(name, shift_ms);
-            if host.role == Role::Controller {
-                let mut offsets = context.controller_clock_offsets_ms.borrow_mut();
-                let (offset_ms, max_offset_ms) = offsets.entry(name.to_owned()).or_default();
-                *offset_ms += shift_ms;
-                *max_offset_ms = (*max_offset_ms).max(*offset_ms);
-            }
-            context
-                .total_clock_jump
-                .update(|it| it + Duration::from_millis(shift_ms.unsigned_abs()));
+            context.clock_offsets.borrow_mut().record_jump(&host, shift_ms);
         }
         Fault::StoreOutage => {
             store.set_outage(true);

@@ -32,13 +32,13 @@ pub(crate) async fn wait_for_cleanup(
     let has_late_uploads = context.scenario.faults.contains(&Fault::LateUploads);
     let sweep_interval_ms = if has_late_uploads { 4 * MAX_UPLOAD_DELAY_MS } else { 0 };
     let (client, mut deadline) = (create_client(context), Instant::now() + CLEANUP_TIMEOUT);
-    let max_purge_time = compute_max_purge_time(context, cluster);
     let get_controller_time = |host: &Rc<Host>| host.get_process().environment.get_wall_time();
     loop {
         let sweep_deadline = deadline + Duration::from_millis(sweep_interval_ms.into());
         let (result, deadline) = match find_leak(context, cluster, workload, &client).await {
             Ok(()) => match find_orphan(context, workload).await {
-                Ok(Some((purge_time, id))) => {
+                Ok(Some(PendingPurge { purge_time, id, deletion_time })) => {
+                    let max_purge_time = compute_max_purge_time(context, cluster, deletion_time);
                     let earliest_time = cluster.controllers.iter().map(get_controller_time).min();
                     // A grace period ends by the slowest clock.
                     if Some(purge_time) > earliest_time && purge_time <= max_purge_time {
@@ -57,14 +57,26 @@ pub(crate) async fn wait_for_cleanup(
     }
 }
 
-/// Returns when the grace period of a past deletion ends at the latest. It starts by the later of the
-/// store's and a controller's clock.
-fn compute_max_purge_time(context: &Context, cluster: &Cluster) -> Timestamp {
-    let (offsets, host) = (context.controller_clock_offsets_ms.borrow(), &cluster.controllers[0]);
-    let offset_ms = offsets.get(&host.name).map_or(0, |offsets| offsets.0);
-    let max_offset_ms = offsets.values().map(|offsets| offsets.1).max().unwrap_or(0);
+/// A deleted database whose short grace period may not have ended.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct PendingPurge {
+    purge_time: Timestamp,
+    id: DatabaseId,
+    deletion_time: Instant,
+}
+
+/// Returns when the grace period of a deletion that returned at `deletion_time` ends at the latest. It starts by
+/// the later of the store's and a controller's clock.
+fn compute_max_purge_time(
+    context: &Context,
+    cluster: &Cluster,
+    deletion_time: Instant,
+) -> Timestamp {
+    let (offsets, host) = (context.clock_offsets.borrow(), &cluster.controllers[0]);
+    let shift_ms = offsets.get_max_controller_offset_ms() - offsets.get_offset_ms(host);
     let Timestamp(time_us) = host.get_process().environment.get_wall_time();
-    Timestamp(time_us.saturating_add_signed((max_offset_ms - offset_ms) * 1000))
+    Timestamp(time_us.saturating_add_signed(shift_ms * 1000))
+        .saturating_sub(deletion_time.elapsed())
         .saturating_add(context.scenario.deletion_grace_period)
 }
 
@@ -120,12 +132,12 @@ async fn find_leak(
     Ok(())
 }
 
-/// Checks that the stored layers are exactly those that some manifest lists. Returns the database
-/// whose short grace period ends first among those that are not purged, and that time.
+/// Checks that the stored layers are exactly those that some manifest lists. Returns the pending purge
+/// that is due first.
 async fn find_orphan(
     context: &Context,
     workload: &Workload,
-) -> Result<Option<(Timestamp, DatabaseId)>, Violation> {
+) -> Result<Option<PendingPurge>, Violation> {
     let databases = workload.list_databases();
     let (mut listed_keys, mut pending_purges) = (BTreeSet::new(), BTreeSet::new());
     // A creation whose client has stopped leaves a database that the workload does not know.
@@ -151,7 +163,12 @@ async fn find_orphan(
         match (due_database, &manifest.deletion) {
             (None, _) => {}
             (Some(database), Some(deletion)) if database.deletion_mode != DeletionMode::Purge => {
-                pending_purges.insert((deletion.purge_time, id));
+                let deletion_time = database.get_model().deletion_time.expect("its purge is due");
+                pending_purges.insert(PendingPurge {
+                    purge_time: deletion.purge_time,
+                    id,
+                    deletion_time,
+                });
             }
             _ => ensure!(manifest.is_purged(), "database {id} is not purged"),
         }

@@ -5,6 +5,7 @@
 //! the `cluster`, and the order in which tasks run. The `model` checks each reply against the
 //! reference replay, and the `monitor` checks shutdowns. `docs/internals/testing.md` lists the checks.
 
+mod clock_offsets;
 mod cluster;
 mod commits;
 mod context;

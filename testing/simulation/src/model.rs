@@ -53,6 +53,8 @@ pub(crate) struct DatabaseModel {
     pub rewind_lsns: BTreeSet<u64>,
     /// When the undelete that created this database had returned.
     pub undelete_time: Option<Instant>,
+    /// When the deletion of this database had returned.
+    pub deletion_time: Option<Instant>,
     /// The start of the last rewind to LSN 0 that has not succeeded, and so may have left its hold.
     pub unfinished_rewind_to_zero_time: Option<Instant>,
     /// Earlier versions belong to an ancestor, or are reported as lost.
@@ -74,6 +76,7 @@ impl DatabaseModel {
             min_retention: None,
             rewind_lsns: BTreeSet::new(),
             undelete_time: None,
+            deletion_time: None,
             unfinished_rewind_to_zero_time: None,
             branch_lsn: 0,
             start_lsns: BTreeMap::new(),

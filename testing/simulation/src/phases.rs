@@ -130,7 +130,8 @@ async fn check_erasure(
     if let Some(database) = context.random.choose_element(databases)
         && context.random.generate_bool(0.5)
     {
-        let duration = RECOVERY_TIMEOUT + context.total_clock_jump.get();
+        let duration =
+            RECOVERY_TIMEOUT + context.clock_offsets.borrow().compute_max_hold_extension();
         run_check_within(context, "history expires", duration, erase_history(database)).await?;
         let markers = database.list_markers("expired");
         let result = wait_for_erasure(context, cluster, &markers, EXPIRED_LAYER_TIMEOUT).await;

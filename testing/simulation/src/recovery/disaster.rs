@@ -17,7 +17,7 @@ pub(super) fn copy_objects(context: &Context, prefix: &str) -> Objects {
     context.store.list_keys(prefix).into_iter().filter_map(get_entry).collect()
 }
 
-pub(super) fn read_stored_manifest(context: &Context, id: DatabaseId) -> Option<Manifest> {
+pub(crate) fn read_stored_manifest(context: &Context, id: DatabaseId) -> Option<Manifest> {
     Manifest::decode(&context.store.get_object(&get_manifest_key(id))?).ok()
 }
 
@@ -77,9 +77,9 @@ pub(super) fn find_rollback(
         .then_some(manifest.flushed.lsn.0)
 }
 
-/// If an unsealed log of format level 3 has lost its last segment and the watermark above that, the store equals
-/// that of a crash before their writes. Returns the LSN that each database with commits in that segment had before
-/// it, or 0 if they are in a pack. `intact_objects` are the logs before the damage.
+/// If an unsealed log has lost a segment and every proof of its durability, the store equals that of a crash before
+/// those writes. Returns the LSN that each database with commits in that segment or a later one had before them, or 0
+/// if they are in a pack. `intact_objects` are the logs before the damage.
 pub(super) fn find_lsns_before_lost_segment(
     context: &Context,
     damaged_keys: &BTreeSet<String>,
@@ -91,20 +91,31 @@ pub(super) fn find_lsns_before_lost_segment(
     let (key, position) = damaged_keys.iter().find_map(|key| Some((key, parse_position(key)?)))?;
     let (store, prefix) = (&context.store, key.rsplit_once('/')?.0);
     let header = LogHeader::decode(&store.get_object(&format!("{prefix}/header"))?).ok()?;
+    let proof_keys = [
+        format!("{prefix}/{position:012}.copy"),
+        format!("{prefix}/{:012}.watermark", position + 1),
+    ];
     if header.is_sealed()
-        || !damaged_keys.contains(&format!("{prefix}/{:012}.watermark", position + 1))
+        || !proof_keys.iter().any(|key| damaged_keys.contains(key))
         || damaged_keys.iter().any(|key| store.get_object(key).is_some())
-        || store.list_keys(prefix).iter().filter_map(parse_position).any(|it| it > position)
     {
         return None;
     }
-    let segment = serde_json::to_value(describe_object(&intact_objects[key]).ok()?).ok()?;
     let mut lsns = BTreeMap::new();
-    for run in segment["runs"].as_array()?.iter().filter(|run| run["bounds"]["max_lsn"] != 0) {
-        let mut fragments = run["fragments"].as_array()?.iter();
-        let lsn = fragments.find_map(|it| it["batch"]["commit"]["previous_lsn"].as_u64());
-        lsns.entry(run["stream"]["database_id"].as_str()?.parse().ok()?)
-            .or_insert(lsn.unwrap_or(0));
+    for (key, content) in intact_objects.iter().filter(|(key, _)| key.starts_with(prefix)) {
+        if parse_position(key).is_none_or(|it| it < position) {
+            continue;
+        }
+        let segment = serde_json::to_value(describe_object(content).ok()?).ok()?;
+        if segment["kind"]["segment"]["durable_position"].as_u64()? > position {
+            return None;
+        }
+        for run in segment["runs"].as_array()?.iter().filter(|run| run["bounds"]["max_lsn"] != 0) {
+            let mut fragments = run["fragments"].as_array()?.iter();
+            let lsn = fragments.find_map(|it| it["batch"]["commit"]["previous_lsn"].as_u64());
+            lsns.entry(run["stream"]["database_id"].as_str()?.parse().ok()?)
+                .or_insert(lsn.unwrap_or(0));
+        }
     }
     Some(lsns)
 }

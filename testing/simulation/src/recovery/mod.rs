@@ -7,9 +7,9 @@ mod disaster;
 
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
+pub(crate) use disaster::read_stored_manifest;
 use disaster::{
     Buckets, StoreCopy, copy_objects, damage_objects, find_lsns_before_lost_segment, find_rollback,
-    read_stored_manifest,
 };
 use pagestore_bucket::MemoryFaults;
 use pagestore_platform::Environment;
@@ -148,16 +148,10 @@ pub(crate) async fn run_disaster(
     );
 
     start_cluster(context, cluster).await?;
-    // Nothing shows that a last segment has existed once its copy is lost too.
-    let positions = BTreeSet::from_iter(damaged_keys.iter().map(|key| key.split('.').next()));
-    let is_undetectable = damaged_keys.len() == 2 && positions.len() == 1;
     for survivor in &mut survivors {
         let id = Some(survivor.database.info.id);
         if findings.iter().any(|finding| is_refusal(finding) && finding.database_id == id) {
             continue;
-        }
-        if is_undetectable {
-            survivor.expected_lsn = survivor.min_lsn;
         }
         if let Some(&lsn) = remaining_lsns.get(&survivor.database.info.id) {
             survivor.expected_lsn = survivor.expected_lsn.min(lsn.max(survivor.min_lsn));

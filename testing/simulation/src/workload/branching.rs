@@ -188,8 +188,9 @@ pub(super) async fn rename_database(
         Err(error) if error.code == ErrorCode::DatabaseNotFound => return Ok(()),
         Err(error) => return database.check_error("rename", &error),
     }
+    // Another database may have been created with that name since.
     ensure!(
-        client.open_database(info.name.clone()).await.is_err(),
+        !client.open_database(info.name.clone()).await.is_ok_and(|it| it.get_id() == info.id),
         "the former name {} is opened",
         info.name
     );

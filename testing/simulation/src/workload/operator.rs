@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagestore_bucket::LOG_PREFIX;
 use pagestore_client::{Client, Database};
 use pagestore_types::{ApiError, ErrorCode, Lsn, ServerId};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -11,7 +12,7 @@ use super::{
 };
 use crate::{
     cluster::get_server_id, context::Context, damage::accept_damage_report, faults::Fault,
-    model::Existence, report::Violation,
+    model::Existence, recovery::read_stored_manifest, report::Violation,
 };
 
 /// It exceeds the retention of 1 s, and the 10 s after a restart in which nothing expires.
@@ -123,11 +124,18 @@ async fn run_operation(
 
 /// Returns whether `error` names a database that `server` keeps, and a damaged object that it depends on.
 fn is_blocked_drain(context: &Context, server: &ServerId, error: &ApiError) -> bool {
-    let id = error.message.split(' ').find_map(|word| word.parse().ok());
+    let Some(id) = error.message.split(' ').find_map(|word| word.parse().ok()) else {
+        return false;
+    };
+    let streams = read_stored_manifest(context, id).map(|it| it.list_log_streams());
+    let log_prefixes = streams.iter().flatten().map(|it| format!("{LOG_PREFIX}{}/", it.log_id));
+    let prefixes = Vec::from_iter(log_prefixes.chain([format!("databases/{id}/")]));
+    let is_needed = |key: &String| prefixes.iter().any(|prefix| key.starts_with(prefix));
     error.code == ErrorCode::DataCorrupt
         && error.message.starts_with(&format!("server {server} keeps "))
-        && id.is_some()
-        && accept_damage_report(context, id, &error.message)
+        && (context.store.list_damaged_keys().iter())
+            .any(|key| is_needed(key) && error.message.contains(key))
+        && accept_damage_report(context, Some(id), &error.message)
 }
 
 async fn set_retention(
@@ -165,7 +173,8 @@ pub(crate) async fn erase_history(database: &TrackedDatabase) -> Result<(), Viol
     // A jump can have dated commits in the future.
     if database.context.scenario.faults.contains(&Fault::ClockJump) {
         let lsn = Lsn(database.get_knowledge().durable_lsn);
-        let deadline = Instant::now() + MAX_HOLD_DURATION + database.context.total_clock_jump.get();
+        let extension = database.context.clock_offsets.borrow().compute_max_hold_extension();
+        let deadline = Instant::now() + MAX_HOLD_DURATION + extension;
         while let Err(error) = handle.expire_versions(lsn).await {
             if error.message.contains("the held LSN") && Instant::now() < deadline {
                 sleep(Duration::from_secs(1)).await;
@@ -202,6 +211,7 @@ pub(crate) async fn delete_database(
         }
     }
     database.get_model().knowledge.existence = Existence::Deleted;
+    database.get_model().deletion_time.get_or_insert_with(Instant::now);
     database.context.ended_token_generations.borrow_mut().insert(database.info.id, u64::MAX);
     database.record_event("database deleted", format_args!(""));
     if database.context.scenario.faults.contains(&Fault::LongPartition) {
