@@ -71,7 +71,7 @@ def test_drain_moves_databases(client, database):
     assert [server.id for server in client.list_servers()] == ["server-0", "server-1"]
     with pytest.raises(errors.InvalidArgumentError):
         client.remove_server("server-1")
-    assert client.finalize_cluster() == 4
+    assert client.finalize_cluster() == 5
 
 
 def test_tokens_limit_access(client, database):

@@ -138,7 +138,7 @@ impl Finalization<'_> {
         if copy_version > Some(stored.manifest.version) {
             return Ok(());
         }
-        while !stored.manifest.format_level.is_finalized() {
+        while stored.manifest.format_level < FormatLevel::LATEST {
             match &stored.manifest.owner.ownership {
                 Ownership::Deleted => return Ok(()),
                 Ownership::Owned { server, log_id }

@@ -280,9 +280,13 @@ async fn verify_fixture(directory: &Path) {
     };
     assert_answers().await;
     // Only a cluster of the previous release waits for the command, since it can be rolled back.
-    let expected_level = if directory.ends_with("0.3.0") { 3 } else { 4 };
+    let expected_level = match directory.file_name().and_then(|name| name.to_str()) {
+        Some("0.3.0") => 3,
+        Some("0.4.0" | "0.5.0") => 4,
+        _ => 5,
+    };
     let result = cluster.run_json_command("cluster finalize").await;
-    assert_eq!(result, json!({"previous_format_level": expected_level, "format_level": 4}));
+    assert_eq!(result, json!({"previous_format_level": expected_level, "format_level": 5}));
     for name in DATABASE_NAMES {
         cluster.run_command(&format!("db compact {name}")).await;
     }

@@ -3,7 +3,6 @@
 use std::{fs, os::unix::fs::symlink, path::Path, time::SystemTime};
 
 use pagestore_local_cluster::{Node, NodeConfig, Role, Signal};
-use pagestore_types::envelope::FormatLevel;
 use serde_json::{Value, json};
 use tokio::process::Command;
 
@@ -15,8 +14,8 @@ use crate::{
 const DATABASE_NAMES: [&str; 3] = ["a", "b", "c"];
 /// What an old process reports when it reads the finalized cluster marker, or the catalog head.
 const VERSION_ERRORS: [&str; 2] = [
-    "finalized at format level 4, but this release supports only level 3",
-    "format version 4 is not supported; this release reads version 3",
+    "finalized at format level 5, but this release supports only level 4",
+    "format level 5 is not supported; this release reads level 4",
 ];
 
 /// Each node runs the target of its own link in `directory`.
@@ -108,13 +107,8 @@ async fn run_operator_commands(cluster: &TestCluster, name: &str) {
     let token = run_command("db token @").await["token"].take();
     let reader = cluster.with_token(token.as_str().unwrap());
     reader.assert_counter(name, 3).await;
-    // Release 0.3.0 has no prefix tokens.
-    if cluster.get("/v1/cluster").await["format_level"] == FormatLevel::V3.0 {
-        run_command("db revoke-tokens @").await;
-    } else {
-        let prefix_token = run_command("token issue @ --read").await;
-        run_command(&format!("token revoke {}", prefix_token["id"])).await;
-    }
+    let prefix_token = run_command("token issue @ --read").await;
+    run_command(&format!("token revoke {}", prefix_token["id"])).await;
     let request_line = format!("GET /v1/databases/{name}/pages/0?lsn=3");
     assert_eq!(reader.send_with_retries(&request_line, &Value::Null).await.status, 401);
 
@@ -153,7 +147,7 @@ async fn run_operator_commands(cluster: &TestCluster, name: &str) {
 }
 
 #[tokio::test]
-#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.3.0 or 0.4.0"]
+#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.4.0 or 0.5.0"]
 async fn the_commands_of_this_release_work_in_a_mixed_cluster() {
     let links = tempfile::tempdir().unwrap();
     let cluster = start_previous_cluster(links.path()).await;
@@ -172,14 +166,10 @@ async fn the_commands_of_this_release_work_in_a_mixed_cluster() {
 }
 
 #[tokio::test]
-#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.3.0 or 0.4.0"]
+#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.4.0 or 0.5.0"]
 async fn a_branch_that_the_earlier_release_has_refused_stays_refused() {
     let links = tempfile::tempdir().unwrap();
     let cluster = start_previous_cluster(links.path()).await;
-    // Release 0.3.0 records no refusals.
-    if cluster.get("/v1/cluster").await["format_level"] == FormatLevel::V3.0 {
-        return;
-    }
     cluster.create_database("orders", "server-0").await;
     cluster.increment_counter("orders", 1).await;
     let id = cluster.create_database("report", "server-0").await["id"].take();
@@ -198,11 +188,10 @@ async fn a_branch_that_the_earlier_release_has_refused_stays_refused() {
 }
 
 #[tokio::test]
-#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.3.0 or 0.4.0"]
+#[ignore = "set PREVIOUS_RELEASE to the pagestore executable of release 0.4.0 or 0.5.0"]
 async fn upgrade_rollback_and_finalization_keep_every_commit() {
     let (previous, links) = (&get_previous_executable(), tempfile::tempdir().unwrap());
     let cluster = start_previous_cluster(links.path()).await;
-    let previous_level = cluster.get("/v1/cluster").await["format_level"].take();
     for (index, name) in DATABASE_NAMES.into_iter().enumerate() {
         cluster.create_database(name, &format!("server-{index}")).await;
     }
@@ -221,19 +210,6 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
         for node in nodes.iter().cycle().skip(usize::from(is_crash)).take(nodes.len()) {
             restart_node(node, executable, is_crash).await;
         }
-    }
-    if previous_level == FormatLevel::LATEST.0 {
-        // A finalization has nothing to do, so the nodes of release 0.4.0 keep working after it.
-        for node in cluster.processes.list_nodes(Role::Controller) {
-            restart_node(node, EXECUTABLE, true).await;
-        }
-        let result =
-            run_with_all_controllers(&cluster, cluster.create_command("cluster finalize")).await;
-        assert_eq!(result, json!({"previous_format_level": 4, "format_level": 4}));
-        for role in [Role::Server, Role::Controller] {
-            restart_node(cluster.processes.get_node(role, 0), previous, true).await;
-        }
-        return;
     }
 
     let old_server = cluster.processes.get_server(2);
@@ -257,7 +233,7 @@ async fn upgrade_rollback_and_finalization_keep_every_commit() {
     })
     .await;
     let result = cluster.run_json_command("cluster finalize").await;
-    assert_eq!(result, json!({"previous_format_level": 3, "format_level": 4}));
+    assert_eq!(result, json!({"previous_format_level": 4, "format_level": 5}));
     old_server.send_signal(Signal::CONT).unwrap();
     for node in [old_server, old_standby] {
         wait_until("the old process exits", async || (!node.is_running()).then_some(())).await;

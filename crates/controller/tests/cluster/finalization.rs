@@ -125,7 +125,7 @@ async fn a_standby_resumes_a_finalization_and_fences_an_unregistered_server_firs
     cluster.crash_controller(CONTROLLER);
     cluster.get_controller(STANDBY).wait_until_active().await;
     let result = cluster.call_http_api(STANDBY, "POST", "/v1/cluster/finalize", "").await;
-    assert_eq!(result, json!({"previous_format_level": 3, "format_level": 4}));
+    assert_eq!(result, json!({"previous_format_level": 3, "format_level": 5}));
     assert!(log.confirm_ownership().await.is_err());
     assert_eq!(cluster.client.get_cluster().await.unwrap().format_level, FormatLevel::LATEST);
 }

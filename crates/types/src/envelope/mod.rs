@@ -21,16 +21,18 @@ impl FormatLevel {
     pub const V2: Self = Self(2);
     /// The formats of release 0.3.0.
     pub const V3: Self = Self(3);
-    /// Manifests and the catalog have tagged fields.
+    /// The formats of releases 0.4.0 and 0.5.0. Manifests and the catalog have tagged fields.
     pub const V4: Self = Self(4);
+    /// The formats of release 0.6.0. `docs/internals/format-versions.md` lists them, and says how to add one.
+    pub const V5: Self = Self(5);
     /// The lowest level that this build writes. A cluster below it is migrated when it starts.
     pub const MIN_WRITABLE: Self = Self::V3;
     /// The highest level that this build reads and writes.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
-    /// Returns whether the latest formats may be written. Until then, a rollback to release 0.3.0 is possible.
+    /// Returns whether an upgrade from release 0.3.0 is finalized.
     pub fn is_finalized(self) -> bool {
-        self >= Self::LATEST
+        self >= Self::V4
     }
 }
 
