@@ -39,7 +39,7 @@ async fn any_damaged_object_loses_the_runs_of_ended_streams_and_keeps_the_others
             }
         }
         let expected = fixture.recover(SECOND, 3).await.unwrap();
-        fixture.store_manifest(FIRST, |manifest| manifest.ownership = Ownership::Deleted);
+        fixture.store_manifest(FIRST, |manifest| manifest.owner.ownership = Ownership::Deleted);
         fixture.store_manifest(SECOND, |_| {});
 
         let key =

@@ -127,7 +127,7 @@ fn is_blocked_drain(context: &Context, server: &ServerId, error: &ApiError) -> b
     let Some(id) = error.message.split(' ').find_map(|word| word.parse().ok()) else {
         return false;
     };
-    let streams = read_stored_manifest(context, id).map(|it| it.list_log_streams());
+    let streams = read_stored_manifest(context, id).map(|it| it.owner.list_log_streams());
     let log_prefixes = streams.iter().flatten().map(|it| format!("{LOG_PREFIX}{}/", it.log_id));
     let prefixes = Vec::from_iter(log_prefixes.chain([format!("databases/{id}/")]));
     let is_needed = |key: &String| prefixes.iter().any(|prefix| key.starts_with(prefix));
