@@ -79,13 +79,19 @@ impl FrameWriter {
         for field in fields {
             self.push_inline(field);
         }
-        for body in bodies {
-            if body.len() < MIN_SHARED_BYTES {
-                self.push_inline(body);
-            } else {
-                self.queued_bytes += body.len();
-                self.segments.push_back(Segment::Shared(body.clone()));
-            }
+        bodies.iter().for_each(|body| self.push_encoded_bytes(body));
+    }
+
+    /// Queues a part of a frame. The caller must queue the rest before any other frame. Empty `bytes` only
+    /// request a flush of the stream.
+    #[inline]
+    pub fn push_encoded_bytes(&mut self, bytes: &Bytes) {
+        if bytes.len() < MIN_SHARED_BYTES {
+            self.push_inline(bytes);
+        } else {
+            self.queued_bytes += bytes.len();
+            self.needs_flush = true;
+            self.segments.push_back(Segment::Shared(bytes.clone()));
         }
     }
 

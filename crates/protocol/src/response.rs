@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     FrameWriter,
-    frame::{FieldReader, Frame, RequestId, decode_json, encode_json, kind},
+    frame::{
+        FieldReader, Frame, FrameHeader, HEADER_BYTES, RequestId, decode_json, encode_json, kind,
+    },
 };
 
 /// The successful result of a request.
@@ -39,6 +41,26 @@ pub struct Pages {
 }
 
 impl Pages {
+    /// The bytes of a `Pages` frame that precede its first page.
+    pub const PREFIX_BYTES: usize = HEADER_BYTES + 16;
+
+    /// Returns the start of a frame that `page_count` pages must follow.
+    #[inline]
+    pub fn encode_prefix(
+        request_id: RequestId,
+        lsn: Lsn,
+        page_size: PageSize,
+        page_count: usize,
+    ) -> [u8; Self::PREFIX_BYTES] {
+        let page_bytes = page_size.as_usize();
+        let payload_bytes = Self::PREFIX_BYTES - HEADER_BYTES + page_count * page_bytes;
+        let header = FrameHeader { payload_bytes, kind: kind::PAGES, request_id };
+        let fields = u128::from(lsn.0) | (page_bytes as u128) << 64 | (page_count as u128) << 96;
+        let mut prefix = [0; Self::PREFIX_BYTES];
+        prefix.copy_from_slice([header.encode(), fields.to_le_bytes()].as_flattened());
+        prefix
+    }
+
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.content.chunks_exact(self.page_size.as_usize())
     }
@@ -160,14 +182,9 @@ impl FrameWriter {
         page_size: PageSize,
         pages: &[Bytes],
     ) {
-        let page_bytes = page_size.as_usize();
-        let page_count = pages.iter().map(Bytes::len).sum::<usize>() / page_bytes;
-        let fields: &[&[u8]] = &[
-            &lsn.0.to_le_bytes(),
-            &(page_bytes as u32).to_le_bytes(),
-            &(page_count as u32).to_le_bytes(),
-        ];
-        self.push_frame(kind::PAGES, request_id, fields, pages);
+        let page_count = pages.iter().map(Bytes::len).sum::<usize>() / page_size.as_usize();
+        self.push_inline(&Pages::encode_prefix(request_id, lsn, page_size, page_count));
+        pages.iter().for_each(|page| self.push_encoded_bytes(page));
     }
 
     /// Queues a refusal. With [`RequestId::CONNECTION`], it explains a close that follows.

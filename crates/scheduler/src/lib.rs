@@ -1,6 +1,6 @@
 //! Divides the resources of a server among classes of work and databases.
 //!
-//! There is one mechanism. A [`Resource`] has a capacity in any unit, such as bytes of memory,
+//! A [`Resource`] has a capacity in any unit, such as bytes of memory,
 //! nanoseconds of disk time or concurrent requests. Work obtains a [`Permit`] for its cost before it
 //! starts, on behalf of a [`Consumer`]: one [`WorkClass`] of one database. While the capacity
 //! suffices, that takes one short critical section. Otherwise these rules apply:
@@ -11,8 +11,8 @@
 //! 4. Work with a timeout is refused at once if its own consumer has a standing queue. By rule 2,
 //!    only consumers above their fair share have one.
 //!
-//! A [`RunQueue`] applies the same order to the tasks that wait for a CPU, and a [`TurnQueue`] shares
-//! the time of an event loop. A [`TokenBucket`] limits the rate of one database, whatever is free.
+//! A [`RunQueue`] applies the same order to the tasks that wait for a CPU, and a [`WorkQueue`] orders
+//! the work of one event loop without a lock. A [`TokenBucket`] limits the rate of one database, whatever is free.
 //!
 //! The crate starts no task or thread, and is deterministic under tokio's paused clock.
 
@@ -24,7 +24,7 @@ mod request_admission;
 mod resource;
 mod run_queue;
 mod token_bucket;
-mod turn_queue;
+mod work_queue;
 
 pub use consumer::{Consumer, WorkClass};
 pub use registry::Scheduler;
@@ -33,7 +33,7 @@ pub use request_admission::{RequestAdmission, is_request_admitted};
 pub use resource::{Overloaded, Permit, Resource};
 pub use run_queue::RunQueue;
 pub use token_bucket::TokenBucket;
-pub use turn_queue::{TurnPermit, TurnQueue};
+pub use work_queue::WorkQueue;
 
 /// How long a client's read may wait for one resource. It leaves half of the 100 ms within which an
 /// overloaded server answers or refuses a read.

@@ -213,10 +213,6 @@ impl Resource {
         uses.into_iter().for_each(|(database_id, cost)| recent_use.add_cost(database_id, cost));
     }
 
-    pub(crate) fn record_use(&self, database_id: DatabaseId, cost: u64) {
-        self.record_uses([(database_id, cost)]);
-    }
-
     /// Reports that work has started or stopped to wait in a queue of the caller, which counts as
     /// saturation. The calls for one queue must alternate, starting with `true`.
     pub fn set_private_queue_active(&self, is_active: bool) {

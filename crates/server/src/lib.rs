@@ -17,6 +17,7 @@ mod membership;
 mod metrics;
 mod process;
 mod reactor;
+mod read_loop;
 mod reservations;
 mod server;
 mod settings;

@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use pagestore_platform::{
-    Disk, DiskCaller, DiskOperationKind, DiskOptions, DiskRead, DiskReadSet, MemoryDisk,
+    Disk, DiskCaller, DiskOperationKind, DiskOptions, DiskRead, DiskReader, MemoryDisk,
     OperationGuard, SystemDisk, is_disk_unavailable,
 };
 use pagestore_scheduler::READ_QUEUE_TIMEOUT;
@@ -81,7 +81,7 @@ async fn check_read_set(disk: &dyn Disk) {
     let (path, content) = (Path::new("blocks"), generate_content(300_000));
     disk.write_file(path, vec![content.clone()], create_guard()).await.unwrap();
     let file = disk.open_file(path, create_guard()).await.unwrap();
-    let (mut reads, guard) = (DiskReadSet::default(), Arc::new(AtomicIsize::new(isize::MAX)));
+    let (mut reads, guard) = (DiskReader::default(), Arc::new(AtomicIsize::new(isize::MAX)));
     // An io_uring accepts only the first two.
     let mut ranges = vec![1..6000, 70_001..78_000, 0..0, 5..200_000, 299_000..400_000];
     for range in ranges.clone() {
@@ -89,13 +89,17 @@ async fn check_read_set(disk: &dyn Disk) {
         let guard = create_counting_guard(&guard);
         reads.start_read(DiskRead { file: file.clone(), offset, length, guard }, range);
     }
-    while reads.count_reads() > 0 {
-        let (range, result) = std::future::poll_fn(|context| reads.poll_result(context)).await;
-        ranges.retain(|other_range| *other_range != range);
-        let expected = content.get(range).ok_or(ErrorKind::UnexpectedEof);
-        assert!(result.as_deref().map_err(|error| error.kind()) == expected);
-    }
-    assert_eq!((ranges.len(), Arc::strong_count(&guard)), (0, 1));
+    std::future::poll_fn(|context| {
+        reads.submit_reads(context);
+        for (range, result) in reads.take_results() {
+            ranges.remove(ranges.iter().position(|it| *it == range).expect("one result per read"));
+            let expected = content.get(range).ok_or(ErrorKind::UnexpectedEof);
+            assert!(result.as_deref().map_err(|error| error.kind()) == expected);
+        }
+        if ranges.is_empty() { std::task::Poll::Ready(()) } else { std::task::Poll::Pending }
+    })
+    .await;
+    assert_eq!(Arc::strong_count(&guard), 1);
     disk.remove_file(path, create_guard()).await.unwrap();
 }
 

@@ -1,7 +1,7 @@
 //! Charges the memory that one connection retains to the database that it serves.
 //!
 //! A connection reserves memory before it takes on a large request, and reports what it really
-//! retains after each turn. Within its *allowance* it never touches the shared resource. That is
+//! retains after each slice. Within its *allowance* it never touches the shared resource. That is
 //! [`FREE_BYTES`], unless all connections together retain too much within theirs.
 
 use std::{
@@ -19,7 +19,7 @@ use super::resources::{AllowancePool, FrontEndResources};
 const FREE_BYTES: usize = 65 << 10;
 /// The allowance while the pool is exhausted, and the unit in which its use is counted.
 const MIN_FREE_BYTES: usize = 4 << 10;
-/// Charges are multiples of this, so that most turns do not change them.
+/// Charges are multiples of this, so that most slices do not change them.
 const CHARGE_STEP_BYTES: usize = 32 << 10;
 
 pub(crate) struct BufferAccount {
@@ -57,7 +57,7 @@ impl BufferAccount {
         }
     }
 
-    /// Returns the allowance for the next turn. A connection keeps what it already uses.
+    /// Returns the allowance for the next slice. A connection keeps what it already uses.
     #[inline]
     pub fn update_allowance(&mut self) -> usize {
         let is_exhausted = self.pool.used_bytes.load(Relaxed) >= self.pool.capacity_bytes;
@@ -87,8 +87,25 @@ impl BufferAccount {
         let allowed_bytes = byte_count.min(self.free_bytes).saturating_sub(1);
         self.set_pooled_bytes(allowed_bytes - allowed_bytes % MIN_FREE_BYTES);
         let charge = self.compute_charge(byte_count);
-        self.has_forced_charge |= charge > self.permit.get_cost();
+        let previous_charge = self.permit.get_cost();
+        self.has_forced_charge |= charge > previous_charge;
         self.permit.set_cost(charge);
+        if charge > previous_charge || (charge < previous_charge && self.is_memory_short()) {
+            self.update_shortage();
+        }
+    }
+
+    fn update_shortage(&self) {
+        let is_short = self.resource.get_usage() > self.resource.get_capacity() / 2;
+        if is_short != self.is_memory_short() {
+            self.pool.is_buffer_memory_short.store(is_short, Relaxed);
+        }
+    }
+
+    /// Returns whether a connection must keep what it has not reserved within its allowance.
+    #[inline]
+    pub fn is_memory_short(&self) -> bool {
+        self.pool.is_buffer_memory_short.load(Relaxed)
     }
 
     /// Reserves a total of `byte_count` bytes, if that is within the consumer's share.
@@ -104,7 +121,7 @@ impl BufferAccount {
     }
 
     /// Like [`Self::try_reserve`], but a forced charge covers `byte_count` only if the consumer is within
-    /// its share. Otherwise a queue could grow into the charge for the other buffers in every turn.
+    /// its share. Otherwise a queue could grow into the charge for the other buffers in every slice.
     #[inline]
     pub fn try_reserve_for_queue(&mut self, byte_count: usize) -> bool {
         if self.has_forced_charge && byte_count > self.free_bytes {
@@ -112,6 +129,9 @@ impl BufferAccount {
                 return false;
             }
             self.has_forced_charge = false;
+        }
+        if self.compute_charge(byte_count) > self.permit.get_cost() {
+            self.update_shortage();
         }
         self.try_reserve(byte_count)
     }
@@ -159,6 +179,6 @@ impl BufferAccount {
 
 impl Drop for BufferAccount {
     fn drop(&mut self) {
-        self.set_pooled_bytes(0);
+        self.set_usage(0);
     }
 }

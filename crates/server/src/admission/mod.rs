@@ -8,15 +8,14 @@ mod poll_quota;
 mod read_queue;
 mod resources;
 mod shedding;
-mod turn;
+mod time_slice;
 
 pub(crate) use self::{
     buffer_account::BufferAccount,
     poll_quota::PollQuota,
     read_queue::{QueuedRead, ReadQueue, ReadStage},
     resources::FrontEndResources,
-    turn::{
-        Bottleneck, INPUT_QUANTUM_BYTES, MAX_FIRST_TURN_DURATION, MIN_TURN_COST,
-        PAGE_POLL_COST_BYTES, PAGES_PER_CLOCK_READ, Turn,
+    time_slice::{
+        BLOCK_COST_BYTES, Bottleneck, INPUT_QUANTUM_BYTES, PAGE_POLL_COST_BYTES, TimeSlice,
     },
 };

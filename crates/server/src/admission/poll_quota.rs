@@ -1,4 +1,4 @@
-//! Limits the page reads that one turn advances, so that a large read is spread over several turns.
+//! Limits the page reads that one slice advances, so that a large read is spread over several slices.
 
 use std::{
     future::poll_fn,
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 /// A longer poll has replayed a slice of a long history, and uses up the quota.
 const MAX_ORDINARY_POLL_DURATION: Duration = Duration::from_micros(100);
 
-/// The polls that remain in this turn. It is negative once a poll has been deferred.
+/// The polls that remain in this slice. It is negative once a poll has been deferred.
 #[derive(Default)]
 pub(crate) struct PollQuota(AtomicIsize);
 

@@ -1,16 +1,12 @@
 //! The queue of the reads that wait for the reactor or the disk. It orders them and refuses the excess.
 //!
-//! Each stage serves its databases round robin, and a database's reads in order. A database's reads in
-//! both stages count toward its overload. The queue is generic over its entries, and takes no lock.
-//!
-//! Invariants:
-//! - The `order` of a stage lists exactly the databases that have a read in it, once each.
-//! - Each entry of `databases` has a read in some stage.
+//! Each stage gives its databases equal numbers of pages, and serves a database's reads in order. A
+//! database's reads in both stages count toward its overload. The queue is generic over its entries.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
+use pagestore_scheduler::{Consumer, WorkClass, WorkQueue};
 use pagestore_types::DatabaseId;
-use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::shedding::{LoadShedder, QueueSummary};
@@ -20,7 +16,7 @@ use super::shedding::{LoadShedder, QueueSummary};
 pub(crate) enum ReadStage {
     /// Reactor time, to look its pages up in memory.
     Lookup,
-    /// Its turn to fetch the missing pages.
+    /// Room to fetch the missing pages.
     Fetch,
 }
 
@@ -32,32 +28,32 @@ pub(crate) trait QueuedRead {
     fn get_database_id(&self) -> DatabaseId;
     /// Returns when it entered its first stage, by [`ReadQueue::get_queue_time`].
     fn get_entry_time(&self) -> Instant;
+    fn count_pages(&self) -> usize;
     fn get_retained_bytes(&self) -> usize;
 }
 
 #[derive(Default)]
 struct StageState {
-    order: VecDeque<DatabaseId>,
     read_count: usize,
     retained_bytes: usize,
 }
 
 /// The arrays are indexed by [`ReadStage`].
 pub(crate) struct ReadQueue<Read> {
-    databases: FxHashMap<DatabaseId, [VecDeque<Read>; 2]>,
+    /// `None` while there is no read, as on most connections.
+    queues: Option<Box<[WorkQueue<Read>; 2]>>,
     stages: [StageState; 2],
     shedder: LoadShedder,
 }
 
 impl<Read: QueuedRead> ReadQueue<Read> {
     pub fn new(queue_timeout: Duration) -> Self {
-        let (databases, stages) = Default::default();
-        Self { databases, stages, shedder: LoadShedder::new(queue_timeout) }
+        Self { queues: None, stages: Default::default(), shedder: LoadShedder::new(queue_timeout) }
     }
 
-    /// `blocked_time` is the time since the previous turn in which no response could be sent.
+    /// `blocked_time` is the time since the previous slice in which no response could be sent.
     #[inline]
-    pub fn start_turn(&mut self, now: Instant, blocked_time: Duration) {
+    pub fn start_slice(&mut self, now: Instant, blocked_time: Duration) {
         self.shedder.blocked_time += blocked_time;
         self.shedder.remove_expired_queues(now);
     }
@@ -79,34 +75,25 @@ impl<Read: QueuedRead> ReadQueue<Read> {
     }
 
     pub fn push_read(&mut self, stage: ReadStage, read: Read) {
-        let (database_id, state) = (read.get_database_id(), &mut self.stages[stage as usize]);
-        let reads = &mut self.databases.entry(database_id).or_default()[stage as usize];
-        if reads.is_empty() {
-            state.order.push_back(database_id);
-        }
+        let state = &mut self.stages[stage as usize];
         state.read_count += 1;
         state.retained_bytes += read.get_retained_bytes();
-        reads.push_back(read);
+        let queues = self.queues.get_or_insert_with(|| Box::new([0; 2].map(WorkQueue::new)));
+        queues[stage as usize].push_item(create_consumer(read.get_database_id()), read);
     }
 
     #[inline]
-    pub fn peek_read(&self, stage: ReadStage) -> Option<&Read> {
-        self.databases.get(self.stages[stage as usize].order.front()?)?[stage as usize].front()
+    pub fn peek_read(&mut self, stage: ReadStage) -> Option<&Read> {
+        Some(self.queues.as_mut()?[stage as usize].peek_item()?.1)
     }
 
     #[inline]
     pub fn pop_read(&mut self, stage: ReadStage) -> Option<Read> {
+        let queue = &mut self.queues.as_mut()?[stage as usize];
+        let (consumer, read) = queue.pop_item()?;
+        queue.charge_cost(consumer, read.count_pages() as u64);
+        self.queues.take_if(|queues| queues.iter().all(WorkQueue::is_empty));
         let state = &mut self.stages[stage as usize];
-        let database_id = state.order.pop_front()?;
-        let reads = self.databases.get_mut(&database_id)?;
-        let read = reads[stage as usize].pop_front()?;
-        if !reads[stage as usize].is_empty() {
-            state.order.push_back(database_id);
-        } else if reads.iter().all(VecDeque::is_empty) {
-            self.databases.remove(&database_id);
-        } else {
-            reads[stage as usize].shrink_to_fit();
-        }
         state.read_count -= 1;
         state.retained_bytes -= read.get_retained_bytes();
         Some(read)
@@ -127,8 +114,8 @@ impl<Read: QueuedRead> ReadQueue<Read> {
     /// Returns whether the read that [`Self::pop_read`] returns next is refused.
     pub fn refuses_next_read(&mut self, stage: ReadStage, now: Instant) -> bool {
         let Some(read) = self.peek_read(stage) else { return false };
-        let entry_time = read.get_entry_time();
-        let summary = self.summarize_reads(read.get_database_id(), ReadStage::ALL);
+        let (database_id, entry_time) = (read.get_database_id(), read.get_entry_time());
+        let summary = self.summarize_reads(database_id, ReadStage::ALL);
         summary.is_some_and(|summary| self.shedder.refuses_queued_read(summary, entry_time, now))
     }
 
@@ -148,16 +135,18 @@ impl<Read: QueuedRead> ReadQueue<Read> {
         database_id: DatabaseId,
         stages: &[ReadStage],
     ) -> Option<QueueSummary> {
-        let reads = self.databases.get(&database_id)?;
-        let queues = stages.iter().map(|&stage| &reads[stage as usize]);
-        let oldest_entry_time =
-            queues.clone().filter_map(VecDeque::front).map(Read::get_entry_time).min()?;
-        Some(QueueSummary {
-            database_id,
-            read_count: queues.map(VecDeque::len).sum(),
-            oldest_entry_time,
-        })
+        let (queues, consumer) = (self.queues.as_ref()?, create_consumer(database_id));
+        let (oldest_entry_time, read_count) = (stages.iter())
+            .filter_map(|&stage| queues[stage as usize].get_oldest_item(consumer))
+            .map(|(read, read_count)| (read.get_entry_time(), read_count))
+            .reduce(|left, right| (left.0.min(right.0), left.1 + right.1))?;
+        Some(QueueSummary { database_id, read_count, oldest_entry_time })
     }
+}
+
+#[inline]
+fn create_consumer(database_id: DatabaseId) -> Consumer {
+    Consumer::new(WorkClass::Read, database_id)
 }
 
 #[cfg(test)]
@@ -179,6 +168,10 @@ mod tests {
 
         fn get_entry_time(&self) -> Instant {
             self.entry_time
+        }
+
+        fn count_pages(&self) -> usize {
+            1
         }
 
         fn get_retained_bytes(&self) -> usize {
@@ -205,7 +198,7 @@ mod tests {
             assert_eq!(Vec::from_iter(indexes), expected);
             assert_eq!((queue.count_reads(stage), queue.get_retained_bytes(stage)), (0, 0));
         }
-        assert!(queue.databases.is_empty());
+        assert!(queue.queues.is_none());
     }
 
     #[test]
@@ -217,9 +210,9 @@ mod tests {
         {
             let reads = [vec![(Lookup, id); 20], vec![(Fetch, id); fetch_count]].concat();
             let mut queue = create_queue(&reads, start_time);
-            let refusals = Vec::from_iter((1..=10).map(|turn_number| {
-                let now = start_time + turn_number * interval;
-                queue.start_turn(now, blocked_time);
+            let refusals = Vec::from_iter((1..=10).map(|slice_number| {
+                let now = start_time + slice_number * interval;
+                queue.start_slice(now, blocked_time);
                 queue.refuses_next_read(Lookup, now)
             }));
             assert_eq!(

@@ -1,6 +1,9 @@
 //! The resources of the network front end.
 
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicUsize},
+};
 
 use pagestore_scheduler::{Resource, Scheduler};
 
@@ -13,6 +16,8 @@ const MAX_CONTROL_OPERATIONS: u64 = 8192;
 pub(crate) struct AllowancePool {
     pub used_bytes: AtomicUsize,
     pub capacity_bytes: usize,
+    /// Whether over half of `buffer_memory` is in use, as of the last charge for a queue or for unsent output.
+    pub is_buffer_memory_short: AtomicBool,
 }
 
 pub(crate) struct FrontEndResources {
@@ -39,6 +44,7 @@ impl FrontEndResources {
         let buffer_bytes = settings.buffer_memory_bytes as u64;
         Self {
             allowances: Arc::new(AllowancePool {
+                is_buffer_memory_short: AtomicBool::new(false),
                 used_bytes: AtomicUsize::new(0),
                 capacity_bytes: settings.allowance_memory_bytes,
             }),

@@ -81,7 +81,7 @@ impl LoadShedder {
         now - self.blocked_time
     }
 
-    /// Forgets the standing queues that have drained. Call it at the start of each turn.
+    /// Forgets the standing queues that have drained. Call it at the start of each slice.
     #[inline]
     pub fn remove_expired_queues(&mut self, now: Instant) {
         if !self.standing_queues.is_empty() {
@@ -122,7 +122,11 @@ impl LoadShedder {
     }
 
     /// Records that the read which entered its queue at `entry_time` is answered or starts its fetch.
+    #[inline]
     pub fn record_service(&mut self, database_id: DatabaseId, entry_time: Instant, now: Instant) {
+        if self.standing_queues.is_empty() {
+            return;
+        }
         let is_late = self.get_queue_time(now) - entry_time >= self.queue_timeout / 2;
         if let Some(queue) = self.standing_queues.get_mut(&database_id) {
             queue.was_served_since_sample = true;

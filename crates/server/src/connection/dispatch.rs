@@ -12,6 +12,7 @@ use pagestore_types::{ApiError, DatabaseId};
 
 use super::{
     Connection, Event, OTHER_REQUEST_COST_BYTES, READ_REQUEST_COST_BYTES, RECORD_COST_FACTOR,
+    SharedIo,
 };
 use crate::{
     control::{create_query, start_administrative_operation},
@@ -24,9 +25,9 @@ const CONTROL_REQUEST_COST_BYTES: usize = 8 << 10;
 const JSON_COST_FACTOR: usize = 32;
 
 impl Connection {
-    pub(super) fn handle_frame(&mut self, frame: &Frame) {
+    pub(super) fn handle_frame(&mut self, io: &mut SharedIo, frame: &Frame) {
         let request = Request::decode_from(self.principal, frame);
-        self.turn.input_cost_bytes += match request {
+        self.slice.input_cost_bytes += match request {
             Ok(Request::ReadPages(_)) => READ_REQUEST_COST_BYTES,
             Ok(Request::Server { .. } | Request::Call { .. }) => {
                 CONTROL_REQUEST_COST_BYTES + JSON_COST_FACTOR * frame.payload.len()
@@ -37,9 +38,9 @@ impl Connection {
             let permission = request.get_required_permission();
             self.principal.authorize(permission, &self.server.environment)?;
             if matches!(permission, Permission::Database(_, Access::Read)) && !is_hold(&request) {
-                self.server.lease.check_lease(self.turn.start_time)?;
+                self.server.lease.check_lease(self.slice.start_time)?;
             }
-            self.dispatch_request(frame.request_id, request)
+            self.dispatch_request(io, frame.request_id, request)
         });
         if let Err(error) = result {
             self.refuse_frame(frame, error);
@@ -57,6 +58,7 @@ impl Connection {
 
     fn dispatch_request(
         &mut self,
+        io: &mut SharedIo,
         request_id: RequestId,
         request: Request,
     ) -> Result<(), ApiError> {
@@ -66,8 +68,8 @@ impl Connection {
             self.buffer_account.set_consumer(consumer);
         }
         match request {
-            Request::Ping => self.output.push_response(request_id, &Response::Pong),
-            Request::ReadPages(read) => self.start_read(request_id, read)?,
+            Request::Ping => self.output.writer.push_response(request_id, &Response::Pong),
+            Request::ReadPages(read) => self.accept_read(io, request_id, read),
             Request::CommitPart { database_id, batch } => {
                 self.assembler.add_part(
                     &self.server,
@@ -103,7 +105,7 @@ impl Connection {
                 Request::Server { database_id, request } => {
                     self.start_control_request(request_id, database_id, *request, Some(header))?;
                 }
-                request => return self.dispatch_request(request_id, request),
+                request => return self.dispatch_request(io, request_id, request),
             },
             Request::Controller(_) => {
                 return Err(ApiError::invalid_argument(format!(
@@ -147,7 +149,7 @@ impl Connection {
         let server = self.server.clone();
         let key = header.map(|header| CallKey::new(header.call_id, &(database_id, &request)));
         if let Some(response) = key.and_then(|key| server.completed_calls.find_response(key)) {
-            self.output.push_response(request_id, &response);
+            self.output.writer.push_response(request_id, &response);
             return Ok(());
         }
         let response = start_administrative_operation(

@@ -47,7 +47,7 @@ impl Connection {
         let Some(payload_bytes) = self.input.peek_large_frame() else {
             // The allowance may have grown while the frame waited.
             self.buffer_account.cancel_request();
-            self.pauses.end_pause(self.turn.start_time);
+            self.pauses.end_pause(self.slice.start_time);
             return Poll::Ready(());
         };
         let total_bytes = self.get_retained_bytes() + payload_bytes;
@@ -55,9 +55,9 @@ impl Connection {
             true => Duration::ZERO,
             false => MAX_PAUSE.saturating_sub(self.pauses.total_duration),
         };
-        self.pauses.start_time.get_or_insert(self.turn.start_time);
+        self.pauses.start_time.get_or_insert(self.slice.start_time);
         let result = ready!(self.buffer_account.poll_reserve(context, total_bytes, max_pause));
-        self.pauses.end_pause(self.turn.start_time);
+        self.pauses.end_pause(self.slice.start_time);
         self.pauses.is_refusing = result.is_err();
         if let Err(refusal) = result
             && let Some(frame) = self.input.skip_frame()

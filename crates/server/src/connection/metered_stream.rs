@@ -1,4 +1,4 @@
-//! Limits the socket I/O of one turn, so that a large frame is transferred over several turns.
+//! Limits the socket I/O of one slice, so that a large frame is transferred over several slices.
 
 use std::{
     io::{self, IoSlice},

@@ -52,7 +52,7 @@ impl ActivityMonitor {
 impl Connection {
     /// Fails if the connection has timed out. Otherwise the task is woken for the next check.
     pub(super) fn poll_timeouts(&mut self, context: &mut Context<'_>) -> Result<(), ApiError> {
-        if self.turn.start_time < self.activity.next_poll_time {
+        if self.slice.start_time < self.activity.next_poll_time {
             return Ok(());
         }
         while self.activity.timer.as_mut().poll(context).is_ready() {

@@ -3,8 +3,8 @@
 
 use futures::TryFutureExt;
 use pagestore_protocol::{Principal, RequestId, Response};
-use pagestore_scheduler::{Consumer, Permit};
-use pagestore_types::ApiError;
+use pagestore_scheduler::{Consumer, Permit, WorkClass};
+use pagestore_types::{ApiError, DatabaseId};
 
 use super::{Connection, Event};
 
@@ -25,26 +25,28 @@ impl Connection {
         Ok(permit.ok_or_else(|| resource.record_refusal())?)
     }
 
-    /// Handles the event or the error of `operation` later. `heap_bytes` is the memory that it
+    /// Handles the event or the error of a read's `operation` later. `heap_bytes` is the memory that it
     /// retains outside its future.
-    pub(super) fn start_wait(
+    pub(super) fn start_read_wait_future(
         &mut self,
         request_id: RequestId,
+        database_id: DatabaseId,
         heap_bytes: usize,
         operation: impl Future<Output = Result<Event, ApiError>> + Send + 'static,
     ) -> Result<(), ApiError> {
-        self.start_wait_as(self.principal, request_id, heap_bytes, operation)
+        let consumer = Consumer::new(WorkClass::Read, database_id);
+        self.start_wait((self.principal, consumer), request_id, heap_bytes, operation)
     }
 
-    /// Like [`Self::start_wait`], but the wait ends with the token of `principal`.
-    fn start_wait_as(
+    /// The wait is charged to `consumer`, and ends with the token of `principal`.
+    fn start_wait(
         &mut self,
-        principal: Principal,
+        (principal, consumer): (Principal, Consumer),
         request_id: RequestId,
         heap_bytes: usize,
         operation: impl Future<Output = Result<Event, ApiError>> + Send + 'static,
     ) -> Result<(), ApiError> {
-        let permit = self.reserve_wait(self.consumer, size_of_val(&operation) + heap_bytes)?;
+        let permit = self.reserve_wait(consumer, size_of_val(&operation) + heap_bytes)?;
         // Without the box, each enclosing future would have room for another copy.
         let operation = Box::pin(operation);
         let server = self.server.clone();
@@ -56,7 +58,7 @@ impl Connection {
         Ok(())
     }
 
-    /// Like [`Self::start_wait`], for an operation whose result is the response.
+    /// Sends the result of `response` later. `heap_bytes` is the memory that it retains outside its future.
     pub(super) fn respond_later(
         &mut self,
         request_id: RequestId,
@@ -75,7 +77,7 @@ impl Connection {
         response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
     ) -> Result<(), ApiError> {
         let event = response.map_ok(move |response| Event::QueryResult(request_id, response));
-        self.start_wait_as(principal, request_id, heap_bytes, event)
+        self.start_wait((principal, self.consumer), request_id, heap_bytes, event)
     }
 
     /// Like [`Self::respond_later`], for an operation that acquires a token permit before its effect.
@@ -87,7 +89,7 @@ impl Connection {
         response: impl Future<Output = Result<Response, ApiError>> + Send + 'static,
     ) -> Result<(), ApiError> {
         let event = response.map_ok(move |response| Event::Response(request_id, Ok(response)));
-        self.start_wait_as(Principal::NODE, request_id, heap_bytes, event)
+        self.start_wait((Principal::NODE, self.consumer), request_id, heap_bytes, event)
     }
 
     /// Every query can be repeated, so a large `response` is refused if there is no memory for it.

@@ -157,7 +157,7 @@ impl Connection {
         WriteHeader {
             request_id,
             database_id,
-            arrival_time: self.turn.start_time,
+            arrival_time: self.slice.start_time,
             is_pipelined: false,
             accepts_receipt: false,
             record_bytes: 0,
@@ -288,11 +288,11 @@ impl Connection {
         }
     }
 
-    /// Like [`Self::admit_write`], but leaves the rest of a long queue to later turns.
+    /// Like [`Self::admit_write`], but leaves the rest of a long queue to later slices.
     fn admit_queued_write(&mut self, write: Write) -> Option<BoxFuture<'static, Event>> {
-        self.turn.input_cost_bytes += OTHER_REQUEST_COST_BYTES
+        self.slice.input_cost_bytes += OTHER_REQUEST_COST_BYTES
             + RECORD_COST_FACTOR * write.header.record_bytes.min(MAX_INLINE_COMMIT_BYTES);
-        if self.turn.input_cost_bytes < INPUT_QUANTUM_BYTES {
+        if self.slice.input_cost_bytes < INPUT_QUANTUM_BYTES {
             return self.admit_write(write);
         }
         let (server, principal) = (self.server.clone(), self.principal);

@@ -101,9 +101,9 @@ fn encode_request_metrics(
     let migration_count = metrics.sum_counters(|reactor| &reactor.migration_count);
     let help = "Moves of a connection to a less busy reactor.";
     encode_counter(encoder, "connection_migrations", help, migration_count)?;
-    let delegated_count = metrics.sum_counters(|reactor| &reactor.delegated_read_count);
-    let help = "Reads of a connection with a backlog that a less busy reactor has fetched.";
-    encode_counter(encoder, "delegated_reads", help, delegated_count)?;
+    let slow_read_count = metrics.sum_counters(|reactor| &reactor.slow_read_count);
+    let help = "Reads that needed more than memory and blocks of open local files.";
+    encode_counter(encoder, "slow_reads", help, slow_read_count)?;
     let connection_count = metrics.sum_counters(|reactor| &reactor.connection_count);
     encode_gauge(encoder, "connections", "Authenticated connections.", connection_count)
 }

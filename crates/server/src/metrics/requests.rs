@@ -9,7 +9,7 @@ use pagestore_types::ErrorCode;
 
 use super::{LatencyHistogram, LatencySnapshot};
 
-/// Latencies run from the turn that read a request to the turn that sent its response.
+/// Latencies run from the slice that read a request to the slice that sent its response.
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct ReactorMetrics {
@@ -21,7 +21,7 @@ pub(crate) struct ReactorMetrics {
     /// The connections that this reactor accepted, wherever they run now.
     pub connection_count: AtomicU64,
     pub migration_count: AtomicU64,
-    pub delegated_read_count: AtomicU64,
+    pub slow_read_count: AtomicU64,
     /// Indexed by `ErrorCode as usize`.
     pub error_counts: [AtomicU64; ErrorCode::ALL.len()],
 }
@@ -31,8 +31,8 @@ impl ReactorMetrics {
         self.error_counts[code as usize].fetch_add(error_count, Relaxed);
     }
 
-    pub fn count_delegated_read(&self) {
-        self.delegated_read_count.fetch_add(1, Relaxed);
+    pub fn count_slow_read(&self) {
+        self.slow_read_count.fetch_add(1, Relaxed);
     }
 
     pub fn count_migration(&self) {

@@ -27,8 +27,8 @@ use crate::{
 pub const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 /// An idle connection occupies about 5 KiB, and may retain 4 KiB that no resource accounts for.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 32 << 10;
-/// A worker has an event loop and an io_uring, each with its signals.
-const DESCRIPTORS_PER_WORKER: usize = 5;
+/// A worker has an event loop with its signals, and an io_uring each for its read loop and its futures.
+const DESCRIPTORS_PER_WORKER: usize = 6;
 /// For the other threads, the listener, the data directory and the connections to other nodes.
 const BASE_DESCRIPTOR_COUNT: usize = 64;
 const MIN_CONNECTION_COUNT: usize = 32;

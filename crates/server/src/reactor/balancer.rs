@@ -2,7 +2,7 @@
 //!
 //! Traffic is skewed, so equal connection counts are not equal load. Every [`BALANCE_INTERVAL`] the
 //! balancer pairs the busiest reactors with the least busy ones, and orders each of the former to
-//! shed half the difference. Connections claim parts of an order at the end of their turns, so no
+//! shed half the difference. Connections claim parts of an order at the end of their slices, so no
 //! list of connections is needed. A *load* is the busy fraction of a period.
 //!
 //! A saturated reactor builds a backlog, so it does not wait for that interval. It sheds connections
@@ -16,7 +16,7 @@ use std::{
     pin::pin,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -32,8 +32,6 @@ const BALANCE_INTERVAL: Duration = Duration::from_millis(250);
 const SATURATION_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 /// The loads of such a short period vary more, so they must differ by this multiple of the threshold.
 const SATURATION_THRESHOLD_FACTOR: f64 = 1.5;
-/// A fetch costs more on another reactor, so their loads must differ by this multiple of the threshold.
-const DELEGATION_THRESHOLD_FACTOR: f64 = 2.5;
 const MIGRATION_COOLDOWN: Duration = Duration::from_millis(500);
 /// A migration costs about as much as a read, so an order is not divided into more parts than this.
 const MAX_MIGRATIONS_PER_ORDER: usize = 128;
@@ -56,14 +54,11 @@ struct MigrationOrder {
 #[derive(Default)]
 #[repr(align(128))]
 pub(crate) struct ReactorLoad {
-    /// The total duration of turns.
+    /// The total duration of slices.
     busy_ns: AtomicU64,
-    /// A hint that `order` is set, so that a turn normally takes no lock.
+    /// A hint that `order` is set, so that a slice normally takes no lock.
     has_order: AtomicBool,
     order: Mutex<Option<MigrationOrder>>,
-    /// A bit for each of the first 64 reactors that has time for the fetches of this one.
-    delegate_mask: AtomicU64,
-    latest_delegate_index: AtomicU32,
 }
 
 impl ReactorLoad {
@@ -82,16 +77,6 @@ impl ReactorLoad {
             poll
         })
         .await
-    }
-
-    /// Returns the index of a reactor that is much less busy than this one, round robin.
-    #[inline]
-    pub fn select_delegate(&self) -> Option<usize> {
-        let mask = Some(self.delegate_mask.load(Relaxed)).filter(|&mask| mask != 0)?;
-        let first_index = self.latest_delegate_index.load(Relaxed) + 1;
-        let index = (first_index + mask.rotate_right(first_index).trailing_zeros()) % u64::BITS;
-        self.latest_delegate_index.store(index, Relaxed);
-        Some(index as usize)
     }
 
     fn replace_order(&self, order: Option<MigrationOrder>) -> Option<MigrationOrder> {
@@ -136,14 +121,14 @@ impl ConnectionLoad {
         }
     }
 
-    /// Records a turn. Returns the index of the reactor to which the connection must move, if any.
+    /// Records a slice. Returns the index of the reactor to which the connection must move, if any.
     #[inline]
-    pub fn record_turn(&mut self, start: Instant, end: Instant) -> Option<usize> {
+    pub fn record_slice(&mut self, start: Instant, end: Instant) -> Option<usize> {
         let duration = end - start;
         self.reactor.record_busy_time(duration);
         let mut window = end - self.window_start;
         if window > 2 * BALANCE_INTERVAL {
-            // Shrinking the window and its content alike makes older turns count less.
+            // Shrinking the window and its content alike makes older slices count less.
             self.busy_time = self.busy_time.mul_f64(BALANCE_INTERVAL.div_duration_f64(window));
             (window, self.window_start) = (BALANCE_INTERVAL, end - BALANCE_INTERVAL);
         }
@@ -159,7 +144,7 @@ impl ConnectionLoad {
 #[derive(Clone)]
 struct BusyTimes {
     sample_time: Instant,
-    turn_times: Vec<Duration>,
+    slice_times: Vec<Duration>,
     /// Of the reactors that are no service workers. It includes disk submissions and the scheduler.
     runtime_time: Duration,
     task_time: Duration,
@@ -167,16 +152,16 @@ struct BusyTimes {
 
 impl BusyTimes {
     /// Returns the loads since `earlier`, with the penalty of the service workers, and their ratio to the
-    /// time in turns.
+    /// time in slices.
     fn compute_loads(&self, earlier: &Self, primary_count: usize) -> (Vec<f64>, f64) {
         let elapsed = self.sample_time - earlier.sample_time;
-        let times = self.turn_times.iter().zip(&earlier.turn_times);
+        let times = self.slice_times.iter().zip(&earlier.slice_times);
         let mut loads =
             Vec::from_iter(times.map(|(&time, &start)| (time - start).div_duration_f64(elapsed)));
         let runtime_load = (self.runtime_time - earlier.runtime_time).div_duration_f64(elapsed);
-        // The work outside turns is caused by them, and moves with them.
-        let turn_load = loads[..primary_count].iter().sum::<f64>().max(f64::EPSILON);
-        let overhead_factor = (runtime_load / turn_load).clamp(1.0, 2.0);
+        // The work outside slices is caused by them, and moves with them.
+        let slice_load = loads[..primary_count].iter().sum::<f64>().max(f64::EPSILON);
+        let overhead_factor = (runtime_load / slice_load).clamp(1.0, 2.0);
         loads.iter_mut().for_each(|load| *load *= overhead_factor);
         let demand = runtime_load / primary_count as f64;
         let service_count = (loads.len() - primary_count).max(1);
@@ -198,7 +183,7 @@ pub(crate) async fn balance_reactors(
 ) {
     let sample_times = || BusyTimes {
         sample_time: Instant::now(),
-        turn_times: Vec::from_iter(
+        slice_times: Vec::from_iter(
             reactors.iter().map(|it| Duration::from_nanos(it.busy_ns.load(Relaxed))),
         ),
         runtime_time: runtimes[..primary_count].iter().map(get_runtime_busy_time).sum(),
@@ -210,7 +195,6 @@ pub(crate) async fn balance_reactors(
         sleep(SATURATION_CHECK_INTERVAL).await;
         let current = sample_times();
         let (recent_loads, overhead_factor) = current.compute_loads(&previous, primary_count);
-        assign_delegates(&reactors, &recent_loads, DELEGATION_THRESHOLD_FACTOR * threshold);
         let saturation_threshold = SATURATION_THRESHOLD_FACTOR * threshold;
         if has_avoidable_saturation(&recent_loads, saturation_threshold) {
             issue_orders(&reactors, &recent_loads, saturation_threshold, overhead_factor);
@@ -221,15 +205,6 @@ pub(crate) async fn balance_reactors(
             interval_start = current.clone();
         }
         previous = current;
-    }
-}
-
-fn assign_delegates(reactors: &[Arc<ReactorLoad>], loads: &[f64], threshold: f64) {
-    for (index, reactor) in reactors.iter().enumerate() {
-        let max_load = loads.get(index).map_or(0.0, |load| load.min(1.0)) - threshold;
-        let candidates = (0..u64::BITS).zip(loads).filter(|&(_, &load)| load <= max_load);
-        let mask = candidates.map(|(index, _)| 1 << index).sum();
-        reactor.delegate_mask.store(mask, Relaxed);
     }
 }
 
@@ -251,7 +226,7 @@ fn add_service_penalty(loads: &mut Vec<f64>, primary_count: usize, demand: f64, 
     loads[primary_count..].iter_mut().for_each(|load| *load += penalty);
 }
 
-/// A connection knows only the time of its turns, which is `overhead_factor` times less than its load.
+/// A connection knows only the time of its slices, which is `overhead_factor` times less than its load.
 fn issue_orders(
     reactors: &[Arc<ReactorLoad>],
     loads: &[f64],
@@ -330,14 +305,6 @@ mod tests {
         assert_eq!(cases.map(|loads| has_avoidable_saturation(&loads, 0.15)), [true, false, false]);
     }
 
-    #[test]
-    fn fetches_go_round_robin_to_the_reactors_that_are_much_less_busy() {
-        let reactors: Vec<Arc<ReactorLoad>> = (0..4).map(|_| Arc::default()).collect();
-        assign_delegates(&reactors, &[0.1, 0.9, 0.8, 0.3], 0.25);
-        assert_eq!([(); 3].map(|()| reactors[1].select_delegate()), [Some(3), Some(0), Some(3)]);
-        assert_eq!(reactors[3].select_delegate(), None);
-    }
-
     #[tokio::test]
     async fn polls_of_a_measured_future_count_as_load() {
         let (load, poll_duration) = (ReactorLoad::default(), Duration::from_millis(2));
@@ -360,7 +327,7 @@ mod tests {
         issue_orders(&reactors, &[0.9, 0.1], DEFAULT_BALANCE_THRESHOLD, 1.0);
         let (mut load, now) = (ConnectionLoad::new(reactors[0].clone(), true), Instant::now());
         let early_time = now + MIGRATION_COOLDOWN / 2;
-        assert_eq!(load.record_turn(early_time, early_time), None);
-        assert_eq!(load.record_turn(now + MIGRATION_COOLDOWN, now + MIGRATION_COOLDOWN), Some(1));
+        assert_eq!(load.record_slice(early_time, early_time), None);
+        assert_eq!(load.record_slice(now + MIGRATION_COOLDOWN, now + MIGRATION_COOLDOWN), Some(1));
     }
 }

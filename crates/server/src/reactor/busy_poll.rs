@@ -1,4 +1,4 @@
-//! Keeps a reactor polling its sockets for a short time after each turn, so that the next request
+//! Keeps a reactor polling its sockets for a short time after each slice, so that the next request
 //! does not wait for the kernel to wake the thread.
 //!
 //! It lowers the median latency of a cached read by 20 to 40 microseconds. It is off by default

@@ -2,20 +2,16 @@
 
 mod balancer;
 mod busy_poll;
-mod delegation;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use pagestore_platform::Executor;
 use pagestore_protocol::Response;
-use pagestore_scheduler::{Overloaded, Resource, Scheduler, TurnQueue};
+use pagestore_scheduler::{Overloaded, Resource, Scheduler};
 use tokio::{runtime::Handle, sync::Notify, task::JoinSet};
 
-pub(crate) use self::{
-    balancer::{ConnectionLoad, DEFAULT_BALANCE_THRESHOLD},
-    delegation::wait_until_woken,
-};
+pub(crate) use self::balancer::{ConnectionLoad, DEFAULT_BALANCE_THRESHOLD};
 use self::{
     balancer::{ReactorLoad, balance_reactors},
     busy_poll::poll_after_activity,
@@ -25,10 +21,11 @@ use crate::ServerSettings;
 pub(crate) struct Reactor {
     pub runtime: Handle,
     pub load: Arc<ReactorLoad>,
-    pub turns: TurnQueue,
+    /// Reports the contention of the read loop and its heaviest databases.
+    pub time: Resource,
     /// For lack of reactor time, and for lack of disk time.
     pub read_refusals: [ReadRefusal; 2],
-    /// To be notified in each turn. `None` unless the reactor busy-polls.
+    /// To be notified in each round of the read loop. `None` unless the reactor busy-polls.
     pub activity: Option<Arc<Notify>>,
 }
 
@@ -66,7 +63,7 @@ pub(crate) fn start_reactors(
             load: Arc::default(),
             read_refusals: [&reactor_time, disk_time.unwrap_or(&reactor_time)]
                 .map(ReadRefusal::new),
-            turns: TurnQueue::new(reactor_time),
+            time: reactor_time,
             activity,
         });
     }

@@ -213,8 +213,14 @@ async fn incomplete_frames_of_many_connections_stay_within_the_memory() {
         client.send_bytes(&encode_header(60_000, 3, RequestId(9))).await;
     }
     sleep(Duration::from_secs(1)).await;
-    let refusal = timeout(Duration::from_millis(100), clients[299].receive(RequestId(9))).await;
-    assert_error(refusal.unwrap(), Throttled, "connection_buffer_bytes");
+    let mut admitted_count = 0;
+    for client in &mut clients {
+        match timeout(Duration::from_millis(1), client.receive(RequestId(9))).await {
+            Ok(refusal) => assert_error(refusal, Throttled, "connection_buffer_bytes"),
+            Err(_) => admitted_count += 1,
+        }
+    }
+    assert!(admitted_count * 60_000 <= 8 << 20, "{admitted_count} frames have a buffer");
 
     let mut client = node.connect().await;
     assert_pages(client.call(create_read(other_id, 1, [0])).await, 1, [0]);

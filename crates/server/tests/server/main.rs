@@ -12,6 +12,7 @@ mod import_cycles;
 mod limits;
 mod membership;
 mod overload;
+mod read_loop;
 mod reads;
 mod revocation;
 mod shutdown;

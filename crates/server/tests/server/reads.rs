@@ -44,12 +44,15 @@ async fn start_server_with_small_cache() -> (TestServer, DatabaseId) {
     (node, id)
 }
 
-fn shrink_cache(settings: &mut ServerSettings) {
+pub fn shrink_cache(settings: &mut ServerSettings) {
     (settings.storage.shared_memory_bytes, settings.storage.is_compression_enabled) =
         (8 << 20, false);
 }
 
-async fn create_flushed_database(node: &TestServer) -> DatabaseId {
+/// The durable LSN of [`create_flushed_database`].
+pub const FLUSHED_LSN: u64 = 17;
+
+pub async fn create_flushed_database(node: &TestServer) -> DatabaseId {
     let (id, mut client) = (node.create_database(1).await, node.connect().await);
     for (lsn, start_page) in (2..).zip((0..2048).step_by(128)) {
         let mut request = create_commit_request(id, lsn, 1);
@@ -65,14 +68,15 @@ async fn create_flushed_database(node: &TestServer) -> DatabaseId {
     id
 }
 
-fn create_unique_page(page: u64) -> Vec<u8> {
+pub fn create_unique_page(page: u64) -> Vec<u8> {
     (page + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes().repeat(PAGE_BYTES / 8)
 }
 
 /// Reads all pages of that database, `page_count` per request, with 16 requests in flight.
 async fn verify_short_reads(client: &mut TestClient, id: DatabaseId, page_count: usize) {
     for pages in Vec::from_iter(0..2048).chunks(16 * page_count) {
-        let reads = pages.chunks(page_count).map(|pages| create_read(id, 17, pages.to_vec()));
+        let reads =
+            pages.chunks(page_count).map(|pages| create_read(id, FLUSHED_LSN, pages.to_vec()));
         let request_ids = client.send_batch(reads).await;
         for (request_id, pages) in request_ids.into_iter().zip(pages.chunks(page_count)) {
             let response = client.receive(request_id).await.unwrap();
@@ -89,7 +93,9 @@ async fn short_reads_from_the_disk_need_no_second_search_unless_the_disk_fails()
         let mut client = node.connect().await;
         // Only the search of a future reaches it. A page whose index has been evicted needs one.
         let failpoint = node.pause_at("read.after_map_load", id);
-        client.send_batch((0..2048).step_by(4).map(|page| create_read(id, 17, [page]))).await;
+        client
+            .send_batch((0..2048).step_by(4).map(|page| create_read(id, FLUSHED_LSN, [page])))
+            .await;
         node.disk.start_operation_log();
         client.receive_until(Instant::now() + Duration::from_millis(400)).await;
         let (read_count, search_count) =
@@ -114,7 +120,7 @@ async fn disk_reads_of_a_client_that_does_not_read_delay_no_shutdown() {
     let (node, id) = start_server_with_small_cache().await;
     let mut client = node.connect().await;
     node.disk.set_latency(Duration::from_millis(100));
-    client.send_batch((0..1000).map(|page| create_read(id, 17, [page]))).await;
+    client.send_batch((0..1000).map(|page| create_read(id, FLUSHED_LSN, [page]))).await;
     sleep(Duration::from_millis(50)).await;
     node.disk.set_latency(Duration::ZERO);
     // A shutdown waits 3 s for the holders of its gate.
@@ -124,19 +130,35 @@ async fn disk_reads_of_a_client_that_does_not_read_delay_no_shutdown() {
     assert!(node.disk.take_operations().iter().all(|it| it.kind != DiskOperationKind::ReadRange));
 }
 
+#[tokio::test(start_paused = true)]
+async fn long_reads_from_the_disk_need_no_future() {
+    let (node, id) = start_server_with_small_cache().await;
+    let mut client = node.connect().await;
+    let earlier_count = node.get_metric("slow_reads_total").await;
+    node.disk.start_operation_log();
+    // The index of these pages stays cached, unlike the pages.
+    verify_short_reads(&mut client, id, 32).await;
+    let (read_count, future_count) = (
+        node.disk.take_operations().len() as u64,
+        node.get_metric("slow_reads_total").await - earlier_count,
+    );
+    assert!(read_count > 1000 && future_count <= 8, "{read_count} reads, {future_count} futures");
+}
+
 #[tokio::test]
-async fn backlog_of_one_connection_is_fetched_on_another_reactor() {
+async fn disk_reads_in_flight_survive_the_migration_of_their_connection() {
     let node = TestServer::start(|settings| {
         shrink_cache(settings);
         settings.balance_threshold = Some(1e-9);
     })
     .await;
-    let (id, mut client) = (create_flushed_database(&node).await, node.connect().await);
-    for page_count in [8, 128] {
-        let earlier_count = node.get_metric("delegated_reads_total").await;
-        while node.get_metric("delegated_reads_total").await == earlier_count {
-            verify_short_reads(&mut client, id, page_count).await;
-        }
+    let id = create_flushed_database(&node).await;
+    node.disk.set_latency(Duration::from_millis(1));
+    // Connections alternate between the two reactors, so the first and third share one.
+    let [mut first, _second, mut third] =
+        [node.connect().await, node.connect().await, node.connect().await];
+    while node.get_metric("connection_migrations_total").await == 0 {
+        tokio::join!(verify_short_reads(&mut first, id, 1), verify_short_reads(&mut third, id, 32));
     }
 }
 
@@ -178,17 +200,19 @@ async fn stuck_fetch_delays_no_cached_read_and_no_ping() {
     let node = TestServer::start(|_| {}).await;
     let (stuck_id, other_id) = (node.create_database(128).await, node.create_database(1).await);
     let mut client = node.connect().await;
+    for request in [ServerRequest::Flush, ServerRequest::Evict] {
+        client.call(create_control(stuck_id, request)).await.unwrap();
+    }
     let failpoint = node.pause_at("read.after_map_load", stuck_id);
-    // Reads that waited for their LSN take the fetch path. These exceed its byte limit.
-    let stuck_ids = client.send_all((0..10).map(|_| create_read(stuck_id, 2, 0..128))).await;
-    client.call(create_commit(stuck_id, 2, 128)).await.unwrap();
+    // These exceed the byte limit of the fetch window.
+    let stuck_ids = client.send_all((0..10).map(|_| create_read(stuck_id, 1, 0..128))).await;
     failpoint.wait_until_reached().await;
     assert_pages(client.call(create_read(other_id, 1, [0])).await, 1, [0]);
     client.call(Request::Ping).await.unwrap();
     assert!(failpoint.get_hit_count() <= 4 * 128);
     failpoint.release();
     for request_id in stuck_ids {
-        assert_pages(client.receive(request_id).await, 2, 0..128);
+        assert_pages(client.receive(request_id).await, 1, 0..128);
     }
 }
 

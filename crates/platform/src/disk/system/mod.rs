@@ -7,9 +7,9 @@ mod cost_model;
 mod device;
 mod file;
 mod read;
-mod read_queue;
 mod ring;
 mod ring_account;
+mod shared_ring;
 mod thread_pool;
 mod write;
 
@@ -24,13 +24,14 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use pagestore_scheduler::Resource;
 
+pub(super) use self::ring::Ring;
 use self::{
     device::Device,
     file::{SystemFile, detect_direct_alignment},
     thread_pool::JobContext,
     write::{ContentReader, WriteMode},
 };
-pub use self::{ring::get_disk_queue_age, write::shrink_file_gradually};
+pub use self::{read::RingRequest, shared_ring::get_disk_queue_age, write::shrink_file_gradually};
 use super::{DirectoryEntry, Disk, DiskFile, OperationGuard, validate_path};
 use crate::list_allowed_cpus;
 

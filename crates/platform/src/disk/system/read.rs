@@ -18,11 +18,17 @@ use rustix::io::{pread, retry_on_intr};
 use super::{cost_model::PIECE_BYTES, device::Device, file::Descriptor, thread_pool::JobContext};
 
 /// A read that has no buffer yet.
-pub(super) struct ReadRequest {
-    pub descriptor: Arc<Descriptor>,
-    pub offset: u64,
-    pub length: usize,
-    pub alignment: usize,
+pub struct RingRequest {
+    pub(super) descriptor: Arc<Descriptor>,
+    pub(super) offset: u64,
+    pub(super) length: usize,
+    pub(super) alignment: usize,
+}
+
+impl RingRequest {
+    pub(super) fn get_device(&self) -> &Arc<Device> {
+        &self.descriptor.device
+    }
 }
 
 pub(super) struct ReadOperation {
@@ -38,7 +44,7 @@ pub(super) struct ReadOperation {
 }
 
 impl ReadOperation {
-    pub fn new(ReadRequest { descriptor, offset, length, alignment }: ReadRequest) -> Self {
+    pub fn new(RingRequest { descriptor, offset, length, alignment }: RingRequest) -> Self {
         let prefix_length = (offset % alignment as u64) as usize;
         let aligned_length = (prefix_length + length).next_multiple_of(alignment);
         // The server's allocator usually aligns such a size, which saves the padding.

@@ -3,15 +3,12 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use pagestore_protocol::{ReadRequest, RequestId};
+use pagestore_protocol::{Pages, ReadRequest, RequestId};
 use pagestore_storage::{Attachment, Replica};
-use pagestore_types::{ApiError, DatabaseId, Lsn};
+use pagestore_types::{ApiError, DatabaseId, Lsn, PageSize};
 use tokio::time::Instant;
 
-use crate::{
-    admission::{PAGES_PER_CLOCK_READ, QueuedRead},
-    settings::get_wait_timeout,
-};
+use crate::{admission::QueuedRead, connection::output::SendBuffer, settings::get_wait_timeout};
 
 /// The fetch of a page holds a future, an index block and a disk buffer, however small the page is.
 const MIN_PAGE_FETCH_BYTES: usize = 8 << 10;
@@ -26,18 +23,49 @@ pub(in crate::connection) struct DurableRead {
     /// The client's LSN. `request.lsn` is a lower one if `not_modified_since` has saved a wait.
     pub requested_lsn: Lsn,
     pub replica: Replica,
+    pub page_size: PageSize,
+    /// Whether it has waited for an attach, its LSN or the fetch window.
+    pub has_waited: bool,
 }
 
 impl DurableRead {
-    /// Returns whether its pages are looked up without interruption.
-    pub fn is_short(&self) -> bool {
-        self.request.pages.len() <= PAGES_PER_CLOCK_READ
+    #[inline]
+    pub fn new(
+        request_id: RequestId,
+        arrival_time: Instant,
+        request: ReadRequest,
+        replica: Replica,
+    ) -> Self {
+        Self {
+            request_id,
+            arrival_time,
+            queue_entry_time: arrival_time,
+            requested_lsn: request.lsn,
+            request,
+            page_size: replica.get_page_size(),
+            replica,
+            has_waited: false,
+        }
     }
 
+    #[inline]
+    pub fn encode_prefix(&self) -> [u8; Pages::PREFIX_BYTES] {
+        let ReadRequest { lsn, pages, .. } = &self.request;
+        Pages::encode_prefix(self.request_id, *lsn, self.page_size, pages.len())
+    }
+
+    /// Completes the response whose pages are in the content space of `buffer`.
+    #[inline]
+    pub fn push_response(&self, buffer: &mut SendBuffer) {
+        buffer.push_response(self.encode_prefix(), self.get_response_bytes());
+    }
+
+    #[inline]
     pub fn get_response_bytes(&self) -> usize {
-        self.request.pages.len() * self.replica.get_page_size().as_usize()
+        self.request.pages.len() * self.page_size.as_usize()
     }
 
+    #[inline]
     pub fn get_fetch_bytes(&self) -> usize {
         self.get_response_bytes().max(self.request.pages.len() * MIN_PAGE_FETCH_BYTES)
     }
@@ -50,6 +78,10 @@ impl QueuedRead for DurableRead {
 
     fn get_entry_time(&self) -> Instant {
         self.queue_entry_time
+    }
+
+    fn count_pages(&self) -> usize {
+        self.request.pages.len()
     }
 
     fn get_retained_bytes(&self) -> usize {
@@ -88,6 +120,6 @@ pub(super) async fn wait_until_durable(
         .get_view()
         .wait_for_lsn(&request.pages, request.lsn, request.not_modified_since, timeout)
         .await?;
-    let queue_entry_time = arrival_time;
-    Ok(DurableRead { request_id, arrival_time, queue_entry_time, request, requested_lsn, replica })
+    let read = DurableRead::new(request_id, arrival_time, request, replica);
+    Ok(DurableRead { requested_lsn, has_waited: true, ..read })
 }

@@ -1,4 +1,4 @@
-//! Fetches the pages of one admitted read.
+//! Fetches the missing pages of one admitted read.
 //!
 //! All pages are fetched at once, and each can need a block of every run. That alone can exceed what a
 //! disk or the store serves within the queue timeout, however idle the server is. So after a refusal the
@@ -15,7 +15,7 @@ use pagestore_protocol::ReadRequest;
 use pagestore_scheduler::{READ_QUEUE_TIMEOUT, RequestAdmission, is_request_admitted};
 use pagestore_storage::Replica;
 use pagestore_types::{ApiError, ErrorCode};
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 use tokio::time::sleep;
 
 use crate::admission::PollQuota;
@@ -25,10 +25,11 @@ const WINDOW_DIVISOR: usize = 4;
 
 pub(super) type PageList = SmallVec<[Bytes; 1]>;
 
-/// A refusal fails the read if its database `is_overloaded`, or if a single page was being fetched.
+/// Fills the empty ones of `pages`. A refusal fails the read if its database `is_overloaded`, or if a single page was being fetched.
 pub(super) async fn fetch_pages(
     replica: &Replica,
     request: &ReadRequest,
+    mut pages: PageList,
     quota: &PollQuota,
     is_overloaded: bool,
 ) -> Result<PageList, ApiError> {
@@ -39,15 +40,17 @@ pub(super) async fn fetch_pages(
         let read = poll_fn(|context| {
             admission.poll_request(|| quota.poll_metered(read.as_mut(), context))
         });
-        return Ok(smallvec![read.await?]);
+        pages[0] = read.await?;
+        return Ok(pages);
     }
-    let mut read = Box::pin(fetch_several_pages(replica, request, quota, is_overloaded));
+    let mut read = Box::pin(fetch_several_pages(replica, request, pages, quota, is_overloaded));
     poll_fn(|context| admission.poll_request(|| read.as_mut().poll(context))).await
 }
 
 async fn fetch_several_pages(
     replica: &Replica,
     request: &ReadRequest,
+    mut pages: PageList,
     quota: &PollQuota,
     is_overloaded: bool,
 ) -> Result<PageList, ApiError> {
@@ -57,7 +60,6 @@ async fn fetch_several_pages(
         read.map(move |result| (index, result))
     };
     let mut window_length = request.pages.len();
-    let mut pages: PageList = smallvec![Bytes::new(); window_length];
     loop {
         let missing_indexes = Vec::from_iter((0..pages.len()).filter(|&it| pages[it].is_empty()));
         let (mut indexes, mut is_refused) = (missing_indexes.into_iter(), false);
