@@ -284,10 +284,10 @@ mod tests {
     fn the_descriptors_of_the_workers_are_not_given_to_connections() {
         let options =
             "--data-dir=. --memory-limit=256MiB --local-disk-limit=1MiB --reactor-count=512";
-        let settings = resolve_settings(options, 4096).unwrap();
-        let (worker_count, store_count) = (4 * 512, 4096 / 8);
+        let settings = resolve_settings(options, 8192).unwrap();
+        let (worker_count, store_count) = (6 * 512, 8192 / 8);
         let shared_count = settings.max_connections + settings.storage.max_open_file_count;
-        assert!(shared_count + worker_count + store_count <= 4096, "{shared_count}");
+        assert!(shared_count + worker_count + store_count <= 8192, "{shared_count}");
         let error = resolve_settings(options, 2048).unwrap_err();
         assert!(error.to_string().contains("descriptor limit 2048"), "{error}");
     }
