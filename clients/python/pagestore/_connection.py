@@ -27,12 +27,7 @@ _DISCARDED_ERROR = re.compile(
 )
 _ROLLBACK_ERROR_NAMES = ("SQLITE_IOERR", "SQLITE_FULL", "SQLITE_INTERRUPT")
 _ROLLBACK_MESSAGES = ("disk I/O error", "database or disk is full", "interrupted", "")
-_CHECK_PRAGMAS = (
-    "pagestore_check_commit",
-    "pagestore_commit_lsn",
-    "pagestore_is_writing",
-    "pagestore_rollback_state",
-)
+_CHECK_PRAGMAS = ("pagestore_check_commit", "pagestore_is_writing", "pagestore_rollback_state")
 # SQLite takes a byte order mark for a space.
 _LITERALS_AND_COMMENTS = re.compile(
     r"""'[^']*'|"[^"]*"|`[^`]*`|\[[^\]]*\]|--[^\n]*|/\*.*?(?:\*/|\Z)|\ufeff""", re.DOTALL
@@ -47,8 +42,6 @@ _SAVEPOINT_END = re.compile(
     re.IGNORECASE,
 )
 _MAY_CONTROL_TRANSACTION = re.compile(r"\s*[-/;\ufeffBCER]", re.IGNORECASE)
-_EXISTS_KEYWORD = re.compile(r"\bEXISTS\b", re.IGNORECASE)
-_SCHEMA_CONDITION = re.compile(r"\bIF\s+(?:NOT\s+)?EXISTS\b", re.IGNORECASE)
 _UNSEEN_ERROR = "an I/O error of another cursor"
 
 
@@ -65,14 +58,6 @@ def _ends_transaction(script: str) -> bool:
         statements = [sql for sql in statements if sql.strip() != "END"]
     keywords = filter(None, map(_find_transaction_keyword, reversed(statements)))
     return next(keywords, None) in ("commit", "rollback")
-
-
-def _has_schema_condition(sql: str) -> bool:
-    """Return whether `sql` has `IF EXISTS` or `IF NOT EXISTS`."""
-    return bool(
-        _EXISTS_KEYWORD.search(sql)
-        and _SCHEMA_CONDITION.search(_LITERALS_AND_COMMENTS.sub(" ", sql))
-    )
 
 
 def create_plain_cursor(connection: sqlite3.Connection) -> sqlite3.Cursor:
@@ -266,10 +251,6 @@ class Cursor(sqlite3.Cursor):
             if _find_transaction_keyword(sql) == "commit":
                 _record_failed_commit(connection)
             raise
-        # Beside an open cursor, the VFS gets no call for such a statement if it has nothing to do.
-        may_be_schema_statement = is_script or (self.description is None and self.rowcount < 0)
-        if may_be_schema_statement and _has_schema_condition(sql):
-            _query_pragma(connection, "pagestore_commit_lsn = schema")
 
     def __take_rows(self, max_count: int | None) -> list[Any]:
         assert self.__rows is not None

@@ -86,7 +86,7 @@ def set_token(connection: sqlite3.Connection, token: str) -> None:
 
 
 def get_commit_lsn(connection: sqlite3.Connection) -> int:
-    """Return an LSN that has all of the connection's writes, or 0 before the first."""
+    """Return an LSN that has all of the connection's writes, and the schema that it has seen."""
     with closing(create_plain_cursor(connection)) as cursor:
         return int(cursor.execute("SELECT pagestore_commit_lsn()").fetchall()[0][0])
 

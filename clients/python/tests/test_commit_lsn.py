@@ -35,8 +35,6 @@ def test_the_commit_lsn_covers_the_creation_of_an_existing_table(connections, pr
 def test_the_commit_lsn_covers_a_finalized_statement_beside_a_cursor(connections, method):
     first, second = connections
     with closing(second.execute("SELECT * FROM notes")):
-        getattr(second, method)("SELECT 1")
-        assert pagestore.sqlite.get_commit_lsn(second) == 0
         getattr(second, method)(CREATE_TABLE).close()
     assert pagestore.sqlite.get_commit_lsn(second) == pagestore.sqlite.get_commit_lsn(first)
 

@@ -5,7 +5,6 @@ the database must have the content that preceded the failed transaction.
 `SEED_COUNT` and `FIRST_SEED` select a longer run.
 """
 
-import gc
 import itertools
 import os
 import random
@@ -489,10 +488,12 @@ def test_an_rtree_stores_rows_after_an_interrupt_during_a_short_wait(
     assert count_rows_after_interrupted_rtree_connection(databases, []) == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True)
-def test_an_rtree_stores_rows_after_an_interrupt_without_a_wait(client, name, tmp_path):
-    """A known issue: with its lock and its pages, SQLite does not call the VFS."""
-    databases = Databases(client, name, tmp_path, open_apsw, 4096)
+@pytest.mark.parametrize("open_connection", [open_plain, open_apsw])
+def test_an_rtree_stores_rows_after_an_interrupt_without_a_wait(
+    client, name, tmp_path, open_connection
+):
+    """With its lock and its pages, SQLite does not call the VFS."""
+    databases = Databases(client, name, tmp_path, open_connection, 4096)
     statements = ["BEGIN", "SELECT * FROM sqlite_stat1"]
     assert count_rows_after_interrupted_rtree_connection(databases, statements) == 1
 
@@ -542,10 +543,7 @@ def test_a_failed_read_in_a_view_of_an_rtree_keeps_the_authorizer(client, name, 
             assert results == [[(7,)]] * max(len(results), 1)
 
 
-@pytest.mark.skipif(sqlite3.sqlite_version_info >= (3, 41), reason="it needs SQLite 3.39 or 3.40")
-@pytest.mark.xfail(raises=AssertionError, strict=True)
 def test_an_rtree_misses_no_row_after_a_failed_read_in_a_view(client, name, tmp_path):
-    """A known issue: SQLite has suspended the application's authorizer, which cannot be wrapped."""
     databases = Databases(client, name, tmp_path, open_plain, 4096)
     with databases.connect(databases.uri, ["CREATE VIEW all_areas AS SELECT * FROM areas"]):
         uri = f"{databases.uri}&immutable=1"
@@ -571,13 +569,7 @@ def test_a_failed_view_of_another_rtree_makes_no_rtree_miss_a_row(client, name, 
                 assert fetch_rows(connection, query) == [(7,)]
 
 
-@pytest.mark.parametrize(
-    "transaction_count",
-    [1000, pytest.param(1024, marks=pytest.mark.xfail(raises=AssertionError, strict=True))],
-)
-def test_a_temporary_rtree_releases_its_snapshot_beside_many_transactions(name, transaction_count):
-    """A known issue: the extension observes the rollbacks of 1,024 transactions."""
-    gc.collect()  # No transaction of an earlier test may end during this one.
+def test_a_temporary_rtree_releases_its_snapshot_beside_many_transactions(name):
     with ExitStack() as stack:
 
         def connect():
@@ -586,7 +578,7 @@ def test_a_temporary_rtree_releases_its_snapshot_beside_many_transactions(name, 
         connection, writer = connect(), connect()
         fetch_rows(writer, "PRAGMA busy_timeout = 120000")
         writer.execute("CREATE TABLE items AS SELECT 0 AS rank UNION ALL SELECT 0")
-        for _ in range(transaction_count):
+        for _ in range(1100):
             connect().executescript("BEGIN; SELECT * FROM items")
         connection.execute("CREATE VIRTUAL TABLE temp.copy USING rtree(id, min_x, max_x)")
         with pytest.raises(sqlite3.IntegrityError):

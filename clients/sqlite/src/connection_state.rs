@@ -19,9 +19,7 @@ use pagestore_session::Credentials;
 
 use crate::{
     error::{Error, Result},
-    interface::{
-        Connection, LocalFileObserver, OtherDatabase, RollbackObserver, ScheduledRollback, ffi,
-    },
+    interface::{Connection, LocalFileObserver, OtherDatabase, ffi},
     virtual_file::Operation,
 };
 
@@ -82,18 +80,11 @@ struct Inner {
     /// A failure that has ended a transaction, and that SQLite or the driver may have ignored.
     unreported_failure: Option<Error>,
     rollback_state: RollbackState,
-    /// `None` after a rollback for which no callback could be arranged.
-    scheduled_rollback: Option<Arc<ScheduledRollback>>,
-    /// It exists while a file has a `SHARED` lock.
-    rollback_observer: Weak<RollbackObserver>,
-    /// The count of scheduled rollbacks when the first of those locks was taken.
-    observed_rollback_count: u64,
 }
 
 pub struct ConnectionState {
     connection_id: usize,
     credential_version: AtomicU64,
-    scheduled_rollback_count: AtomicU64,
     /// Whether a prepared statement may have the result of a pragma.
     pub has_prepared_pragma: AtomicBool,
     inner: Mutex<Inner>,
@@ -119,15 +110,9 @@ impl ConnectionState {
         let entry = states.entry(connection_id).or_default();
         entry.main_file = main_file.or(entry.main_file.take());
         entry.state.upgrade().unwrap_or_else(|| {
-            let (credential_version, scheduled_rollback_count) = Default::default();
-            let (has_prepared_pragma, inner) = Default::default();
-            let state = Arc::new(Self {
-                connection_id,
-                credential_version,
-                scheduled_rollback_count,
-                has_prepared_pragma,
-                inner,
-            });
+            let (credential_version, has_prepared_pragma, inner) = Default::default();
+            let state =
+                Arc::new(Self { connection_id, credential_version, has_prepared_pragma, inner });
             entry.state = Arc::downgrade(&state);
             state
         })
@@ -168,55 +153,6 @@ impl ConnectionState {
     /// Returns a recorded failure once.
     pub fn take_unreported_failure(&self) -> Result<()> {
         self.inner.lock().unreported_failure.take().map_or(Ok(()), Err)
-    }
-
-    /// Arranges the end of the read transaction that the current rollback leaks.
-    pub fn schedule_rollback(&self, connection: Connection) {
-        connection.expire_statements();
-        let rollback = connection.schedule_rollback();
-        self.inner.lock().scheduled_rollback = rollback;
-        self.scheduled_rollback_count.fetch_add(1, Relaxed);
-    }
-
-    /// Until the result is dropped, a leak is also detected if no file of this VFS has been rolled back.
-    pub fn observe_rollbacks(&self, connection: Connection) -> Option<Arc<RollbackObserver>> {
-        let observer = self.inner.lock().rollback_observer.upgrade();
-        observer.or_else(|| {
-            let observer = Arc::new(connection.observe_rollbacks(Self::handle_rollback)?);
-            let mut inner = self.inner.lock();
-            inner.rollback_observer = Arc::downgrade(&observer);
-            inner.observed_rollback_count = self.count_scheduled_rollbacks();
-            Some(observer)
-        })
-    }
-
-    fn handle_rollback(connection: Connection) {
-        if !connection.has_leaked_transaction() {
-            return;
-        }
-        let state = STATES.lock().get(&connection.get_id()).map(|entry| entry.state.clone());
-        let Some(state) = state.and_then(|state| state.upgrade()) else { return };
-        let earlier_count = state.inner.lock().observed_rollback_count;
-        if !state.has_pending_rollback(earlier_count) {
-            connection.load_schemas();
-            state.schedule_rollback(connection);
-            connection.release_cached_pages();
-        }
-    }
-
-    pub fn count_scheduled_rollbacks(&self) -> u64 {
-        self.scheduled_rollback_count.load(Relaxed)
-    }
-
-    /// Ignores the first `earlier_count` scheduled rollbacks.
-    #[inline]
-    pub fn has_pending_rollback(&self, earlier_count: u64) -> bool {
-        self.count_scheduled_rollbacks() != earlier_count
-            && self.inner.lock().scheduled_rollback.as_ref().is_none_or(|it| it.is_pending())
-    }
-
-    pub fn has_rollback_callback(&self) -> bool {
-        self.inner.lock().scheduled_rollback.is_some()
     }
 
     pub fn is_tracking_rollbacks(&self) -> bool {

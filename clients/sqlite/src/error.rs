@@ -22,18 +22,8 @@ pub enum Error {
          transaction and query this database, or open a new connection"
     )]
     FailedVirtualTable,
-    /// Its result code makes `sqlite3_blob_open` end the transaction, and start another.
-    #[error("a failed statement has left its read transaction open")]
-    BlobOnLeakedLock,
-    #[error(
-        "an interrupted statement has left its read transaction open; start another transaction"
-    )]
-    ReadOnLeakedLock,
-    #[error(
-        "a failed statement on a virtual table has left its read transaction open, and the \
-         database has changed since; run any statement before the backup"
-    )]
-    BackupOnLeakedLock,
+    #[error("the pagestore VFS cannot wrap SQLite's module {0}: {1}")]
+    UnwrappedModule(&'static str, String),
     /// [`SessionError::Fenced`], at a point where SQLite must discard the transaction.
     #[error("{}", SessionError::Fenced(*.0))]
     FencedWithRollback(Lsn),
@@ -56,9 +46,6 @@ pub enum Error {
     /// Its result code leaves the transaction intact, and SQLite continues without statistics.
     #[error("the statistics of ANALYZE are not loaded: {0}")]
     SkippedStatistics(Box<Error>),
-    /// Its result code makes the statement fail with `SQLITE_NOMEM`, which no caller can discard.
-    #[error(transparent)]
-    FailedRtreeConnection(Box<Error>),
     /// An error that may have been discarded, for a later transaction, to which its result code does not apply.
     #[error("this statement is refused to report an earlier error: {0}")]
     EarlierFailure(Box<Error>),
@@ -194,12 +181,8 @@ impl Error {
             Self::FailedCommitInReset { result_code, .. }
             | Self::FailedRekey { result_code, .. }
             | Self::FailedNestedStatement { result_code, .. } => *result_code,
-            Self::FailedRtreeConnection(_) => ffi::SQLITE_IOERR_NOMEM,
             Self::SkippedStatistics(_) => ffi::SQLITE_ERROR,
-            Self::ConcurrentCreation | Self::SchemaReset | Self::BlobOnLeakedLock => {
-                ffi::SQLITE_SCHEMA
-            }
-            Self::ReadOnLeakedLock => ffi::SQLITE_IOERR_UNLOCK,
+            Self::ConcurrentCreation | Self::SchemaReset => ffi::SQLITE_SCHEMA,
             Self::RefusedToken(_) => ffi::SQLITE_PERM,
             Self::Open(_) => ffi::SQLITE_CANTOPEN,
             Self::Session(SessionError::UnknownCommitOutcome { .. })
@@ -230,7 +213,6 @@ impl Error {
             self,
             Self::ConcurrentCreation
                 | Self::SchemaReset
-                | Self::BlobOnLeakedLock
                 | Self::Session(
                     SessionError::Locked | SessionError::StaleSnapshot | SessionError::Interrupted
                 )

@@ -89,10 +89,8 @@ pub trait VirtualFile {
         error
     }
 
-    /// Discards any writes that have not been committed. Returns false if reads must fail until `end_read`.
-    fn end_write(&mut self) -> bool {
-        true
-    }
+    /// Discards any writes that have not been committed.
+    fn end_write(&mut self) {}
 
     fn end_read(&mut self) {}
 

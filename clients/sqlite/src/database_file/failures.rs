@@ -4,7 +4,7 @@
 //! transaction fails with it.
 //!
 //! Invariant: no write uses a virtual table that was connected during a failed nested statement. FTS5 keeps
-//! the totals that it could not read as zeros, and an R-tree can stay without its statements.
+//! the totals that it could not read as zeros.
 
 use std::ffi::c_int;
 
@@ -45,14 +45,6 @@ impl DatabaseFile {
         } else if can_cause_rollback(result_code) && connection.is_releasing_savepoint() {
             // SQLite then returns to the savepoint's transaction, without its changes.
             self.connection_state.record_rollback(&error, true);
-        }
-        if connection.is_connecting_rtree() {
-            self.has_failed_virtual_table = true;
-            // The end of a failed allocation would also end the interrupt.
-            if !connection.interrupt_rtree_connection() {
-                connection.fail_rtree_connection();
-                return Error::FailedRtreeConnection(Box::new(error));
-            }
         }
         if matches!(error, Error::UnacknowledgedRollback(_)) {
             return error;
@@ -96,10 +88,6 @@ impl DatabaseFile {
             && nesting == Nesting::Certain
             && connection.is_in_step() != Some(false)
         {
-            // This may be a commit, and the interrupt would prevent that call during its rollback.
-            if connection.is_autocommit() {
-                self.prevent_leaked_lock();
-            }
             connection.interrupt_statements();
         }
         error

@@ -52,7 +52,6 @@ impl DatabaseFile {
             python_exception: None,
             has_failed_virtual_table: false,
             deletion_detector: DeletionDetector::new(connection, path.to_owned()).into(),
-            scheduled_rollback_count: connection_state.count_scheduled_rollbacks(),
             connection_state,
             is_main,
             reader: None,
@@ -75,7 +74,6 @@ impl DatabaseFile {
             replaced_holds: Vec::new(),
             write_state: Default::default(),
             databases_to_clear: Vec::new(),
-            rollback_observer: None,
         };
         match file.locator.find_known_handle() {
             Some(database) if file.options.has_fixed_version() => file.set_database(database),

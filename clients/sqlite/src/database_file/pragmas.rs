@@ -41,9 +41,6 @@ impl DatabaseFile {
                 return Ok(PragmaResult::Value(self.commit_lsn.unwrap_or(lsn).to_string()));
             }
             ("pagestore_commit_lsn", None | Some("schema")) => {
-                self.raise_commit_lsn_to_schema(|it| {
-                    argument.is_some() || it.has_used_schema_statement()
-                });
                 self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 return Ok(PragmaResult::Value(self.last_commit_lsn.to_string()));
             }
@@ -126,10 +123,6 @@ impl DatabaseFile {
                 self.select_snapshot()?;
             }
             ("journal_mode", Some(mode)) => self.connection_state.record_journal_mode(mode),
-            // The VFS itself runs that pragma, while another file takes its lock.
-            _ if name != "locking_mode" && self.has_unscheduled_leak() => {
-                return Ok(self.end_leak_before_pragma());
-            }
             _ => {}
         }
         Ok(PragmaResult::NotHandled)

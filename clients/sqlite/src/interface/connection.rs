@@ -43,6 +43,24 @@ pub(super) struct OwnedStatement {
     pub result_code: c_int,
 }
 
+impl OwnedStatement {
+    /// Does nothing if the statement could not be prepared, or is empty.
+    pub fn run_step(&mut self) {
+        if !self.pointer.is_null() {
+            // SAFETY: the pointer is a statement.
+            self.result_code = unsafe { self.api.step()(self.pointer) };
+        }
+    }
+
+    /// Returns `None` without a current row, and for null.
+    pub fn get_text(&self, column_index: c_int) -> Option<String> {
+        // SAFETY: the statement has a row.
+        let copy_text =
+            || unsafe { copy_string(self.api.column_text()(self.pointer, column_index)) };
+        (self.result_code == ffi::SQLITE_ROW).then(copy_text)?
+    }
+}
+
 impl Drop for OwnedStatement {
     fn drop(&mut self) {
         // SAFETY: the pointer is null or a statement that nothing else refers to.
@@ -68,11 +86,6 @@ impl Connection {
         busy_handler: Option<ffi::BusyHandler>,
     ) -> Self {
         Self { file, busy_handler, ..self }
-    }
-
-    /// Returns a value that stays valid after this file is closed.
-    pub(super) fn without_file(self) -> Self {
-        Self { file: ptr::null(), busy_handler: None, ..self }
     }
 
     /// Returns a number that no other open connection has.
@@ -164,12 +177,6 @@ impl Connection {
         unsafe { self.host.api.get_autocommit()(self.pointer) != 0 }
     }
 
-    /// Makes SQLite read each page again that no cursor refers to.
-    pub fn release_cached_pages(self) {
-        // SAFETY: the connection is open.
-        unsafe { self.host.api.db_release_memory()(self.pointer) };
-    }
-
     /// Returns whether another VFS wraps this file.
     pub fn has_vfs_shim(self) -> bool {
         self.find_own_schema().is_some_and(|schema| {
@@ -259,10 +266,7 @@ impl Connection {
     /// Runs `sql` up to its first row.
     pub(super) fn start_statement(self, sql: &str) -> OwnedStatement {
         let mut statement = self.prepare_statement(&create_c_string(sql));
-        if !statement.pointer.is_null() {
-            // SAFETY: the pointer is a statement.
-            statement.result_code = unsafe { statement.api.step()(statement.pointer) };
-        }
+        statement.run_step();
         statement
     }
 
@@ -282,11 +286,7 @@ impl Connection {
     }
 
     pub fn query_text(self, sql: &str) -> Option<String> {
-        let statement = self.start_statement(sql);
-        // SAFETY: the statement has a row.
-        let copy_text =
-            || unsafe { copy_string(statement.api.column_text()(statement.pointer, 0)) };
-        (statement.result_code == ffi::SQLITE_ROW).then(copy_text)?
+        self.start_statement(sql).get_text(0)
     }
 
     /// Returns `None` if this version of SQLite has no such routine.
@@ -319,15 +319,7 @@ impl WaitPolicy for Connection {
                 self.start_statement(" ").result_code == ffi::SQLITE_INTERRUPT
             })
         };
-        let result = pending.wait_unless_interrupted(&mut is_interrupted)?;
-        // An R-tree would discard the `SQLITE_INTERRUPT` that SQLite itself returns after a short wait.
-        if self.get_interrupt_flag() != Some(false)
-            && self.is_connecting_rtree()
-            && is_interrupted()
-        {
-            return Err(SessionError::Interrupted);
-        }
-        Ok(result)
+        pending.wait_unless_interrupted(&mut is_interrupted)
     }
 
     /// Returns whether the application wants to keep waiting for a lock. SQLite's own handler

@@ -1,9 +1,9 @@
 //! The entry point of the extension, and the hook that finishes opening each later connection.
 
 use std::{
+    cell::Cell,
     ffi::{CStr, c_char, c_int, c_void},
     ptr,
-    sync::OnceLock,
 };
 
 use pagestore_platform::sync::Mutex;
@@ -11,9 +11,11 @@ use pagestore_platform::sync::Mutex;
 use super::{
     Connection, ffi,
     functions::register_functions,
-    host::Host,
+    host::{Host, create_c_string},
     vfs::{create_vfs, find_host},
-    workarounds::{default_vfs::guard_default_vfs, super_journal::observe_deletions},
+    workarounds::{
+        default_vfs::guard_default_vfs, modules::wrap_modules, super_journal::observe_deletions,
+    },
 };
 use crate::{
     error::{Error, Result},
@@ -33,6 +35,13 @@ unsafe extern "C" fn sqlite3_extension_init(
 ) -> c_int {
     /// The address of each `Host` that this copy of the library has registered.
     static HOST_ADDRESSES: Mutex<Vec<usize>> = Mutex::new(Vec::new());
+    thread_local! {
+        static IS_WRAPPING_MODULES: Cell<bool> = const { Cell::new(false) };
+    }
+    // That opens connections, into which an automatic extension may load this one again.
+    if IS_WRAPPING_MODULES.get() {
+        return ffi::SQLITE_OK_LOAD_PERMANENTLY;
+    }
     let mut host_addresses = HOST_ADDRESSES.lock();
     // SAFETY: routines of later versions are called only after the version check.
     unsafe {
@@ -53,27 +62,36 @@ unsafe extern "C" fn sqlite3_extension_init(
         {
             return ffi::SQLITE_OK_LOAD_PERMANENTLY;
         }
+        let host = match find_host(api) {
+            Some(host) => host,
+            None => {
+                let is_shell = is_shell_connection(api, connection);
+                let host =
+                    &*Box::leak(Box::new(Host { api, version_number, system_vfs, is_shell }));
+                IS_WRAPPING_MODULES.set(true);
+                let result = wrap_modules(Connection::new(host, connection));
+                IS_WRAPPING_MODULES.set(false);
+                if let Err(error) = result {
+                    return refuse_load(&create_c_string(&error.to_string()));
+                }
+                host
+            }
+        };
         if api.auto_extension()(initialize_connection) != ffi::SQLITE_OK {
-            return refuse_load(c"sqlite3_auto_extension failed");
+            // SQLite's modules refer to this library, which an error would unload.
+            host.report_error(
+                &Error::Unsupported("sqlite3_auto_extension failed"),
+                ffi::SQLITE_NOMEM,
+            );
+            return ffi::SQLITE_OK_LOAD_PERMANENTLY;
         }
-        let is_new_host = find_host(api).is_none();
-        let host = find_host(api).unwrap_or_else(|| {
-            let is_shell = is_shell_connection(api, connection);
-            let connection_layout = OnceLock::new();
-            let host = Host { api, version_number, system_vfs, is_shell, connection_layout };
-            let host = &*Box::leak(Box::new(host));
+        if find_host(api).is_none() {
             host_addresses.push(ptr::from_ref(host).addr());
             api.vfs_register()(Box::leak(Box::new(create_vfs(host))), 0);
             observe_deletions(host);
             guard_default_vfs(host);
-            host
-        });
-        register_functions(host, connection);
-        // The measurement opens a connection, into which an automatic extension may load this one again.
-        drop(host_addresses);
-        if is_new_host && let Some(layout) = Connection::new(host, connection).measure_layout() {
-            host.connection_layout.get_or_init(|| layout);
         }
+        register_functions(host, connection);
     }
     ffi::SQLITE_OK_LOAD_PERMANENTLY
 }
@@ -145,7 +163,7 @@ fn open_main_database(connection: Connection) -> Result<()> {
     Ok(())
 }
 
-pub(super) extern "C" fn deny_statement(
+extern "C" fn deny_statement(
     _: *mut c_void,
     _action: c_int,
     _: *const c_char,

@@ -7,8 +7,6 @@ use std::ffi::{c_char, c_int, c_void};
 pub const MIN_VERSION_NUMBER: c_int = 3_039_000;
 /// The version that added `sqlite3_is_interrupted`.
 pub const IS_INTERRUPTED_VERSION_NUMBER: c_int = 3_041_000;
-/// From this version on, an R-tree is known to keep `SQLITE_NOMEM` of its statistics query.
-pub const CHECKED_RTREE_VERSION_NUMBER: c_int = 3_045_003;
 /// From this version on, `sqlite3_serialize` is known to fail if a read does.
 pub const CHECKED_SERIALIZE_VERSION_NUMBER: c_int = 3_055_000;
 
@@ -33,8 +31,6 @@ pub const SQLITE_IOERR_SHORT_READ: c_int = SQLITE_IOERR | 2 << 8;
 pub const SQLITE_IOERR_WRITE: c_int = SQLITE_IOERR | 3 << 8;
 pub const SQLITE_IOERR_FSYNC: c_int = SQLITE_IOERR | 4 << 8;
 pub const SQLITE_IOERR_TRUNCATE: c_int = SQLITE_IOERR | 6 << 8;
-pub const SQLITE_IOERR_UNLOCK: c_int = SQLITE_IOERR | 8 << 8;
-pub const SQLITE_IOERR_NOMEM: c_int = SQLITE_IOERR | 12 << 8;
 pub const SQLITE_IOERR_LOCK: c_int = SQLITE_IOERR | 15 << 8;
 pub const SQLITE_IOERR_COMMIT_ATOMIC: c_int = SQLITE_IOERR | 30 << 8;
 
@@ -61,14 +57,10 @@ pub const SQLITE_FCNTL_JOURNAL_POINTER: c_int = 28;
 pub const SQLITE_FCNTL_PDB: c_int = 30;
 pub const SQLITE_FCNTL_DATA_VERSION: c_int = 35;
 
-pub const SQLITE_DBCONFIG_TRIGGER_EQP: c_int = 1008;
 pub const SQLITE_DENY: c_int = 1;
-pub const SQLITE_UPDATE: c_int = 23;
-pub const SQLITE_LIMIT_SQL_LENGTH: c_int = 1;
 pub const SQLITE_STMTSTATUS_RUN: c_int = 6;
 pub const SQLITE_TRANSIENT: isize = -1;
 pub const SQLITE_TXN_NONE: c_int = 0;
-pub const SQLITE_TXN_READ: c_int = 1;
 pub const SQLITE_TXN_WRITE: c_int = 2;
 pub const SQLITE_UTF8: c_int = 1;
 
@@ -94,8 +86,6 @@ pub struct Value([u8; 0]);
 pub type EntryPoint = unsafe extern "C" fn(*mut Sqlite, *mut *mut c_char, ApiRoutines) -> c_int;
 pub type SqlFunction = unsafe extern "C" fn(*mut Context, c_int, *mut *mut Value);
 pub type DeleteFunction = unsafe extern "C" fn(*mut Vfs, *const c_char, c_int) -> c_int;
-pub type Destructor = unsafe extern "C" fn(*mut c_void);
-pub type RollbackHook = unsafe extern "C" fn(*mut c_void);
 type Text = *const c_char;
 pub type Authorizer = unsafe extern "C" fn(*mut c_void, c_int, Text, Text, Text, Text) -> c_int;
 
@@ -121,16 +111,6 @@ impl ApiRoutines {
     pub unsafe fn get_serialize_address(self) -> Option<usize> {
         // SAFETY: guaranteed by the caller.
         Some(unsafe { *self.0.add(263) }.addr()).filter(|address| *address != 0)
-    }
-
-    /// Returns whether the build has `sqlite3_set_authorizer`.
-    ///
-    /// # Safety
-    ///
-    /// The version of SQLite must be at least [`MIN_VERSION_NUMBER`].
-    pub unsafe fn has_set_authorizer(self) -> bool {
-        // SAFETY: guaranteed by the caller.
-        !unsafe { *self.0.add(91) }.is_null()
     }
 }
 
@@ -189,7 +169,6 @@ declare_routines! {
         OpaqueFunction
     ) -> c_int;
     48 => fn data_count(*mut Statement) -> c_int;
-    50 => fn declare_vtab(*mut Sqlite, *const c_char) -> c_int;
     53 => fn errmsg(*mut Sqlite) -> *const c_char;
     57 => fn finalize(*mut Statement) -> c_int;
     58 => fn free(*mut c_void);
@@ -203,42 +182,31 @@ declare_routines! {
     80 => fn result_error(*mut Context, *const c_char, c_int);
     83 => fn result_int64(*mut Context, i64);
     85 => fn result_text(*mut Context, *const c_char, c_int, isize);
-    90 => fn rollback_hook(*mut Sqlite, Option<RollbackHook>, *mut c_void) -> *mut c_void;
     91 => fn set_authorizer(*mut Sqlite, Authorizer, *mut c_void) -> c_int;
     94 => fn step(*mut Statement) -> c_int;
-    95 => fn table_column_metadata(
-        *mut Sqlite, Text, Text, Text, *mut Text, *mut Text, *mut c_int, *mut c_int, *mut c_int
-    ) -> c_int;
     109 => fn value_text(*mut Value) -> *const c_char;
     116 => fn prepare_v2(
         *mut Sqlite, *const c_char, c_int, *mut *mut Statement, *mut *const c_char
     ) -> c_int;
-    119 => fn create_module_v2(
-        *mut Sqlite, *const c_char, *const Module, *mut c_void, Option<Destructor>
-    ) -> c_int;
-    123 => fn blob_open(*mut Sqlite, Text, Text, Text, i64, c_int, *mut *mut c_void) -> c_int;
     127 => fn file_control(*mut Sqlite, *const c_char, c_int, *mut c_void) -> c_int;
     137 => fn result_error_nomem(*mut Context);
     141 => fn vfs_find(*const c_char) -> *mut Vfs;
     142 => fn vfs_register(*mut Vfs, c_int) -> c_int;
     149 => fn context_db_handle(*mut Context) -> *mut Sqlite;
-    151 => fn limit(*mut Sqlite, c_int, c_int) -> c_int;
     152 => fn next_stmt(*mut Sqlite, *mut Statement) -> *mut Statement;
     153 => fn sql(*mut Statement) -> *const c_char;
     155 => fn backup_finish(*mut c_void) -> c_int;
     156 => fn backup_init(*mut Sqlite, *const c_char, *mut Sqlite, *const c_char) -> *mut c_void;
     159 => fn backup_step(*mut c_void, c_int) -> c_int;
-    163 => fn db_config(*mut Sqlite, c_int, ...) -> c_int;
     167 => fn log(c_int, *const c_char, ...);
     170 => fn stmt_status(*mut Statement, c_int, c_int) -> c_int;
     180 => fn db_filename(*mut Sqlite, *const c_char) -> *const c_char;
-    182 => fn db_release_memory(*mut Sqlite) -> c_int;
+    183 => fn errstr(c_int) -> *const c_char;
     184 => fn stmt_busy(*mut Statement) -> c_int;
     185 => fn stmt_readonly(*mut Statement) -> c_int;
     187 => fn uri_boolean(*const c_char, *const c_char, c_int) -> c_int;
     189 => fn uri_parameter(*const c_char, *const c_char) -> *const c_char;
     192 => fn auto_extension(EntryPoint) -> c_int;
-    198 => fn msize(*mut c_void) -> u64;
     215 => fn expanded_sql(*mut Statement) -> *mut c_char;
     245 => fn uri_key(*const c_char, c_int) -> *const c_char;
     252 => fn txn_state(*mut Sqlite, *const c_char) -> c_int;
@@ -267,31 +235,45 @@ pub struct Vfs {
     pub system_functions: [OpaqueFunction; 6],
 }
 
-/// `sqlite3_vtab`.
+/// The start of `sqlite3_vtab`.
 #[repr(C)]
 pub struct VirtualTable {
-    module: *const Module,
-    reference_count: c_int,
-    error_message: *mut c_char,
+    pub module: *const Module,
 }
 
-/// `sqlite3_module`, version 1.
+/// `sqlite3_vtab_cursor`.
+#[repr(C)]
+pub struct Cursor {
+    pub table: *mut VirtualTable,
+}
+
+pub type Constructor = unsafe extern "C" fn(
+    *mut Sqlite,
+    *mut c_void,
+    c_int,
+    *const *const c_char,
+    *mut *mut VirtualTable,
+    *mut *mut c_char,
+) -> c_int;
+pub type UpdateMethod =
+    unsafe extern "C" fn(*mut VirtualTable, c_int, *mut *mut Value, *mut i64) -> c_int;
+
+/// The start of the `sqlite3_module` of a table that has transactions.
+#[derive(Clone, Copy)]
 #[repr(C)]
 pub struct Module {
     pub version: c_int,
-    pub create: OpaqueFunction,
-    pub connect: unsafe extern "C" fn(
-        *mut Sqlite,
-        *mut c_void,
-        c_int,
-        *const *const c_char,
-        *mut *mut VirtualTable,
-        *mut *mut c_char,
-    ) -> c_int,
-    pub best_index: unsafe extern "C" fn(*mut VirtualTable, *mut c_void) -> c_int,
+    pub create: Constructor,
+    pub connect: Constructor,
+    pub best_index: OpaqueFunction,
     pub disconnect: unsafe extern "C" fn(*mut VirtualTable) -> c_int,
-    /// `xDestroy` through `xRename`.
-    pub other_functions: [OpaqueFunction; 15],
+    pub destroy: OpaqueFunction,
+    pub open: unsafe extern "C" fn(*mut VirtualTable, *mut *mut Cursor) -> c_int,
+    pub close: unsafe extern "C" fn(*mut Cursor) -> c_int,
+    /// `xFilter` through `xRowid`.
+    pub cursor_functions: [OpaqueFunction; 5],
+    pub update: UpdateMethod,
+    pub begin: unsafe extern "C" fn(*mut VirtualTable) -> c_int,
 }
 
 /// `sqlite3_file`.

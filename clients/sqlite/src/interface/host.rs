@@ -1,15 +1,14 @@
 //! Calls into the copy of SQLite that loaded the extension. A process can contain several copies.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     env,
     ffi::{CStr, CString, c_char, c_int},
     io::{self, Write},
     panic::{AssertUnwindSafe, catch_unwind},
-    sync::OnceLock,
 };
 
-use super::{ffi, workarounds::ConnectionLayout};
+use super::ffi;
 use crate::error::{Error, Result};
 
 /// The copies of SQLite in one process that get callbacks without client data.
@@ -17,11 +16,17 @@ pub const MAX_HOST_COUNT: usize = 4;
 
 thread_local! {
     static LAST_ERROR: RefCell<String> = const { RefCell::new(String::new()) };
+    static LAST_RESULT_CODE: Cell<Option<c_int>> = const { Cell::new(None) };
 }
 
 /// Returns the message of this thread's last failure.
 pub fn get_last_error() -> String {
     LAST_ERROR.with_borrow(String::clone)
+}
+
+/// Returns the result code of this thread's last failed callback since the previous call.
+pub fn take_last_result_code() -> Option<c_int> {
+    LAST_RESULT_CODE.take()
 }
 
 /// Writes `message` to standard error, and makes it this thread's last failure.
@@ -40,8 +45,6 @@ pub struct Host {
     /// Whether the program is the `sqlite3` shell. It replaces a database that fails to open by one
     /// in memory, so there the open succeeds and every statement fails.
     pub is_shell: bool,
-    /// It is set at the end of the first load, unless its measurement fails.
-    pub connection_layout: OnceLock<ConnectionLayout>,
 }
 
 // SAFETY: the pointers lead to static structures, which SQLite itself shares between threads.
@@ -61,6 +64,7 @@ impl Host {
     #[cold]
     pub fn report_error(&self, error: &Error, default_code: c_int) -> c_int {
         let result_code = error.get_result_code(default_code);
+        LAST_RESULT_CODE.set(Some(result_code));
         if !error.is_routine() {
             let message = error.to_string();
             let text = create_c_string(&message);

@@ -296,12 +296,9 @@ unsafe extern "C" fn unlock_file(file: *mut ffi::File, level: c_int) -> c_int {
         return ffi::SQLITE_OK;
     }
     run_method(file, ffi::SQLITE_IOERR, |file| {
-        let may_read = file.end_write();
+        file.end_write();
         if level == ffi::SQLITE_LOCK_NONE {
             file.end_read();
-        } else if !may_read {
-            // The pager returns this for every page, until it releases the `SHARED` lock.
-            return Ok(ffi::SQLITE_IOERR_UNLOCK);
         }
         Ok(ffi::SQLITE_OK)
     })

@@ -62,6 +62,24 @@ fn the_commit_lsn_changes_only_with_a_commit_of_the_connection() {
 }
 
 #[test]
+fn a_query_raises_the_commit_lsn_only_to_a_new_schema_of_a_writable_connection() {
+    let cluster = TestCluster::start(1);
+    let writer = cluster.open_connection("items", "");
+    writer.execute_batch("CREATE TABLE items AS SELECT 0 AS value").unwrap();
+    let readers = ["", "&mode=ro"].map(|parameters| cluster.open_connection("items", parameters));
+    let get_commit_lsn = |reader| {
+        query_value::<i64>(reader, SELECT);
+        query_value::<i64>(reader, "SELECT pagestore_commit_lsn()")
+    };
+    for (sql, expected_lsn) in
+        [("", 1), ("UPDATE items SET value = 1", 1), ("CREATE TABLE b(a)", 3)]
+    {
+        writer.execute_batch(sql).unwrap();
+        assert_eq!(readers.each_ref().map(get_commit_lsn), [expected_lsn, 0], "after {sql:?}");
+    }
+}
+
+#[test]
 fn the_commit_lsn_covers_a_write_that_changes_no_page() {
     let cluster = TestCluster::start(1);
     let [first, second] = [(); 2].map(|()| cluster.open_connection("items", ""));
@@ -89,9 +107,7 @@ fn a_pragma_makes_the_commit_lsn_cover_a_script_beside_a_query() {
     assert_eq!(get_commit_lsn_after_script(script), 1);
 }
 
-/// A known issue: the VFS gets only the calls of the query.
 #[test]
-#[should_panic(expected = "the commit LSN lacks the table")]
 fn the_commit_lsn_covers_a_script_beside_a_query() {
     let lsn = get_commit_lsn_after_script("CREATE TABLE IF NOT EXISTS items(value)");
     assert_eq!(lsn, 1, "the commit LSN lacks the table");
@@ -103,7 +119,7 @@ fn the_commit_lsn_covers_a_schema_statement_that_has_nothing_to_do() {
     let [first, second] = [(); 2].map(|()| cluster.open_connection("items", ""));
     first.execute_batch("CREATE TABLE items AS SELECT 0 AS value").unwrap();
     let get_commit_lsn = || query_value::<i64>(&second, "SELECT pagestore_commit_lsn()") as u64;
-    assert_eq!((query_value::<i64>(&second, SELECT), get_commit_lsn()), (0, 0));
+    assert_eq!((query_value::<i64>(&second, SELECT), get_commit_lsn()), (0, 1));
     let statements = [
         "CREATE TABLE IF NOT EXISTS notes(text)",
         "CREATE TRIGGER IF NOT EXISTS audit AFTER DELETE ON notes BEGIN SELECT 1; END",

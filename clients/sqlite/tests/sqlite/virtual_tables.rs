@@ -1,9 +1,9 @@
-//! Failures beside the blob handle that an R-tree keeps during a write transaction.
+//! Failed writes to virtual tables, whose blob handles must not keep the read transaction open.
 
 use std::{ffi::c_void, ptr, time::Duration};
 
 use rusqlite::{
-    Connection, ErrorCode, MAIN_DB,
+    Connection, MAIN_DB,
     backup::Backup,
     hooks::{AuthAction, AuthContext, Authorization},
 };
@@ -159,13 +159,13 @@ fn no_statement_reads_an_old_version_after_an_interrupted_commit_of_two_virtual_
     other_writer.execute_batch(SCHEMA).unwrap();
     connection.execute_batch("ATTACH 'other' AS other").unwrap();
     let queries = [
-        ("PRAGMA user_version", 0),
-        ("PRAGMA other.user_version", 0),
-        ("SELECT * FROM pragma_user_version", 1),
-        (SELECT, 1),
-        ("SELECT value FROM other.counter", 1),
+        "PRAGMA user_version",
+        "PRAGMA other.user_version",
+        "SELECT * FROM pragma_user_version",
+        SELECT,
+        "SELECT value FROM other.counter",
     ];
-    for (value, (sql, max_failure_count)) in (1..).zip(queries) {
+    for (value, sql) in (1..).zip(queries) {
         assert_eq!(query_value::<u8>(&connection, sql), value - 1);
         let changes = "BEGIN; SELECT * FROM other.counter;
             INSERT INTO texts VALUES ('second'); INSERT INTO areas VALUES (2, 1, 2)";
@@ -175,9 +175,8 @@ fn no_statement_reads_an_old_version_after_an_interrupted_commit_of_two_virtual_
         connection.update_hook(Some(move |_, _: &str, _: &str, _| handle.interrupt())).unwrap();
         connection.execute_batch("COMMIT").unwrap_err();
         [&writer, &other_writer].iter().for_each(|it| store_value(it, value));
-        let read_value = |_| connection.prepare_cached(sql)?.query_row([], |row| row.get(0));
-        let result = (0..=max_failure_count).map(read_value).find_map(Result::ok);
-        assert_eq!(result, Some(value), "{sql}");
+        let result = connection.prepare_cached(sql).unwrap().query_row([], |row| row.get(0));
+        assert_eq!(result, Ok(value), "{sql}");
         connection.update_hook(None::<fn(_, &str, &str, _)>).unwrap();
     }
 }
@@ -269,9 +268,7 @@ fn the_application_keeps_its_rollback_hook_and_the_argument_of_that() {
     assert_eq!(rollback_count, 3);
 }
 
-/// A known issue: the application's hook replaces that of the extension until the next lock.
 #[test]
-#[should_panic(expected = "the query has the old version")]
 fn a_transaction_that_has_set_a_rollback_hook_releases_the_snapshot() {
     let cluster = TestCluster::start(1);
     let [mut connection, writer] = open_connections(&cluster);
@@ -284,15 +281,6 @@ fn a_transaction_that_has_set_a_rollback_hook_releases_the_snapshot() {
     assert_eq!(query_value::<u8>(&connection, SELECT), 1, "the query has the old version");
 }
 
-/// If this fails, SQLite has fixed the leak, and the workaround is needed only for earlier versions.
-#[test]
-fn a_local_file_keeps_its_snapshot_after_a_violated_constraint_of_a_temporary_rtree() {
-    let directory = tempfile::tempdir().unwrap();
-    let connections = [(); 2].map(|()| Connection::open(directory.path().join("map.db")).unwrap());
-    connections[0].execute_batch(&format!("PRAGMA journal_mode = WAL; {SCHEMA}")).unwrap();
-    assert_eq!(read_after_failure_of_temporary_rtree(connections), 0);
-}
-
 #[test]
 fn a_backup_after_a_violated_constraint_of_an_rtree_copies_no_old_version() {
     let cluster = TestCluster::start(1);
@@ -302,8 +290,6 @@ fn a_backup_after_a_violated_constraint_of_an_rtree_copies_no_old_version() {
 
     connection.execute_batch(DUPLICATE_INSERT).unwrap_err();
     store_value(&writer, 1);
-    read_backup(&connection).expect_err("the backup has the old version");
-    assert_last_error(&connection, "run any statement");
     assert_eq!(read_backup(&connection).unwrap(), 1);
 }
 
@@ -383,7 +369,7 @@ fn list_results_of_failing_checks(cluster: &TestCluster, sql: &str) -> Vec<Strin
         connection.pragma_update(None, "pagestore_failpoint", count).unwrap();
         let result = check.query_row([], |row| row.get::<_, String>(0));
         drop(rows);
-        // An interrupt that an R-tree's blob handle prolongs would fail this statement.
+        // An interrupt that a blob handle prolongs would fail this statement.
         if query_value::<String>(&connection, "PRAGMA pagestore_failpoint = 0") != "0" {
             break;
         }
@@ -402,7 +388,7 @@ fn an_integrity_check_beside_another_statement_reports_no_damage_after_a_failed_
         let results = list_results_of_failing_checks(&cluster, sql);
         assert!(results.len() > 3, "{results:?}");
         assert!(results.iter().all(|it| it.starts_with("error")), "{results:?} after {sql}");
-        assert_eq!(results.iter().any(|it| it.contains("out of memory")), sql != "BEGIN");
+        assert!(!results.iter().any(|it| it.contains("out of memory")), "{results:?} after {sql}");
     }
 }
 
@@ -437,11 +423,7 @@ fn a_blob_is_never_stale_after_a_violated_constraint_beside_an_unfinished_pragma
         let blob = connection.blob_open(MAIN_DB, "counter", "content", 1, true)?;
         blob.read_at_exact(&mut content, 0).map(|()| content[0])
     };
-    // The refusal to open it is the known issue below.
-    match connection.query_row("PRAGMA compile_options", [], read_after_failure) {
-        Ok(value) => assert_eq!(value, 1),
-        Err(error) => assert_eq!(error.sqlite_error_code(), Some(ErrorCode::SchemaChanged)),
-    }
+    assert_eq!(connection.query_row("PRAGMA compile_options", [], read_after_failure), Ok(1));
 }
 
 fn open_blob_after_violated_constraint(unfinished_query: &str) {
@@ -459,15 +441,12 @@ fn a_blob_opens_after_a_violated_constraint_beside_an_unfinished_pragma() {
     open_blob_after_violated_constraint("PRAGMA table_info(counter)");
 }
 
-/// A known issue: beside another statement, SQLite repeats the open in the same transaction.
 #[test]
-#[should_panic(expected = "SchemaChanged")]
 fn a_blob_opens_after_a_violated_constraint_beside_a_query_that_reads_no_database() {
     open_blob_after_violated_constraint("PRAGMA compile_options");
 }
 
 #[test]
-#[should_panic(expected = "no such table")]
 fn a_new_table_exists_after_an_interrupted_commit_of_two_virtual_tables() {
     let cluster = TestCluster::start(1);
     let [mut connection, writer] = open_connections(&cluster);

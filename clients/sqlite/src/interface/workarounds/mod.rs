@@ -2,27 +2,22 @@
 //! so check it against each new version. Prefer a refusal to a further workaround.
 
 mod call_stack;
-mod connection_layout;
 pub mod default_vfs;
 mod exit_code;
 mod journal_handle;
-mod leaked_transaction;
 mod local_files;
+pub mod modules;
 mod multiple_ciphers;
 mod nesting;
 mod other_databases;
 mod python;
-mod rollback_hook;
-mod rtree_connection;
+mod read_only_memory;
 pub mod shell;
 mod statements;
 pub mod super_journal;
 
-pub use connection_layout::ConnectionLayout;
 pub use journal_handle::JournalHandle;
-pub use leaked_transaction::ScheduledRollback;
 pub use local_files::LocalFileObserver;
 pub use nesting::{Nesting, can_cause_rollback};
 pub use other_databases::{NewDatabase, OtherDatabase};
 pub use python::{cancel_exception, fail_exit_of_interpreter, raise_after_call};
-pub use rollback_hook::RollbackObserver;

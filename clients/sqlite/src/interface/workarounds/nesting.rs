@@ -7,7 +7,7 @@ use std::ffi::CStr;
 
 use crate::{
     interface::{Connection, ffi},
-    sql_text::{contains_keyword, contains_text, starts_with_keyword},
+    sql_text::{contains_text, starts_with_keyword},
 };
 
 /// Whether the statement that has led to the current callback runs on behalf of another.
@@ -70,18 +70,6 @@ impl Connection {
         state == ffi::SQLITE_TXN_WRITE && !self.is_autocommit()
     }
 
-    /// An earlier version keeps that R-tree without its statements until the next lock, which a query would postpone.
-    /// An interrupt lasts beside that query, and fails the connection of the table. Returns whether it has set one.
-    pub fn interrupt_rtree_connection(self) -> bool {
-        let is_needed = self.host.version_number < ffi::CHECKED_RTREE_VERSION_NUMBER
-            && (self.list_paused_queries())
-                .any(|sql| has_table_keyword(sql) || starts_with_keyword(sql, "pragma"));
-        if is_needed {
-            self.interrupt_statements();
-        }
-        is_needed
-    }
-
     /// Discards all schemas, unless the authorizer denies that, or the current lock is not that of a statement
     /// of the application. SQLite must then prepare that statement again.
     pub fn reset_schemas(self) -> bool {
@@ -107,43 +95,8 @@ impl Connection {
         })
     }
 
-    /// Returns whether a blob handle is open, and no `ROLLBACK` will end the transaction after it.
-    pub fn can_leak_read_transaction(self) -> bool {
-        self.has_blob_handle()
-            && !self.list_running_statements().any(|(sql, _)| starts_with_keyword(sql, "rollback"))
-    }
-
-    fn has_blob_handle(self) -> bool {
+    pub(super) fn has_blob_handle(self) -> bool {
         self.list_running_statements().any(|(sql, _)| sql.is_empty())
-    }
-
-    /// Returns the text of each query of the application that has started and has not been reset.
-    pub(super) fn list_running_queries(&self) -> impl Iterator<Item = &[u8]> {
-        self.list_running_statements().filter_map(select_application_query)
-    }
-
-    /// Returns those that wait for their next step.
-    fn list_paused_queries(&self) -> impl Iterator<Item = &[u8]> {
-        self.list_statements_by_row(true).filter_map(select_application_query)
-    }
-
-    /// Returns whether one of those accesses a database. Without the count of readers, its keywords decide.
-    pub fn has_paused_table_query(self) -> bool {
-        match self.count_readers() {
-            Some(reader_count) => reader_count > self.count_executing_statements(),
-            None => self.list_paused_queries().any(has_table_keyword),
-        }
-    }
-
-    /// Returns whether a statement besides the paused queries and the blob handles is running.
-    pub(super) fn is_executing_sql(self) -> bool {
-        let statements = self.list_running_statements().filter(|(sql, _)| !sql.is_empty());
-        statements.count() > self.list_paused_queries().count()
-    }
-
-    /// Returns the number of running statements and blob handles besides the paused queries.
-    pub fn count_executing_statements(self) -> usize {
-        self.list_running_statements().count() - self.list_paused_queries().count()
     }
 
     /// Returns the name of the first column of each running query that loads a schema or its statistics.
@@ -164,13 +117,6 @@ impl Connection {
             .any(|name| name.ends_with(b"tbl") || name.ends_with(b"idx"))
     }
 
-    /// Returns whether an R-tree is reading its statistics. If it has auxiliary columns, it discards any error
-    /// but `SQLITE_NOMEM`, and then stays connected without the statements that read and write its rows.
-    pub fn is_connecting_rtree(self) -> bool {
-        self.list_running_statements()
-            .any(|(sql, _)| sql.starts_with(b"SELECT stat FROM '") && sql.ends_with(b"_rowid'"))
-    }
-
     /// Returns whether SQLite is loading a schema or connecting a virtual table for a statement that has not started.
     pub fn is_preparing_statement(self) -> bool {
         // SAFETY: the statement belongs to this connection.
@@ -188,8 +134,8 @@ impl Connection {
     pub fn fail_integrity_check(self, is_writing: bool) {
         // The table-valued function of a check runs the pragma as a second statement.
         let is_alone = self.list_running_statements().all(|(sql, _)| names_check(sql));
-        // An interrupt lasts until the others end, and refuses the `ROLLBACK` that would release the write lock
-        // or close an R-tree's blob handle. A failed allocation is an interrupt that ends with the outermost step.
+        // An interrupt lasts until the others end, and refuses the `ROLLBACK` that would release the write lock.
+        // A failed allocation is an interrupt that ends with the outermost step.
         let may_interrupt = is_alone || !(is_writing || self.has_blob_handle());
         if may_interrupt || !self.fail_allocation() {
             self.interrupt_statements();
@@ -197,7 +143,7 @@ impl Connection {
     }
 
     /// Fails the statements that are being prepared or executed with `SQLITE_NOMEM`. Returns whether it has.
-    pub(super) fn fail_allocation(self) -> bool {
+    fn fail_allocation(self) -> bool {
         self.start_statement("SELECT pagestore_fail_allocation()").result_code == ffi::SQLITE_NOMEM
     }
 
@@ -212,14 +158,6 @@ impl Connection {
         // SAFETY: the connection is open.
         unsafe { self.host.api.interrupt()(self.pointer) };
     }
-}
-
-fn select_application_query((sql, is_read_only): (&[u8], bool)) -> Option<&[u8]> {
-    (is_read_only && !sql.is_empty() && !is_module_query(sql)).then_some(sql)
-}
-
-pub(super) fn has_table_keyword(sql: &[u8]) -> bool {
-    ["from", "in"].iter().any(|keyword| contains_keyword(sql, keyword))
 }
 
 /// SQLite's modules name their tables with a schema in single quotes.

@@ -126,11 +126,6 @@ impl Connection {
         has_caller(unsafe { self.host.api.backup_step() } as usize)
     }
 
-    pub fn is_opening_blob(self) -> bool {
-        // SAFETY: every supported version has the routine.
-        has_caller(unsafe { self.host.api.blob_open() } as usize)
-    }
-
     /// Returns whether `sqlite3_reset` or `sqlite3_finalize` is running. The close of a blob handle calls the latter.
     pub fn is_ending_statement(self) -> bool {
         // SAFETY: every supported version has the routines.
@@ -149,19 +144,6 @@ impl Connection {
         self.list_running_statements().any(|(sql, _)| starts_with_keyword(sql, "release"))
     }
 
-    pub fn is_running_schema_statement(self) -> bool {
-        self.list_running_statements().any(|(sql, _)| is_schema_statement(sql))
-    }
-
-    /// Returns whether a `CREATE` or `DROP` statement has run, and is still prepared.
-    pub fn has_used_schema_statement(self) -> bool {
-        self.list_statements().any(|statement| {
-            is_schema_statement(self.get_sql(statement))
-                // SAFETY: the statement belongs to this connection.
-                && unsafe { self.host.api.stmt_status()(statement, ffi::SQLITE_STMTSTATUS_RUN, 0) } > 0
-        })
-    }
-
     pub fn is_in_rekey_function(self) -> bool {
         has_exported_caller(c"sqlite3_rekey_v2")
     }
@@ -178,8 +160,4 @@ impl Connection {
             is_nested
         }
     }
-}
-
-fn is_schema_statement(sql: &[u8]) -> bool {
-    starts_with_keyword(sql, "create") || starts_with_keyword(sql, "drop")
 }
