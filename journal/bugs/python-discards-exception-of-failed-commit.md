@@ -1,4 +1,4 @@
-# Python discarded the exception of a failed commit (partly open)
+# Python discarded the exception of a failed commit
 
 - **Found by** a tester of [the fix that raises it](python-ignores-failed-commit-of-cursor.md), a model.
 - **Symptom:** on a plain connection, the commit of an unfinished `RETURNING` statement failed in a finalizer, before a callback, or at the exit. The program ended with exit code 0, and only standard error had the failure.
@@ -8,4 +8,7 @@
 - **What failed, for the others:** raise the exception again if it was discarded. A prototype decided that in the exception's `__del__`, by whether the outermost frame of its traceback had continued.
   It was right for `except` and for a finalizer. But it took the exception of a trace callback for handled, and one that `asyncio.gather` had returned to the program for discarded, which would raise it at an unrelated point.
   Raising at each `close` instead would report a handled failure twice.
-- **Tests:** `test_discarded_exceptions.py`, with the expected failure `test_a_failed_commit_whose_exception_is_discarded_fails_the_program`.
+- **Fix, for the others:** the same exit code, unless the exception is known to have reached the program. The prototype had the burden of proof the other way: an exception that a callback clears is never instantiated, so its `__del__` never ran.
+  It has reached the program if an instance is alive at the exit, if the outermost frame of its traceback has continued or is a coroutine, or if a later transaction has reported the failure. Nothing is raised a second time, so a wrong guess cannot break the program's flow.
+- **Limit:** a program that neither exits nor uses the connection again has only the message on standard error. `pagestore.sqlite.connect` raises at once.
+- **Tests:** `test_discarded_exceptions.py`, with three programs that discard the exception and six that catch it.

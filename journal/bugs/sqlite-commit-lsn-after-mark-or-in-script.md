@@ -13,3 +13,5 @@ After SQL with such a condition, the package runs `PRAGMA pagestore_commit_lsn =
 Raising it for both was rejected: a program that stores each nonzero commit LSN in a session would replace a later LSN by that of a lagging reader.
 
 **Tests.** `test_commit_lsn.py`, `test_a_transaction_keyword_may_follow_a_byte_order_mark_or_a_semicolon`.
+
+**Closed** by [raising it for both](sqlite-commit-lsn-of-idempotent-schema-statement.md) after all.

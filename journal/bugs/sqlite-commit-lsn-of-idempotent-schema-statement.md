@@ -15,7 +15,7 @@ Raising it at every read was rejected, since a connection that only queries is d
 
 **Test.** `replicas::the_commit_lsn_covers_a_schema_statement_that_has_nothing_to_do`.
 
-## A finalized statement beside an unfinished query (open)
+## A finalized statement beside an unfinished query
 
 A recording VFS shim and callbacks, with SQLite 3.54, showed what can see the eight kinds of such statements (`CREATE` and `DROP` of a table, view, index and trigger):
 
@@ -33,4 +33,7 @@ It was reverted, because a tester of that fix, a model, found two worse bugs in 
 
 Each has a repair. But the mechanism would still miss connections with a trace callback of their own, and add a call to each statement of the others. `pagestore.sqlite` covers the case with a pragma.
 
-**Tests.** The expected failure `the_commit_lsn_covers_a_script_beside_a_query`, and `test_a_vacuum_keeps_the_trace_callback`.
+**Closed** by the rule that was first rejected: each new schema that a writable connection sees raises its commit LSN. That needs no callback and no inspection of statements, so both are gone, as is the package's pragma.
+A connection that only queries therefore has a nonzero commit LSN. A program that stores it must keep the maximum, since that of a lagging reader can be below an earlier one. A read-only connection still has 0.
+
+**Tests.** `a_query_raises_the_commit_lsn_only_to_a_new_schema_of_a_writable_connection`, `the_commit_lsn_covers_a_script_beside_a_query`, and `test_a_vacuum_keeps_the_trace_callback`.

@@ -39,3 +39,5 @@ After an interrupt, a statement that names a table which was created since gets 
 
 **Tests.** `a_violated_constraint_beside_a_query_without_a_table_releases_the_snapshot`, `no_statement_reads_an_old_version_after_an_interrupted_commit_of_two_virtual_tables`,
 `a_query_after_a_violated_constraint_reads_no_old_version_if_the_authorizer_denies_pragmas`, `test_a_violated_constraint_of_an_rtree_aborts_no_other_query`.
+
+**Superseded.** That mechanism is deleted. No case remains with [the wrappers of the modules](../sqlite-module-wrappers.md), which prevent the leak.

@@ -36,3 +36,5 @@ Beside a query that reads no database, a blob still fails to open instead of bei
 **Tests.** `a_failed_write_to_an_rtree_of_another_database_releases_the_snapshot`, `a_violated_constraint_beside_a_query_of_a_view_without_a_table_releases_the_snapshot`,
 `the_application_keeps_its_rollback_hook_and_the_argument_of_that`, and for four builds of SQLite `test_a_violated_constraint_beside_a_view_without_a_table_releases_its_snapshot`.
 Expected to fail: `a_transaction_that_has_set_a_rollback_hook_releases_the_snapshot`, `test_a_temporary_rtree_releases_its_snapshot_beside_many_transactions[1024]`, `a_blob_opens_after_a_violated_constraint_beside_a_query_that_reads_no_database`.
+
+**Superseded.** That mechanism is deleted. No case remains with [the wrappers of the modules](../sqlite-module-wrappers.md), which prevent the leak.

@@ -30,3 +30,5 @@ A tester of this fix, a model, found two gaps. A paused query that reads no tabl
 Later changes, and what remains, are in [the next report](sqlite-leak-beside-queries-and-interrupts.md).
 
 **Tests.** `virtual_tables::*`, `test_a_failed_commit_of_two_virtual_tables_releases_its_snapshot`, `test_a_violated_constraint_of_an_rtree_releases_its_snapshot`.
+
+**Superseded.** That mechanism is deleted. No case remains with [the wrappers of the modules](../sqlite-module-wrappers.md), which prevent the leak.

@@ -5,3 +5,5 @@
 - **Cause:** the check fails through a failed allocation. While that flag is set, `sqlite3_create_module_v2` registers the module and also calls its destructor. The rollback created [such modules](sqlite-leaked-read-transaction.md).
 - **Fix:** it creates none unless an empty statement can be prepared, and otherwise fails the reads of the leaked transaction.
 - **Test:** `an_integrity_check_that_fails_beside_a_query_and_an_rtree_corrupts_no_memory`.
+
+**Superseded.** That mechanism is deleted. No case remains with [the wrappers of the modules](../sqlite-module-wrappers.md), which prevent the leak.

@@ -22,5 +22,7 @@ SQLite's `rtreeSqlInit` overwrites an error of its statistics query with the res
 - **Result:** 3 of 1,000, as on the local file.
 - **Test:** `test_an_rtree_stores_rows_after_an_interrupt_during_a_short_wait`.
 
-**Still open** is SQLite's own window, from the last wait to that `UPDATE`. In a transaction that has the pages, the VFS gets no call at all, as the expected failure `test_an_rtree_stores_rows_after_an_interrupt_without_a_wait` shows.
+**That left open** SQLite's own window, from the last wait to that `UPDATE`. In a transaction that has the pages, the VFS gets no call at all, as the expected failure `test_an_rtree_stores_rows_after_an_interrupt_without_a_wait` shows.
 A wrapper of the authorizer could check at the `UPDATE` that the other statements exist. It would have to be in place for every statement of every connection, and each `sqlite3_set_authorizer` would remove it. That was not built.
+
+**Closed** by [the wrappers of the modules](../sqlite-module-wrappers.md), which replace all of these fixes. Both expected failures pass.

@@ -29,6 +29,59 @@ connection.set_trace_callback(lambda sql: None)
 cursor.execute("SELECT 1")
 connection.close()
 """
+EXIT_HANDLER = """
+import atexit
+atexit.register(lambda: cursor.close())
+"""
+DISCARDING_PROGRAMS = {"finalizer": FINALIZER, "callback": CALLBACK, "exit_handler": EXIT_HANDLER}
+HANDLING_PROGRAMS = {
+    "except": """
+try:
+    cursor.close()
+except sqlite3.OperationalError as error:
+    print("caught")
+""",
+    "kept_until_exit": """
+def close_cursor():
+    cursor.close()
+try:
+    close_cursor()
+except sqlite3.OperationalError as error:
+    kept_error = error
+    print("caught")
+""",
+    "except_in_finalizer": """
+class Result:
+    def __del__(self):
+        try:
+            cursor.close()
+        except sqlite3.OperationalError:
+            print("caught")
+Result()
+""",
+    "assert_raises": """
+import unittest
+with unittest.TestCase().assertRaises(sqlite3.OperationalError):
+    cursor.close()
+print("caught")
+""",
+    "gather": """
+import asyncio
+async def close_cursor():
+    cursor.close()
+async def main():
+    if (await asyncio.gather(close_cursor(), return_exceptions=True))[0]:
+        print("caught")
+asyncio.run(main())
+""",
+    "next_transaction": FINALIZER.replace("connection.close()", "")
+    + """
+try:
+    connection.execute("SELECT * FROM items")
+except sqlite3.OperationalError:
+    print("caught")
+""",
+}
 
 
 def run_program(name, program, *, is_fenced=True):
@@ -71,13 +124,14 @@ def test_the_statement_of_a_parent_does_not_set_the_exit_code_of_a_forked_proces
     assert (result.returncode, result.stdout) == (0, "0\n")
 
 
-@pytest.mark.parametrize("program", [FINALIZER, CALLBACK], ids=["finalizer", "callback"])
-def test_a_failed_commit_whose_exception_is_discarded_is_printed(name, program):
-    assert "pagestore: the transaction is not stored" in run_program(name, program).stderr
+@pytest.mark.parametrize("kind", DISCARDING_PROGRAMS)
+def test_a_failed_commit_whose_exception_is_discarded_fails_the_program(name, kind):
+    result = run_program(name, DISCARDING_PROGRAMS[kind])
+    assert "pagestore: the transaction is not stored" in result.stderr
+    assert result.returncode == 1
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True)
-@pytest.mark.parametrize("program", [FINALIZER, CALLBACK], ids=["finalizer", "callback"])
-def test_a_failed_commit_whose_exception_is_discarded_fails_the_program(name, program):
-    """A known issue: the extension cannot tell that exception from one that was handled."""
-    assert run_program(name, program).returncode != 0
+@pytest.mark.parametrize("kind", HANDLING_PROGRAMS)
+def test_a_failed_commit_that_the_program_has_caught_keeps_the_exit_code(name, kind):
+    result = run_program(name, HANDLING_PROGRAMS[kind])
+    assert (result.returncode, result.stdout) == (0, "caught\n"), result.stderr

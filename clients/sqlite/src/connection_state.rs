@@ -19,7 +19,7 @@ use pagestore_session::Credentials;
 
 use crate::{
     error::{Error, Result},
-    interface::{Connection, LocalFileObserver, OtherDatabase, ffi},
+    interface::{Connection, LocalFileObserver, OtherDatabase, PendingFailure, ffi},
     virtual_file::Operation,
 };
 
@@ -79,6 +79,8 @@ struct Inner {
     stored_commit: Weak<()>,
     /// A failure that has ended a transaction, and that SQLite or the driver may have ignored.
     unreported_failure: Option<Error>,
+    /// The state of the Python exception for that failure.
+    exception: Option<&'static PendingFailure>,
     rollback_state: RollbackState,
 }
 
@@ -146,13 +148,21 @@ impl ConnectionState {
         self.inner.lock().unreported_failure.get_or_insert(error);
     }
 
+    pub fn record_exception(&self, exception: &'static PendingFailure) {
+        self.inner.lock().exception = Some(exception);
+    }
+
     pub fn has_unreported_failure(&self) -> bool {
         self.inner.lock().unreported_failure.is_some()
     }
 
     /// Returns a recorded failure once.
     pub fn take_unreported_failure(&self) -> Result<()> {
-        self.inner.lock().unreported_failure.take().map_or(Ok(()), Err)
+        let mut inner = self.inner.lock();
+        if let Some(exception) = inner.exception.take() {
+            exception.is_reported.store(true, Relaxed);
+        }
+        inner.unreported_failure.take().map_or(Ok(()), Err)
     }
 
     pub fn is_tracking_rollbacks(&self) -> bool {

@@ -62,7 +62,9 @@ impl DatabaseFile {
                 record_error_message(failure.to_string());
             }
             // The statement of a forked process belongs to its parent.
-            if is_ignored && !matches!(error, Error::Session(SessionError::InheritedConnection)) {
+            let is_ignored =
+                is_ignored && !matches!(error, Error::Session(SessionError::InheritedConnection));
+            if is_ignored {
                 fail_exit_of_interpreter(connection);
             }
             if is_ignored && self.is_plain_python_connection() {

@@ -40,6 +40,7 @@ impl DatabaseFile {
                 let lsn = self.reader.as_ref().map_or(Lsn::ZERO, |reader| reader.snapshot.lsn);
                 return Ok(PragmaResult::Value(self.commit_lsn.unwrap_or(lsn).to_string()));
             }
+            // Release 0.5.0 told drivers to pass that argument, which no longer has an effect.
             ("pagestore_commit_lsn", None | Some("schema")) => {
                 self.connection_state.has_prepared_pragma.store(true, Relaxed);
                 return Ok(PragmaResult::Value(self.last_commit_lsn.to_string()));

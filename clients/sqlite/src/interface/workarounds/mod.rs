@@ -16,6 +16,7 @@ pub mod shell;
 mod statements;
 pub mod super_journal;
 
+pub use exit_code::PendingFailure;
 pub use journal_handle::JournalHandle;
 pub use local_files::LocalFileObserver;
 pub use nesting::{Nesting, can_cause_rollback};

@@ -4,22 +4,30 @@
 use std::{
     ffi::{CStr, c_char, c_int, c_ulong, c_void},
     mem, ptr,
+    sync::atomic::AtomicBool,
 };
 
 use super::{
     call_stack::{find_object_path, has_caller_in_object},
-    exit_code::set_failure_exit_code,
+    exit_code::{PendingFailure, set_failure_exit_code},
 };
 use crate::interface::{Connection, host::create_c_string};
 
 type Object = *mut c_void;
 
 const PY_EVAL_INPUT: c_int = 258;
+const PYBUF_WRITE: c_int = 0x200;
 /// An asynchronous exception is a class, which Python instantiates without arguments.
+///
+/// Python discards the exception of a finalizer, a callback or an exit handler. It has then never been
+/// instantiated, or the outermost frame of its traceback has not continued. A task keeps that of its coroutine,
+/// whose code has the flag 0x80.
 const CLASS_EXPRESSION: &CStr =
     c"(lambda sqlite3: type('OperationalError', (sqlite3.OperationalError,), {
     '__module__': 'sqlite3',
-    '__init__': lambda self: sqlite3.OperationalError.__init__(self, message),
+    '__init__': lambda self: sqlite3.OperationalError.__init__(self, message) or is_caught.__setitem__(0, 1),
+    '__del__': lambda self: is_caught.__setitem__(0, (entry := self.__traceback__) is None
+        or entry.tb_frame.f_lasti != entry.tb_lasti or entry.tb_frame.f_code.co_flags & 0x80 != 0),
     'sqlite_errorcode': code,
     'sqlite_errorname': next((name for name, value in vars(sqlite3).items()
         if name.startswith(('SQLITE_IOERR', 'SQLITE_FULL', 'SQLITE_BUSY')) and value == code), None),
@@ -62,8 +70,11 @@ pub fn fail_exit_of_interpreter(connection: Connection) {
 }
 
 /// Makes this thread raise `sqlite3.OperationalError` as soon as the current call has returned to Python.
-pub fn raise_after_call(result_code: c_int, message: &str) {
-    replace_exception(Some((result_code, message)));
+/// If no code catches that, the exit code reports the failure.
+pub fn raise_after_call(result_code: c_int, message: &str) -> &'static PendingFailure {
+    let failure = set_failure_exit_code();
+    replace_exception(Some((result_code, message, &failure.is_caught)));
+    failure
 }
 
 /// Withdraws that exception, unless it has been raised.
@@ -71,7 +82,7 @@ pub fn cancel_exception() {
     replace_exception(None);
 }
 
-fn replace_exception(failure: Option<(c_int, &str)>) -> Option<()> {
+fn replace_exception(failure: Option<(c_int, &str, &'static AtomicBool)>) -> Option<()> {
     // SAFETY: each function has its documented type. All but the first two run with the interpreter lock.
     unsafe {
         let get_thread_state: unsafe extern "C" fn() -> Object =
@@ -84,6 +95,8 @@ fn replace_exception(failure: Option<(c_int, &str)>) -> Option<()> {
             find_function(c"PyErr_Restore")?;
         let build_value: unsafe extern "C" fn(*const c_char, ...) -> Object =
             find_function(c"Py_BuildValue")?;
+        let view_memory: unsafe extern "C" fn(*mut bool, isize, c_int) -> Object =
+            find_function(c"PyMemoryView_FromMemory")?;
         let compile: unsafe extern "C" fn(*const c_char, *const c_char, c_int) -> Object =
             find_function(c"Py_CompileString")?;
         let evaluate: unsafe extern "C" fn(Object, Object, Object) -> Object =
@@ -97,7 +110,7 @@ fn replace_exception(failure: Option<(c_int, &str)>) -> Option<()> {
             return None;
         }
         let lock = acquire_lock();
-        let Some((result_code, message)) = failure else {
+        let Some((result_code, message, is_caught)) = failure else {
             set_exception(get_thread_id(), ptr::null_mut());
             release_lock(lock);
             return Some(());
@@ -106,9 +119,15 @@ fn replace_exception(failure: Option<(c_int, &str)>) -> Option<()> {
         // A blob or a cursor can be dropped while an exception is propagating.
         let [mut kind, mut value, mut traceback] = [ptr::null_mut(); 3];
         fetch_error(&mut kind, &mut value, &mut traceback);
-        let (message_key, code_key) = (c"message".as_ptr(), c"code".as_ptr());
-        let variables =
-            build_value(c"{sssi}".as_ptr(), message_key, message.as_ptr(), code_key, result_code);
+        let variables = build_value(
+            c"{sssisN}".as_ptr(),
+            c"message".as_ptr(),
+            message.as_ptr(),
+            c"code".as_ptr(),
+            result_code,
+            c"is_caught".as_ptr(),
+            view_memory(is_caught.as_ptr(), 1, PYBUF_WRITE),
+        );
         let code = compile(CLASS_EXPRESSION.as_ptr(), c"<pagestore>".as_ptr(), PY_EVAL_INPUT);
         let class = match variables.is_null() || code.is_null() {
             true => ptr::null_mut(),

@@ -51,7 +51,7 @@ pub fn handle_failure(connection: Option<Connection>, result_code: c_int) {
         // `journal_mode` succeeds without the lock that it requests, and other pragmas report the error.
         ffi::SQLITE_READONLY if is_running_only(|sql| starts_with_keyword(sql, "pragma")) => return,
         ffi::SQLITE_INTERRUPT if is_interactive => return,
-        _ => set_failure_exit_code(),
+        _ => _ = set_failure_exit_code(),
     }
     // The statements of a dot command lack the semicolon, except on the second connection of `.clone`.
     let is_reported = || {
