@@ -495,6 +495,13 @@ impl Database {
         self.call_server(ServerRequest::Evict, self.shared.config.operation_timeout).await
     }
 
+    /// Fails with `data_corrupt` if the owner's store has lost or corrupted the manifest or a layer list, or
+    /// lacks the listed layer `layer_key`.
+    pub async fn verify_objects(&self, layer_key: Option<String>) -> Result<(), ApiError> {
+        let request = ServerRequest::VerifyObjects { layer_key };
+        self.call_server(request, self.shared.config.request_timeout).await
+    }
+
     /// Makes the owner flush and release the database. It attaches it again for the next request.
     pub async fn detach(&self) -> Result<(), ApiError> {
         let create_request = || ServerRequest::Release {

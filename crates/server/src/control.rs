@@ -214,7 +214,10 @@ async fn execute_request(
             let maintenance = &get_attachment().await?.maintenance;
             maintenance.evict().await?;
             // These objects cannot be evicted, so no later read would find their damage.
-            encode_result(maintenance.verify_metadata().await)
+            encode_result(maintenance.verify_objects(None).await)
+        }
+        ServerRequest::VerifyObjects { layer_key } => {
+            encode_result(get_attachment().await?.maintenance.verify_objects(layer_key).await)
         }
         ServerRequest::SetRetention { retention_s }
         | ServerRequest::SetRetentionIf { retention_s, .. } => {

@@ -107,10 +107,10 @@ impl DatabaseCopier {
         target: &mut TargetVersion,
     ) -> Result<DatabaseEntry, ApiError> {
         let durable_lsn = database.get_status().await?.durable_lsn;
-        let mut manifest = self.read_manifest(info.id).await?;
+        let mut manifest = self.read_manifest(database).await?;
         if manifest.flushed.lsn < durable_lsn {
             database.flush().await?;
-            manifest = self.read_manifest(info.id).await?;
+            manifest = self.read_manifest(database).await?;
         }
         let mut last_error = String::new();
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
@@ -129,7 +129,7 @@ impl DatabaseCopier {
                     get_manifest_key(info.id)
                 );
                 sleep(CONFIRMATION_DELAY).await;
-                manifest = self.read_manifest(info.id).await?;
+                manifest = self.read_manifest(database).await?;
                 continue;
             }
             last_error = "compaction replaces the layers faster than they can be copied".into();
@@ -146,17 +146,29 @@ impl DatabaseCopier {
                     locations,
                 });
             }
-            manifest = self.read_manifest(info.id).await?;
+            manifest = self.read_manifest(database).await?;
             let is_missing = |file: &LayerFile| copies.get(&file.identity.name.id) == Some(&None);
             if let Some(file) = LayerFile::iter_files(&manifest).find(is_missing) {
-                return Err(create_absence_error(&file.get_cluster_key()));
+                let key = file.get_cluster_key();
+                return Err(
+                    confirm_corruption(database, create_absence_error(&key), Some(key)).await
+                );
             }
         }
         Err(ApiError::unavailable(last_error))
     }
 
     /// Returns the current manifest with the content of its layer lists in `layers`.
-    async fn read_manifest(&self, id: DatabaseId) -> Result<Manifest, ApiError> {
+    async fn read_manifest(&self, database: &Database) -> Result<Manifest, ApiError> {
+        match self.read_stored_manifest(database.get_id()).await {
+            Err(error) if error.code == ErrorCode::DataCorrupt => {
+                Err(confirm_corruption(database, error, None).await)
+            }
+            result => result,
+        }
+    }
+
+    async fn read_stored_manifest(&self, id: DatabaseId) -> Result<Manifest, ApiError> {
         let (bucket, mut suspect_version) = (&self.cluster.bucket, None);
         loop {
             let manifest = read_existing_manifest(bucket, id).await?.manifest;
@@ -217,6 +229,26 @@ impl DatabaseCopier {
         let key = file.get_backup_key(location);
         let result = file.read_uncounted_content(&self.store.bucket, &key, &self.job).await;
         matches!(result, Ok(Some(_)))
+    }
+}
+
+/// Returns `error` unless the owner disagrees. Unlike a backup, a server notices an older copy of the store.
+async fn confirm_corruption(
+    database: &Database,
+    error: ApiError,
+    layer_key: Option<String>,
+) -> ApiError {
+    match database.verify_objects(layer_key).await {
+        Ok(()) => ApiError::unavailable(format!(
+            "the database's server does not confirm this error, so the bucket may be a copy of the \
+             cluster's: {}",
+            error.message
+        )),
+        // A server of release 0.5.0 lacks the request.
+        Err(reply) if matches!(reply.code, ErrorCode::DataCorrupt | ErrorCode::InvalidArgument) => {
+            error
+        }
+        Err(reply) => reply,
     }
 }
 

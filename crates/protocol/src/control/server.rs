@@ -67,6 +67,11 @@ pub enum ServerRequest {
     Compact,
     /// Drops the local copies of the layers.
     Evict,
+    /// Fails with `data_corrupt` if the server's store has lost or corrupted the manifest or a layer list,
+    /// or lacks the listed layer `layer_key`.
+    VerifyObjects {
+        layer_key: Option<String>,
+    },
     SetRetention {
         retention_s: Option<u64>,
     },
@@ -335,6 +340,7 @@ impl ServerRequest {
             Self::Flush => "flush",
             Self::Compact => "compact",
             Self::Evict => "evict",
+            Self::VerifyObjects { .. } => "verify_objects",
             Self::SetRetention { .. } | Self::SetRetentionIf { .. } => "set_retention",
             Self::UpdateLimits { .. } => "update_limits",
             Self::ListUsage { .. } => "list_usage",

@@ -48,6 +48,7 @@ fn list_requests(id: DatabaseId) -> Vec<(Request, Option<Access>)> {
         ServerRequest::Flush,
         ServerRequest::Compact,
         ServerRequest::Evict,
+        ServerRequest::VerifyObjects { layer_key: None },
         ServerRequest::SetRetention { retention_s: Some(0) },
         ServerRequest::RevokeTokens { token_generation: 1, defers_wait: false },
         ServerRequest::Describe { may_lag: true },

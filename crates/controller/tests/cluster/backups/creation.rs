@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pagestore_backup::BackupState;
+use pagestore_manifest::get_manifest_key;
 use pagestore_types::{DatabaseId, ErrorCode};
 use tokio::time::sleep;
 
@@ -157,17 +158,39 @@ async fn a_backup_takes_no_commit_from_a_cluster_on_a_copy_of_the_bucket() {
     assert!(report.failures[0].message.contains("may be a copy"), "{report:?}");
 }
 
-/// A known issue: the backup takes a manifest that only the copy lacks for a lost one.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an intact database is reported as damaged")]
 async fn a_backup_through_an_older_copy_of_the_bucket_reports_no_damage() {
     let (cluster, backups) = (Cluster::start(1).await, Backups::new());
     let bucket = copy_store(&cluster.store).connect();
     cluster.create_counter("orders", 0).await;
     let mixed = pagestore_backup::Cluster { client: cluster.client.clone(), bucket };
-    let result = backups.store.create_backup(&mixed, false, &Job::default()).await;
-    let outcome = format!("{:?}", result.map(|report| report.failures));
-    assert!(!outcome.contains("corrupt"), "an intact database is reported as damaged: {outcome}");
+    let report = backups.store.create_backup(&mixed, false, &Job::default()).await.unwrap();
+    assert!(report.failures.iter().map(|it| it.is_retryable).eq([true]), "{report:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_object_is_damage_only_if_the_store_of_the_owner_lacks_it() {
+    for is_layer in [false, true] {
+        let (cluster, backups) = (Cluster::start(1).await, Backups::new());
+        let counter = cluster.create_counter("orders", 0).await;
+        counter.database.flush().await.unwrap();
+        let manifest = cluster.get_manifest(counter.id).await;
+        let key = match is_layer {
+            true => manifest.layers.inline[0].get_key(counter.id),
+            false => get_manifest_key(counter.id),
+        };
+        let bucket = copy_store(&cluster.store).connect();
+        let mixed = pagestore_backup::Cluster { client: cluster.client.clone(), bucket };
+        for (bucket, expected_code) in
+            [(&mixed.bucket, "unavailable"), (&cluster.bucket, "data_corrupt")]
+        {
+            bucket.delete(std::slice::from_ref(&key)).await.unwrap();
+            let report = backups.store.create_backup(&mixed, true, &Job::default()).await.unwrap();
+            let [failure] = &report.failures[..] else { panic!("{report:?}") };
+            assert!(failure.message.starts_with(expected_code), "{failure:?}");
+            assert!(failure.message.contains(&key), "{failure:?}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
