@@ -3,7 +3,8 @@
 use std::{
     ffi::OsStr,
     fs::{self, DirBuilder, DirEntry, File, TryLockError},
-    io, iter,
+    io::{self, Write},
+    iter,
     os::unix::fs::{DirBuilderExt, FileExt},
     panic::resume_unwind,
     path::{Path, PathBuf},
@@ -15,7 +16,7 @@ use pagestore_platform::disable_copy_on_write;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Mode, OFlags, renameat};
 
-use super::header::MAGIC;
+use super::{header::MAGIC, version_file::VERSION_FILE_ID};
 
 pub(super) const OBJECTS_DIRECTORY: &str = "objects";
 const LOCK_FILE: &str = "lock";
@@ -30,7 +31,7 @@ const FILE_MODE: Mode = Mode::RUSR.union(Mode::WUSR);
 pub(super) struct FileId(pub u64);
 
 impl FileId {
-    fn format_name(self) -> String {
+    pub fn format_name(self) -> String {
         format!("{:016x}", self.0)
     }
 
@@ -123,7 +124,7 @@ impl Directory {
             if FileId::is_new_name(&name) {
                 fs::remove_file(self.path.join(&name))?;
             }
-            ids.extend(FileId::parse_name(&name));
+            ids.extend(FileId::parse_name(&name).filter(|&id| id != VERSION_FILE_ID));
         }
         Ok(ids)
     }
@@ -202,4 +203,14 @@ impl Directory {
 
 fn open_or_create_file(path: &Path) -> io::Result<File> {
     Ok(rustix::fs::open(path, OFlags::CREATE | OFlags::RDWR | OFlags::CLOEXEC, FILE_MODE)?.into())
+}
+
+/// Atomically and durably replaces the file `name` in `directory`.
+pub(super) fn replace_file(directory: &Path, name: &str, content: &[u8]) -> io::Result<()> {
+    let temporary_path = directory.join(name.to_owned() + NEW_FILE_SUFFIX);
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(content)?;
+    file.sync_all()?;
+    fs::rename(temporary_path, directory.join(name))?;
+    File::open(directory)?.sync_all()
 }

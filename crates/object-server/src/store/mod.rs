@@ -25,6 +25,7 @@ mod skipped_sequences;
 #[cfg(test)]
 pub(crate) mod tests;
 mod upload;
+mod version_file;
 
 use std::{
     collections::BTreeSet,
@@ -57,6 +58,7 @@ use self::{
     scheduler::{BULK_PIECE_SIZE, DiskScheduler, MAX_SMALL_TRANSFER_SIZE},
     skipped_sequences::SkippedSequences,
     upload::{CompleteUpload, Upload},
+    version_file::{check_version_file, create_version_file},
 };
 pub(crate) use self::{
     header::MAX_KEY_LENGTH,
@@ -119,6 +121,7 @@ pub(crate) struct Store {
     /// Above the sequence number of every completed write. A restart does not lower it.
     write_sequence: AtomicU64,
     skipped_sequences: RwLock<SkippedSequences>,
+    has_version_file: Mutex<bool>,
     root: PathBuf,
     inventory: Inventory,
     scheduler: Arc<DiskScheduler>,
@@ -130,6 +133,7 @@ pub(crate) struct Store {
 impl Store {
     pub fn open(path: &Path, bulk_io_depth: usize) -> io::Result<Self> {
         let directory = Directory::open(path)?;
+        let has_version_file = check_version_file(path)?.into();
         let recovered = recovery::recover_directory(&directory)?;
         let files = FilePool::start(directory, recovered.next_file_id)?;
         let mut index = Index::default();
@@ -143,6 +147,7 @@ impl Store {
         let next = next_sequence.max(skipped_sequences.get_min_next_sequence());
         Ok(Self {
             skipped_sequences: RwLock::new(skipped_sequences),
+            has_version_file,
             root: std::path::absolute(path)?,
             index: RwLock::new(index),
             key_locks: (0..KEY_LOCK_COUNT).map(|_| Mutex::new(())).collect(),
@@ -191,6 +196,21 @@ impl Store {
         }
         *self.skipped_sequences.write() = skipped;
         sequences.next = min_sequence;
+    }
+
+    /// Returns whether earlier releases refuse to open this directory.
+    pub fn excludes_earlier_releases(&self) -> bool {
+        *self.has_version_file.lock()
+    }
+
+    /// Durably keeps earlier releases from opening this directory.
+    pub fn exclude_earlier_releases(&self) -> io::Result<()> {
+        let mut has_version_file = self.has_version_file.lock();
+        if !*has_version_file {
+            create_version_file(&self.root)?;
+            *has_version_file = true;
+        }
+        Ok(())
     }
 
     pub fn is_sequence_skipped(&self, sequence: u64) -> bool {

@@ -1,15 +1,12 @@
 //! The write sequence numbers that this directory has skipped. A node that reports one of them has
 //! received it from another directory.
 
-use std::{
-    fs::{self, File},
-    io::{self, Write},
-    ops::Range,
-    path::Path,
-};
+use std::{fs, io, ops::Range, path::Path};
 
 use pagestore_types::envelope::StoredFormat;
 use serde::{Deserialize, Serialize};
+
+use super::directory::replace_file;
 
 const FILE_NAME: &str = "skipped-sequences";
 /// Each process adds one range.
@@ -55,11 +52,6 @@ impl SkippedSequences {
 
     /// Replaces the file atomically and durably.
     pub fn store(&self, root: &Path) -> io::Result<()> {
-        let temporary_path = root.join(FILE_NAME).with_extension("new");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&self.encode())?;
-        file.sync_all()?;
-        fs::rename(temporary_path, root.join(FILE_NAME))?;
-        File::open(root)?.sync_all()
+        replace_file(root, FILE_NAME, &self.encode())
     }
 }
