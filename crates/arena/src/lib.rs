@@ -16,6 +16,7 @@ mod bit_set;
 mod buffer;
 mod evacuation;
 mod mapping;
+mod packed_buffer;
 mod size_class;
 mod slab_pool;
 #[cfg(test)]
@@ -24,6 +25,7 @@ mod tests;
 pub use allocator::{Arena, CachedExtent, ExtentEvictor};
 pub use buffer::{AppendBuffer, ArenaBuffer, SharedBuffer};
 pub use evacuation::Evacuation;
+pub use packed_buffer::PackedBuffer;
 
 const SLAB_BYTES: usize = 256 << 10;
 /// A longer buffer is allocated on the heap.

@@ -52,6 +52,11 @@ impl Mapping {
         unsafe { self.start.add(range.start) }
     }
 
+    #[inline]
+    pub fn contains(&self, pointer: NonNull<u8>) -> bool {
+        pointer.addr().get().wrapping_sub(self.start.addr().get()) < self.byte_count
+    }
+
     /// `pointer` must come from [`Self::get_pointer`].
     #[inline]
     pub fn get_offset(&self, pointer: NonNull<u8>) -> usize {

@@ -104,6 +104,12 @@ impl FileServices {
         self.disk_cache.remove_spare_directory(database_id).await;
     }
 
+    /// Limits the cache from the next [`Self::resize_block_cache`] on. Tests force evictions with it.
+    pub fn limit_cache(&self, byte_count: u64) {
+        self.block_cache.max_capacity_bytes.store(byte_count, std::sync::atomic::Ordering::Relaxed);
+        self.memory.pressure.notify_one();
+    }
+
     pub fn set_max_open_file_count(&self, file_count: usize) {
         self.disk_cache.open_files.set_capacity(file_count as u64);
     }
@@ -124,6 +130,7 @@ impl FileServices {
         EngineStatistics {
             unflushed_bytes: memory.unflushed.get_usage() + memory.large_commits.get_usage(),
             cache_bytes: block_cache.get_used_bytes() + memory.new_files.get_usage(),
+            page_directory_bytes: block_cache.get_directory_bytes(),
             arena_bytes: memory.arena.get_resident_bytes(),
             arena_buffer_bytes: memory.arena.get_buffer_bytes(),
             local_disk_bytes: disk_cache.get_used_bytes(),

@@ -57,6 +57,7 @@ macro_rules! define_statistics {
 define_statistics! {
     counters {
         uncached_page_reads: "Page reads that needed I/O.",
+        page_searches: "Searches of the layer map for a page that the page directory could not locate.",
         disk_block_reads: "Blocks read from the local disk, scans excluded.",
         remote_block_reads: "Reads from object storage for a block, scans excluded.",
         scanned_bytes: "Bytes read by compaction.",
@@ -91,6 +92,7 @@ define_statistics! {
         layer_count: "Layer files of the attached databases, counted once per second.",
         unflushed_bytes: "Memory occupied by commits that are not flushed.",
         cache_bytes: "Memory occupied by cached blocks, pages and files.",
+        page_directory_bytes: "The part of the cached bytes that the page directories have.",
         arena_bytes: "Resident memory for cached blocks and buffers, whether in use or free.",
         arena_buffer_bytes: "The part of the arena that holds commits and files.",
         local_disk_bytes: "Local disk space occupied by layer files.",

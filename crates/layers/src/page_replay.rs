@@ -6,10 +6,9 @@
 use std::{borrow::Borrow, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use pagestore_arena::{ArenaBuffer, SharedBuffer};
 use pagestore_types::{Lsn, Operation};
 
-use crate::{Chunk, MemoryLayer, PageImage};
+use crate::{Chunk, MemoryLayer};
 
 /// The work of one slice, in bytes that are copied. It takes about half a millisecond.
 pub(crate) const SLICE_WORK: usize = 16 << 20;
@@ -42,6 +41,13 @@ pub(crate) struct ChunkRecords {
 }
 
 impl ChunkRecords {
+    #[inline]
+    pub fn iter_records(&self) -> impl Iterator<Item = (Lsn, Operation<'_>)> {
+        let records = self.chunk.iter_records(self.first_lsn);
+        let records = records.skip_while(|&(lsn, _)| lsn <= self.floor_lsn);
+        records.take_while(|&(lsn, _)| lsn <= self.lsn)
+    }
+
     /// Applies the next records. Returns `false` if `remaining_work` does not suffice for all, or the chunk
     /// is deferred.
     #[inline]
@@ -49,20 +55,19 @@ impl ChunkRecords {
         if self.deferred_index.is_some() {
             return false;
         }
-        let records = self.chunk.iter_records(self.first_lsn);
-        let records = records.skip_while(|&(lsn, _)| lsn <= self.floor_lsn);
-        for (_, operation) in
-            records.take_while(|&(lsn, _)| lsn <= self.lsn).skip(self.applied_count)
-        {
+        let mut applied_count = self.applied_count;
+        let is_complete = self.iter_records().skip(applied_count).all(|(_, operation)| {
             let work = RECORD_WORK + compute_extra_work(operation, page);
             if work > *remaining_work {
                 return false;
             }
             *remaining_work -= work;
             page.apply(operation);
-            self.applied_count += 1;
-        }
-        true
+            applied_count += 1;
+            true
+        });
+        self.applied_count = applied_count;
+        is_complete
     }
 }
 
@@ -191,7 +196,6 @@ impl PageReplay {
 pub(crate) enum PageBuffer {
     Shared(Bytes),
     Heap(Vec<u8>),
-    Arena(ArenaBuffer),
 }
 
 impl Default for PageBuffer {
@@ -207,16 +211,6 @@ impl PageBuffer {
     }
 
     #[inline]
-    pub fn from_image(image: PageImage) -> Self {
-        match image {
-            PageImage::Cached(page) => {
-                page.try_into_mut().map_or_else(|page| Self::Shared(page.into_bytes()), Self::Arena)
-            }
-            image => Self::Shared(image.into_page()),
-        }
-    }
-
-    #[inline]
     pub fn apply(&mut self, operation: Operation<'_>) {
         match self {
             Self::Shared(base) => {
@@ -226,7 +220,6 @@ impl PageBuffer {
                 *self = Self::Heap(page);
             }
             Self::Heap(page) => operation.apply(page),
-            Self::Arena(page) => operation.apply(page),
         }
     }
 
@@ -235,25 +228,14 @@ impl PageBuffer {
         match self {
             Self::Shared(page) => page,
             Self::Heap(page) => page,
-            Self::Arena(page) => page,
         }
     }
 
     #[inline]
     pub fn into_bytes(self) -> Bytes {
-        self.into_parts().0
-    }
-
-    /// Returns the page, and its buffer if that is in the arena.
-    #[inline]
-    pub fn into_parts(self) -> (Bytes, Option<SharedBuffer>) {
         match self {
-            Self::Shared(page) => (page, None),
-            Self::Heap(page) => (page.into(), None),
-            Self::Arena(page) => {
-                let page = SharedBuffer::from(page);
-                (page.clone().into_bytes(), Some(page))
-            }
+            Self::Shared(page) => page,
+            Self::Heap(page) => page.into(),
         }
     }
 }

@@ -42,7 +42,7 @@ impl RecordLocation {
     }
 
     /// Decodes a validated batch.
-    pub fn iter_batch(batch: &[u8], page_size: PageSize) -> impl Iterator<Item = Self> {
+    pub fn iter_batch(batch: &[u8], page_size: PageSize) -> impl Iterator<Item = Self> + Clone {
         let mut input = batch;
         std::iter::from_fn(move || {
             let offset = batch.len() - input.len();

@@ -90,6 +90,10 @@ impl History {
         self.commits.retain(|commit| commit.lsn <= lsn);
     }
 
+    pub fn get_page_size(&self) -> usize {
+        self.page_size
+    }
+
     pub fn get_commits(&self) -> &[Commit] {
         &self.commits
     }

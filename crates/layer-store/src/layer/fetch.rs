@@ -294,7 +294,7 @@ impl Layer {
         let check_length = |content| check_content_length(content, byte_count);
         let content = self.read_range(priority, 0..byte_count, check_length).await?;
         store.counters.downloaded_bytes.add(byte_count);
-        self.fill_block_cache(&content.clone().into(), &[]).await;
+        self.fill_block_cache(&content.clone().into()).await;
         let block = self.decode_block(0, &content, address).ok();
         block.iter().for_each(|block| self.cache_block(address, block.clone(), None));
         // On a full disk, only repeated reads earn a layer a local copy.

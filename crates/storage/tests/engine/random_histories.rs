@@ -1,16 +1,16 @@
 //! Compares random histories with the reference replay at every LSN.
 
-use std::{collections::VecDeque, mem::replace, sync::Arc, time::Duration};
+use std::{collections::VecDeque, mem::replace, time::Duration};
 
-use bytes::Bytes;
 use pagestore_manifest::LayerCatalog;
 use pagestore_reference::{Commit, Operation, Record};
-use pagestore_storage::{ChangeQuery, DatabaseView, PageLookup, PlannedRead, StorageConfig};
+use pagestore_storage::{ChangeQuery, StorageConfig};
 use pagestore_types::{Lsn, WriterToken};
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::{Instant, sleep};
 
+use crate::planned_reads::{PendingRead, ReadStart, start_read};
 use crate::support::{Cluster, Database, PAGE_BYTES, create_small_config, start_cluster};
 
 /// The pages that histories use: a dense range, and a few that are far apart.
@@ -167,48 +167,31 @@ async fn verify_written_pages(database: &Database) {
     }
 }
 
-/// A disk read that completes some steps after its lookup.
-struct PendingRead {
-    view: Arc<DatabaseView>,
-    read: PlannedRead,
-    stored: Bytes,
-    expected: Vec<u8>,
-}
-
 /// Looks up pages at recent LSNs, and completes some of the disk reads that this and earlier calls have planned.
 fn look_up_pages(
     cluster: &Cluster,
     database: &Database,
-    pending_reads: &mut Vec<PendingRead>,
+    pending_reads: &mut Vec<(PendingRead, Option<Vec<u8>>)>,
     random: &mut SmallRng,
 ) {
-    let view = &database.attachment.view;
     for page in list_pages() {
         let Some(age) = [0, 0, 0, 1, 5].get(random.random_range(0..12)) else { continue };
         let lsn = database.history.get_last_lsn().saturating_sub(*age);
-        match view.look_up_page(page, Lsn(lsn)) {
-            Ok(PageLookup::Hit(content)) => database.check_read(page, lsn, Ok(content)),
-            Ok(PageLookup::DiskRead(read)) => {
-                let object = cluster.store.get_object(&read.get_layer().get_key()).unwrap();
-                let range = read.get_range();
-                let stored = object.slice(range.start as usize..range.end as usize);
-                let expected = database.history.read_page(page, lsn).expect("the page exists");
-                pending_reads.push(PendingRead { view: view.clone(), read, stored, expected });
+        match start_read(cluster, database, page, lsn) {
+            ReadStart::Finished(outcome) => database.check_read(page, lsn, outcome),
+            ReadStart::Pending(read) => {
+                pending_reads.push((read, database.history.read_page(page, lsn)))
             }
-            Ok(PageLookup::Slow) => {}
-            Err(error) => database.check_read(page, lsn, Err(error)),
+            ReadStart::Slow => {}
         }
     }
-    for pending in Vec::from_iter(pending_reads.extract_if(.., |_| random.random_bool(0.4))) {
+    let reads = Vec::from_iter(pending_reads.extract_if(.., |_| random.random_bool(0.4)));
+    for (mut read, expected) in reads {
         if random.random_bool(0.05) {
-            let mut stored = pending.stored.to_vec();
-            stored[0] ^= 1;
-            assert_eq!(pending.view.complete_read(pending.read, &stored), None);
-            continue;
-        }
-        match pending.view.complete_read(pending.read, &pending.stored) {
-            Some(content) => assert_eq!(content, pending.expected),
-            None => assert!(!pending.view.is_readable()),
+            read.corrupt_block(random);
+            assert_eq!(read.supply_blocks(random), None);
+        } else if let Some(content) = read.supply_blocks(random) {
+            assert_eq!(Some(content.to_vec()), expected);
         }
     }
 }

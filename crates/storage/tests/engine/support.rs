@@ -333,7 +333,7 @@ impl Database {
     pub async fn open_branch(&self, id: DatabaseId, lsn: u64, server: &Server) -> Database {
         let attachment = server.engine.attach(id, AttachMode::OnDemand).await.unwrap();
         let (epoch, _) = attachment.writer.open_writer(WriterToken(1)).await.unwrap();
-        let mut history = reference::History::new(PAGE_BYTES);
+        let mut history = reference::History::new(self.history.get_page_size());
         for commit in self.history.get_commits().iter().filter(|commit| commit.lsn <= lsn) {
             history.append_commit(commit.clone());
         }

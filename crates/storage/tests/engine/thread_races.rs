@@ -9,12 +9,15 @@ use std::{
 
 use futures::future::join_all;
 use pagestore_reference::{Commit, Operation, Record};
-use pagestore_storage::{PageLookup, StorageConfig};
+use pagestore_storage::StorageConfig;
 use pagestore_types::{ErrorCode, Lsn};
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::{runtime::Builder, time::sleep};
 
-use crate::support::*;
+use crate::{
+    planned_reads::{ReadStart, start_read},
+    support::*,
+};
 
 const COMMIT_COUNT: u64 = 400;
 const MAX_PAGE_COUNT: u64 = 40;
@@ -70,7 +73,8 @@ async fn run_maintenance_step(server: &Server, database: &Database, random: &mut
             let lsn = Lsn(attachment.view.get_durable_lsn().0.saturating_sub(RETAINED_LSN_COUNT));
             attachment.retention.expire_versions(lsn).await.unwrap();
         }
-        3..7 => server.engine.limit_arena(random.random_range(0..6 << 20)),
+        3..5 => server.engine.limit_cache(random.random_range(0..128 << 10)),
+        5..7 => server.engine.limit_arena(random.random_range(0..6 << 20)),
         _ => attachment.flusher.flush().await.unwrap(),
     }
     sleep(Duration::from_millis(1)).await;
@@ -81,16 +85,13 @@ async fn check_random_read(cluster: &Cluster, database: &Database, random: &mut 
     let age = if random.random() { 0 } else { random.random_range(0..2 * RETAINED_LSN_COUNT) };
     let lsn = Lsn(view.get_durable_lsn().0.saturating_sub(age));
     let page = random.random_range(0..MAX_PAGE_COUNT);
-    let outcome = match view.look_up_page(page, lsn) {
-        Ok(PageLookup::Hit(content)) => Some(Ok(content)),
-        Ok(PageLookup::DiskRead(read)) => {
-            let range = read.get_range().start as usize..read.get_range().end as usize;
-            let object = cluster.store.get_object(&read.get_layer().get_key());
+    let outcome = match start_read(cluster, database, page, lsn.0) {
+        ReadStart::Finished(outcome) => Some(outcome),
+        ReadStart::Pending(read) => {
             thread::yield_now();
-            object.and_then(|object| view.complete_read(read, &object[range])).map(Ok)
+            read.supply_blocks(random).map(Ok)
         }
-        Ok(PageLookup::Slow) => None,
-        Err(error) => Some(Err(error)),
+        ReadStart::Slow => None,
     };
     let outcome = match outcome {
         Some(outcome) => outcome,

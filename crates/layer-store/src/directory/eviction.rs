@@ -1,0 +1,327 @@
+//! Values the parts of entries, and evicts the least valuable ones.
+//!
+//! A *score* is the disk reads per second that one byte saves, as in the block cache. A *sweep* visits one
+//! leaf of any database, and evicts each part whose score is below a threshold. The threshold adapts so
+//! that a fixed fraction of the visited bytes is evicted.
+
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
+};
+
+use pagestore_arena::prefetch_value;
+use pagestore_platform::yield_after_time_slice;
+use parking_lot::Mutex;
+use slab::Slab;
+
+use super::{
+    PageDirectory, Rate,
+    entry::{BASE_READS, Entry, IMAGE_READS},
+    leaf::{EntryLock, EntryMemory, LEAF_BYTES, Leaf, LeafTable, decode_tag, spin_for_lock},
+    tail::TailRecord,
+};
+use crate::cache::ADMISSION_FACTOR;
+
+/// Sweeps evict one part in this many of the bytes that they visit.
+const EVICTED_BYTES_DIVISOR: f32 = 24.0;
+/// A sweep that evicts this much too little raises the threshold by a factor of e.
+const THRESHOLD_STEP_BYTES: f32 = 262_144.0;
+/// After this many sweeps without a victim, the threshold is far too low and rises faster.
+const MAX_IDLE_SWEEP_COUNT: u32 = 32;
+const MIN_THRESHOLD: f32 = 1e-9;
+/// No part has a higher score.
+const MAX_THRESHOLD: f32 = 1e3;
+/// A prime, so that consecutive sweeps visit unrelated leaves.
+const SWEEP_STRIDE: usize = 1_000_003;
+const MAX_PROBE_COUNT: usize = 256;
+
+/// The read counts are halved once the server has had this many reads for each 8 KiB of its cache,
+/// but within these limits.
+const READS_PER_TICK_AND_PAGE: u64 = 16;
+const MIN_TICK_S: f32 = 2.0;
+const MAX_TICK_S: f32 = 120.0;
+/// The mean rate of a database's pages counts as much as this many reads of each.
+const PRIOR_READ_COUNT: f32 = 0.5;
+/// The prior of a page that has been read counts for at most this long, since it says little about the
+/// few pages of a large database that are read at all.
+const MAX_PRIOR_S: f32 = 30.0;
+const MAX_UNREAD_PRIOR_S: f32 = 3600.0;
+/// Without its records, a read needs a chunk for about each this many bytes of them.
+const TAIL_BYTES_PER_CHUNK: usize = 256;
+const MAX_CHUNK_COUNT: usize = 4;
+/// A search or a long replay takes about this part of the time of a disk read.
+const SEARCH_COST: f32 = 0.25;
+/// A miss does not bring back a pinned page for less than a chunk of each run.
+const PINNED_WEIGHT: f32 = 4.0;
+
+#[derive(Default)]
+struct SweepState {
+    leaves: Slab<Weak<Leaf>>,
+    key: usize,
+    idle_sweep_count: u32,
+}
+
+/// The leaves of all directories, and the clock of their read counts.
+#[derive(Default)]
+pub(crate) struct LeafRegistry {
+    tick: AtomicU8,
+    time_s: Rate,
+    tick_time_s: Rate,
+    /// The time for which the read counts stood at the last tick.
+    tick_window_s: Rate,
+    threshold: Rate,
+    /// The reads since the last tick.
+    read_count: AtomicU64,
+    sweeps: Mutex<SweepState>,
+    discarded_tables: Mutex<Vec<Arc<LeafTable>>>,
+}
+
+impl LeafRegistry {
+    pub(super) fn register_leaf(&self, leaf: Weak<Leaf>) -> usize {
+        self.sweeps.lock().leaves.insert(leaf)
+    }
+
+    pub(super) fn unregister_leaf(&self, key: usize) {
+        self.sweeps.lock().leaves.remove(key);
+    }
+
+    pub(super) fn discard_tables(&self, tables: impl Iterator<Item = Arc<LeafTable>>) {
+        self.discarded_tables.lock().extend(tables);
+    }
+
+    /// Frees the entries of closed directories. Their leaves refer to the cache, so its owner must call this.
+    pub fn drop_discarded_tables(&self) {
+        drop(std::mem::take(&mut *self.discarded_tables.lock()));
+    }
+
+    /// Like [`Self::drop_discarded_tables`], and yields in between.
+    pub async fn free_discarded_tables(&self) {
+        while let Some(table) = { self.discarded_tables.lock().pop() } {
+            let leaves = Vec::from_iter(table.iter_leaves().cloned());
+            drop(table);
+            for leaf in leaves {
+                drop(leaf);
+                yield_after_time_slice().await;
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn get_tick(&self) -> u8 {
+        self.tick.load(Relaxed)
+    }
+
+    #[inline]
+    pub(super) fn get_time_s(&self) -> f32 {
+        self.time_s.get()
+    }
+
+    fn get_window_s(&self) -> f32 {
+        self.tick_window_s.get() + self.time_s.get() - self.tick_time_s.get()
+    }
+
+    /// Sets the time since the start of the engine.
+    pub fn set_clock(&self, time_s: f32, capacity_bytes: u64) {
+        // Entries lose worth over time, also while none is evicted.
+        let elapsed_s = time_s - self.time_s.get();
+        self.threshold.set(self.threshold.get() / (1.0 + elapsed_s / 4.0));
+        self.time_s.set(time_s);
+        let tick_s = time_s - self.tick_time_s.get();
+        let is_due =
+            self.read_count.load(Relaxed) > READS_PER_TICK_AND_PAGE * (capacity_bytes >> 13);
+        if tick_s >= if is_due { MIN_TICK_S } else { MAX_TICK_S } {
+            self.tick_window_s.set(self.get_window_s() / 2.0);
+            self.tick_time_s.set(time_s);
+            self.read_count.store(0, Relaxed);
+            self.tick.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Returns the score below which a sweep evicts.
+    pub fn get_threshold(&self) -> f32 {
+        self.threshold.get().max(MIN_THRESHOLD)
+    }
+
+    /// Sweeps one leaf. Returns `false` if further calls would free nothing.
+    pub fn sweep_next_leaf(&self) -> bool {
+        let Some(mut state) = spin_for_lock(&self.sweeps) else { return false };
+        let SweepState { leaves, key, .. } = &mut *state;
+        if leaves.is_empty() {
+            return false;
+        }
+        let leaf = (0..MAX_PROBE_COUNT).find_map(|_| {
+            *key = (*key + SWEEP_STRIDE) % leaves.capacity();
+            leaves.get(*key)
+        });
+        let Some(leaf) = leaf.map(Weak::upgrade) else { return true };
+        drop(state);
+        let threshold = self.get_threshold();
+        let sweep =
+            leaf.and_then(|leaf| Some(leaf.directory.upgrade()?.sweep_leaf(&leaf, threshold)));
+        let (visited_bytes, evicted_bytes) = sweep.unwrap_or_default();
+        let mut state = self.sweeps.lock();
+        state.idle_sweep_count = if evicted_bytes > 0 { 0 } else { state.idle_sweep_count + 1 };
+        let deficit_bytes = visited_bytes as f32 / EVICTED_BYTES_DIVISOR - evicted_bytes as f32;
+        let factor = match state.idle_sweep_count > MAX_IDLE_SWEEP_COUNT {
+            true => 1.125,
+            false => (deficit_bytes / THRESHOLD_STEP_BYTES).exp(),
+        };
+        self.threshold.set((threshold * factor).min(MAX_THRESHOLD));
+        threshold < MAX_THRESHOLD || evicted_bytes > 0
+    }
+
+    /// Frees the extent at `address`, if `tag` names the entry that holds it. With `relocates`, the content
+    /// moves to another extent if there is one. It never sleeps on the lock of an entry.
+    pub fn evacuate_extent(&self, tag: u64, address: usize, relocates: bool) {
+        let Some((key, index)) = decode_tag(tag) else { return };
+        let leaf = spin_for_lock(&self.sweeps).and_then(|state| state.leaves.get(key)?.upgrade());
+        let Some(leaf) = leaf else { return };
+        let Some(mut entry) = spin_for_lock(&leaf.entries[index].0) else { return };
+        let (entry, memory) = (&mut *entry, leaf.get_memory(index));
+        let is_base = entry.base.get_address() == address;
+        let buffer = if is_base { &mut entry.base } else { &mut entry.tail.0 };
+        if buffer.get_address() != address {
+            return;
+        }
+        match relocates.then(|| memory.copy_to_buffer(buffer)).flatten() {
+            Some(copy) => memory.replace_buffer(buffer, copy),
+            None if is_base => memory.free_buffer(buffer),
+            None => entry.reset_to(entry.end_lsn, memory),
+        }
+    }
+}
+
+/// Estimates the scores in one directory.
+pub(super) struct Valuation {
+    window_s: f32,
+    prior_s: f32,
+    pinned_reads_per_s: f32,
+}
+
+impl Valuation {
+    pub fn estimate_reads_per_s(&self, read_count: u8) -> f32 {
+        let prior_s = if read_count > 0 { self.prior_s.min(MAX_PRIOR_S) } else { self.prior_s };
+        (f32::from(read_count) + PRIOR_READ_COUNT) / (self.window_s + prior_s)
+    }
+
+    fn compute_page_score(&self, read_count: u8, byte_count: usize) -> f32 {
+        let weight = if self.pinned_reads_per_s > 0.0 { PINNED_WEIGHT } else { 1.0 };
+        weight * (self.estimate_reads_per_s(read_count) + self.pinned_reads_per_s)
+            / byte_count as f32
+    }
+
+    /// `byte_count` is the size of records without the last image.
+    fn compute_record_score(&self, read_count: u8, byte_count: usize) -> f32 {
+        let chunk_count = byte_count.div_ceil(TAIL_BYTES_PER_CHUNK).min(MAX_CHUNK_COUNT);
+        self.estimate_reads_per_s(read_count) * chunk_count as f32 / byte_count as f32
+    }
+}
+
+impl PageDirectory {
+    /// Counts reads for the clock of the read counts.
+    pub fn record_reads(&self, read_count: u64) {
+        self.cache.leaves.read_count.fetch_add(read_count, Relaxed);
+    }
+
+    pub(super) fn create_valuation(&self) -> Valuation {
+        let registry = &self.cache.leaves;
+        let age_s = registry.get_time_s() - self.start_time_s.get();
+        // With skewed reads, most pages are read less often than the mean.
+        let prior_s = PRIOR_READ_COUNT / (self.page_reads_per_s.get() / 2.0);
+        Valuation {
+            window_s: registry.get_window_s().min(age_s).max(0.1),
+            prior_s: prior_s.min(MAX_UNREAD_PRIOR_S),
+            pinned_reads_per_s: self.pinned_reads_per_s.get(),
+        }
+    }
+
+    /// Returns whether `byte_count` bytes are worth `score`, and makes room for them.
+    fn admit_bytes(&self, score: f32, byte_count: usize) -> bool {
+        self.cache.is_worth_score(score, byte_count) && self.cache.make_room(byte_count)
+    }
+
+    pub(super) fn is_page_worth_caching(&self, read_count: u8, byte_count: usize) -> bool {
+        let score = self.create_valuation().compute_page_score(read_count, byte_count);
+        self.cache.is_worth_score(score / ADMISSION_FACTOR, byte_count)
+    }
+
+    /// Returns whether a copy of a cached page is worth its memory, if it saves each read a long replay.
+    pub(super) fn admit_copy(&self, read_count: u8, byte_count: usize) -> bool {
+        let score = self.create_valuation().compute_page_score(read_count, byte_count);
+        self.admit_bytes(SEARCH_COST * score / ADMISSION_FACTOR, byte_count)
+    }
+
+    /// Returns whether the tail of `entry` may get `record`, and makes room for it.
+    pub(super) fn admit_record(&self, entry: &mut Entry, record: TailRecord<'_>) -> bool {
+        let Some(capacity) = entry.tail.compute_growth(record.get_byte_count()) else {
+            return true;
+        };
+        entry.decay_counts(self.cache.leaves.get_tick());
+        let (valuation, read_count) = (self.create_valuation(), entry.count_reads());
+        let added_bytes = capacity - entry.tail.0.len();
+        let score = match record.is_image {
+            true => valuation.compute_page_score(read_count, added_bytes),
+            false => valuation.compute_record_score(read_count, added_bytes),
+        };
+        self.admit_bytes(score, added_bytes)
+    }
+
+    /// Returns the bytes that the leaf had, and those that have been evicted.
+    fn sweep_leaf(&self, leaf: &Leaf, threshold: f32) -> (usize, usize) {
+        leaf.entries.iter().for_each(|entry| prefetch_value(entry));
+        let (valuation, tick) = (self.create_valuation(), self.cache.leaves.get_tick());
+        let (mut visited_bytes, mut remaining_bytes, mut reads_per_s) = (0, 0, 0.0);
+        for (index, EntryLock(entry)) in leaf.entries.iter().enumerate() {
+            let Some(mut entry) = entry.try_lock() else { return (0, 0) };
+            entry.decay_counts(tick);
+            visited_bytes += entry.base.len() + entry.tail.0.len();
+            evict_parts(&mut entry, leaf.get_memory(index), &valuation, threshold);
+            remaining_bytes += entry.base.len() + entry.tail.0.len();
+            reads_per_s += valuation.estimate_reads_per_s(entry.count_reads());
+        }
+        let is_unused =
+            remaining_bytes == 0 && SEARCH_COST * reads_per_s / LEAF_BYTES as f32 <= threshold;
+        let is_new = !leaf.is_unused.swap(is_unused, Relaxed) && is_unused;
+        if is_unused {
+            self.record_unused_leaf(leaf, is_new);
+        }
+        (
+            visited_bytes + LEAF_BYTES,
+            visited_bytes - remaining_bytes + usize::from(is_new) * LEAF_BYTES,
+        )
+    }
+}
+
+fn evict_parts(entry: &mut Entry, memory: EntryMemory<'_>, valuation: &Valuation, threshold: f32) {
+    let [base_reads, image_reads] = [BASE_READS, IMAGE_READS].map(|it| entry.read_counts[it]);
+    let image = entry.tail.get_last_image(memory.page_bytes);
+    // Only reads of history need what precedes an image, so the prior of all reads overstates its worth.
+    let history_threshold = threshold * if image.is_some() && base_reads == 0 { 8.0 } else { 1.0 };
+    let is_base_evicted = !entry.base.is_empty()
+        && valuation.compute_page_score(base_reads, entry.base.len()) <= history_threshold;
+    if is_base_evicted {
+        memory.free_buffer(&mut entry.base);
+    }
+    let Some(image) = image else {
+        let byte_count = entry.tail.0.len();
+        // The cached base is of no use without the records.
+        let base_score = valuation.compute_page_score(base_reads, byte_count + entry.base.len());
+        if byte_count > 0
+            && valuation.compute_record_score(base_reads, byte_count).max(base_score) <= threshold
+        {
+            entry.reset_to(entry.end_lsn, memory);
+        }
+        return;
+    };
+    let byte_count = entry.tail.get_byte_count() - image.start;
+    if valuation.compute_page_score(image_reads, byte_count) <= threshold {
+        entry.read_counts = [entry.count_reads(), 0];
+        if !(entry.tail.is_folded() && entry.tail.replace_records(image, &[], memory)) {
+            entry.reset_to(entry.end_lsn, memory);
+        }
+    } else if image.start > 0
+        && valuation.compute_record_score(base_reads, image.start) <= history_threshold
+    {
+        entry.drop_history(memory);
+    }
+}
