@@ -44,6 +44,7 @@ impl Replica {
         if let Self::Owner(attachment) = self {
             list.add_line(&attachment.view);
             list.add_line(&attachment.store);
+            list.add_line(Arc::as_ptr(&attachment.store.page_directory));
             list.add_value(&*attachment.view);
             list.add_value(&*attachment.store);
         }

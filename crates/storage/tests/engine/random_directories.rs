@@ -154,8 +154,7 @@ async fn run_seed(seed: u64, counts: &mut ReadCounts) {
         ..StorageConfig::new(256 << 20, 1 << 30)
     };
     config.compaction = create_small_config().compaction;
-    config.compaction.target_layer_bytes =
-        u64::from(page_bytes) * [8, 32, 512].choose(&mut random).unwrap();
+    config.compaction.target_layer_bytes = page_bytes * [8, 32, 512].choose(&mut random).unwrap();
     let mut cluster = Cluster::new(config);
     let server = cluster.start_server("a", MemoryDisk::new()).await;
     let page_size = PageSize::try_from(page_bytes).unwrap();

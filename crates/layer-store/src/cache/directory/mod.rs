@@ -3,7 +3,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `lookup`, `plan` | Serve reads, plan their disk reads, and store the results of searches. |
+//! | `lookup` | Serves reads, and stores the results of searches. `read::plan` handles its misses. |
 //! | `append` | Passes durable commits to the entries. |
 //! | `pinned` | Keeps the pages of a busy database current in its flushes instead. |
 //! | `eviction` | Values entries, and evicts them in competition with the blocks. |
@@ -21,11 +21,11 @@
 
 mod append;
 mod entry;
+mod entry_memory;
 mod eviction;
 mod leaf;
 mod lookup;
 mod pinned;
-mod plan;
 mod tail;
 
 use std::sync::{
@@ -43,13 +43,18 @@ use self::{
     append::WriterState,
     leaf::{LEAF_BYTES, Leaf, LeafTable, locate_page, spin_for_lock},
 };
-pub(crate) use self::{eviction::LeafRegistry, pinned::VersionUpdater};
+pub(crate) use self::{
+    entry::{BaseAddress, LayerReference},
+    eviction::LeafRegistry,
+    lookup::{Admission, Coverage, PageHistory},
+    pinned::VersionUpdater,
+    tail::TailRecord,
+};
 pub use self::{
     lookup::{Lookup, Miss, SearchStart},
     pinned::{RetainedVersions, VersionState},
-    plan::{BlockOutcome, MAX_PLANNED_BLOCK_BYTES, PageRead, ReadPlan},
 };
-use crate::cache::{BlockCache, EntryStore};
+use crate::{StorageConfig, cache::EntryStore};
 
 /// Replacing a table takes time in proportion to its leaves, so a large database has several.
 const TABLE_COUNT: usize = 64;
@@ -100,7 +105,8 @@ pub struct PageDirectory {
 impl PageDirectory {
     /// It gets no leaf before [`Self::start_at`].
     pub(crate) fn new(
-        cache: &BlockCache,
+        cache: &Arc<EntryStore>,
+        config: &StorageConfig,
         page_size: PageSize,
         hash_state: &PageHashState,
     ) -> Arc<Self> {
@@ -110,12 +116,12 @@ impl PageDirectory {
             shrink_lsn: AtomicU64::new(0),
             first_dropped_page: AtomicU64::new(u64::MAX),
             page_bytes: page_size.as_usize(),
-            cache: cache.entries.clone(),
+            cache: cache.clone(),
             page_reads_per_s: Rate::default(),
             pinned_reads_per_s: Rate::default(),
             start_time_s: Rate::default(),
-            is_enabled: cache.is_page_cache_enabled,
-            compresses_pages: cache.keeps_pages_compressed,
+            is_enabled: config.is_page_cache_enabled,
+            compresses_pages: config.keeps_pages_compressed,
             other_tables: OnceLock::new(),
             hash_state: hash_state.clone(),
             writer: Mutex::default(),

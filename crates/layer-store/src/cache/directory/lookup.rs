@@ -1,17 +1,20 @@
 //! Serves a read from its entry, and stores the results of searches in entries.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    any::Any,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
-use pagestore_layers::{BlockAddress, PageVersion, compress_chunk};
+use pagestore_layers::{BlockAddress, LayerHandle, LayerMap, PageVersion, compress_chunk};
 use pagestore_types::Lsn;
 
 use super::{
     PageDirectory,
-    entry::{BASE_READS, BaseAddress, Entry, IMAGE_READS},
-    leaf::{EntryMemory, Leaf, spin_for_lock},
+    entry::{BASE_READS, BaseAddress, Entry, IMAGE_READS, LayerReference, decode_base},
+    entry_memory::EntryMemory,
+    leaf::{Leaf, spin_for_lock},
 };
-use crate::{FileMap, Layer};
 
 /// A read that applies this many records leaves its result in the tail.
 const MIN_FOLDED_RECORD_COUNT: usize = 12;
@@ -33,18 +36,18 @@ pub enum Lookup {
 /// What the entry of a page offers a read that it cannot serve.
 #[derive(Default)]
 pub struct Miss {
-    pub(super) coverage: Coverage,
-    pub(super) read_count: u8,
+    pub(crate) coverage: Coverage,
+    pub(crate) read_count: u8,
     is_pinned: bool,
 }
 
 #[derive(Default)]
-pub(super) enum Coverage {
+pub(crate) enum Coverage {
     /// The read is below the range of the entry, or the entry is not available.
     #[default]
     None,
     /// The entry has the records above `start_lsn` through the LSN of the read, but not their base.
-    Records { start_lsn: Lsn, base: Option<(Arc<Layer>, BlockAddress)> },
+    Records { start_lsn: Lsn, base: Option<(Arc<dyn Any + Send + Sync>, BlockAddress)> },
     /// The entry starts at this LSN above that of the read, and its base is unknown.
     Later { start_lsn: Lsn, is_blank: bool },
     /// The range of the entry ends below the read, with this version if the content is cached.
@@ -62,7 +65,7 @@ pub struct SearchStart {
 
 impl Miss {
     /// `lsn` is that of the read, and must not be below the `oldest_lsn` of `map`.
-    pub fn into_search(self, map: &FileMap, page: u64, lsn: Lsn) -> SearchStart {
+    pub fn into_search(self, map: &LayerMap<impl LayerHandle>, page: u64, lsn: Lsn) -> SearchStart {
         let (lsn, version, is_stored) = match self.coverage {
             // A newer image makes the files below it obsolete.
             Coverage::Records { start_lsn, .. } => {
@@ -81,14 +84,28 @@ impl Miss {
 }
 
 /// The page from `start_lsn` through `end_lsn`, as a search has found it.
-pub(super) struct PageHistory<'a> {
+pub(crate) struct PageHistory<'a> {
     pub start_lsn: Lsn,
     pub end_lsn: Lsn,
     /// The uncompressed base, unless it is zeros or has not been read.
     pub base: Option<&'a [u8]>,
-    pub address: Option<(Option<&'a Arc<Layer>>, BaseAddress)>,
+    pub address: Option<(Option<&'a LayerReference>, BaseAddress)>,
     /// As a tail stores them.
     pub records: &'a [u8],
+}
+
+/// When the directory caches a base that a read has fetched.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Admission {
+    /// The base replaces a block in the cache.
+    Always,
+    ByScore,
+    Never,
+}
+
+pub(crate) struct BaseOutcome {
+    pub is_cached: bool,
+    pub read_count: u8,
 }
 
 /// An entry under its lock.
@@ -100,7 +117,7 @@ pub(super) struct LockedEntry<'a> {
 
 impl<'a> LockedEntry<'a> {
     /// It loads the header of the leaf, which a hit does not need.
-    pub fn get_memory(&self) -> EntryMemory<'a> {
+    pub(super) fn get_memory(&self) -> EntryMemory<'a> {
         self.leaf.get_memory(self.index)
     }
 }
@@ -175,7 +192,8 @@ impl PageDirectory {
         let coverage = if lsn > entry.end_lsn {
             Coverage::Earlier(self.copy_version(entry, entry.end_lsn))
         } else if lsn >= start_lsn {
-            let base = entry.layer.upgrade().map(|it| (it, entry.address.get_block_address(page)));
+            let layer = entry.layer.as_ref().and_then(LayerReference::upgrade);
+            let base = layer.map(|it| (it, entry.address.get_block_address(page)));
             Coverage::Records { start_lsn, base }
         } else if entry.address == BaseAddress::default() && !entry.has_content(self.page_bytes) {
             Coverage::Later { start_lsn, is_blank: entry.is_blank() }
@@ -204,13 +222,7 @@ impl PageDirectory {
 
     /// Applies the records from `offset` through `lsn`. After many, it leaves the result for later reads.
     #[inline]
-    pub(super) fn apply_tail(
-        &self,
-        locked: LockedEntry<'_>,
-        offset: usize,
-        lsn: Lsn,
-        output: &mut [u8],
-    ) {
+    fn apply_tail(&self, locked: LockedEntry<'_>, offset: usize, lsn: Lsn, output: &mut [u8]) {
         let applied = locked.entry.tail.apply_records(offset, lsn, output);
         if let Some((MIN_FOLDED_RECORD_COUNT.., last_lsn)) = applied {
             let (memory, entry) = (locked.get_memory(), locked.entry);
@@ -225,7 +237,7 @@ impl PageDirectory {
 
     /// Returns the expected reads per second of a chunk that a search has fetched for a page with
     /// `read_count`, if the directory does not keep the result.
-    pub(super) fn estimate_chunk_rate(&self, read_count: u8, is_history: bool) -> f32 {
+    pub(crate) fn estimate_chunk_rate(&self, read_count: u8, is_history: bool) -> f32 {
         let divisor = match (is_history, self.is_pinned()) {
             (false, _) => 1.0,
             (true, false) => READS_PER_HISTORY_CHUNK,
@@ -254,13 +266,77 @@ impl PageDirectory {
         search_lsn == lsn || is_advanced == Some(true)
     }
 
-    /// Advances `output` from `search_lsn` to `lsn`, if `entry` covers both.
-    pub(super) fn advance_page(
-        entry: &Entry,
-        search_lsn: Lsn,
+    /// Stores `history` like [`Self::store_page`]. Returns whether `output` has been advanced to `lsn`, and
+    /// whether the base is cached.
+    pub(crate) fn restore_page(
+        &self,
+        page: u64,
+        history: PageHistory<'_>,
         lsn: Lsn,
         output: &mut [u8],
+    ) -> (bool, bool) {
+        let search_lsn = history.end_lsn;
+        let outcome = self.visit_entry(page, lsn, |mut locked| {
+            self.store_history(&mut locked, history);
+            (
+                Self::advance_page(locked.entry, search_lsn, lsn, output),
+                !locked.entry.base.is_empty(),
+            )
+        });
+        let (is_advanced, has_base) = outcome.unwrap_or_default();
+        (is_advanced || search_lsn == lsn, has_base)
+    }
+
+    /// Records that the image of a chunk is `page` from `start_lsn` through `end_lsn`. Returns whether that
+    /// is then the base of a read at `lsn`.
+    pub(crate) fn store_address(
+        &self,
+        (page, lsn): (u64, Lsn),
+        (start_lsn, end_lsn): (Lsn, Lsn),
+        (layer, block): (&LayerReference, BlockAddress),
     ) -> bool {
+        let Some(address) = BaseAddress::new(block).map(|it| (Some(layer), it)) else {
+            return false;
+        };
+        let history =
+            PageHistory { start_lsn, end_lsn, base: None, address: Some(address), records: &[] };
+        let is_base = self.visit_entry(page, lsn, |mut locked| {
+            self.store_history(&mut locked, history);
+            locked.entry.covers_lsn(lsn) && locked.entry.has_address(layer, block)
+        });
+        is_base == Some(true)
+    }
+
+    /// Writes `page` as of `lsn` to `output`, given the verified `content` of its base, which is compressed
+    /// exactly if it is shorter. Returns `None` if the entry no longer has that base.
+    #[inline]
+    pub(crate) fn complete_base(
+        &self,
+        (page, lsn): (u64, Lsn),
+        (layer, block): (&LayerReference, BlockAddress),
+        (content, admission): (&[u8], Admission),
+        output: &mut [u8],
+    ) -> Option<BaseOutcome> {
+        decode_base(content, output).then_some(())?;
+        self.visit_entry(page, lsn, |locked| {
+            let (memory, entry) = (locked.get_memory(), &mut *locked.entry);
+            (entry.covers_lsn(lsn) && entry.has_address(layer, block)).then_some(())?;
+            let read_count = entry.read_counts[BASE_READS];
+            let content = if self.compresses_pages { content } else { &*output };
+            let is_admitted = match admission {
+                Admission::Always => true,
+                Admission::ByScore => self.is_page_worth_caching(read_count, content.len()),
+                Admission::Never => false,
+            };
+            let is_cached =
+                !entry.base.is_empty() || (is_admitted && self.store_base(entry, content, memory));
+            self.apply_tail(locked, 0, lsn, output);
+            Some(BaseOutcome { is_cached, read_count })
+        })?
+    }
+
+    /// Advances `output` from `search_lsn` to `lsn`, if `entry` covers both.
+    fn advance_page(entry: &Entry, search_lsn: Lsn, lsn: Lsn, output: &mut [u8]) -> bool {
         let is_covered = entry.covers_lsn(search_lsn) && entry.covers_lsn(lsn);
         if is_covered && search_lsn < lsn {
             entry.tail.apply_records(entry.tail.count_bytes_through(search_lsn), lsn, output);
@@ -269,7 +345,7 @@ impl PageDirectory {
     }
 
     /// Joins `history` with the entry, or replaces an entry that is older or blank.
-    pub(super) fn store_history(&self, locked: &mut LockedEntry<'_>, history: PageHistory<'_>) {
+    fn store_history(&self, locked: &mut LockedEntry<'_>, history: PageHistory<'_>) {
         let (memory, entry, leaf) = (locked.get_memory(), &mut *locked.entry, locked.leaf);
         let PageHistory { start_lsn, end_lsn, base, address, records } = history;
         let had_content = entry.has_content(self.page_bytes);
@@ -329,7 +405,7 @@ impl PageDirectory {
         }
     }
 
-    /// `content` must be as [`super::entry::decode_base`] needs it. Returns whether there was memory.
+    /// `content` must be as [`decode_base`] needs it. Returns whether there was memory.
     pub(super) fn store_base(
         &self,
         entry: &mut Entry,

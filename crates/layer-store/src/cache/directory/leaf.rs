@@ -10,12 +10,11 @@ use std::{
     },
 };
 
-use pagestore_arena::PackedBuffer;
 use pagestore_layers::PageHashState;
 use pagestore_types::Lsn;
 use parking_lot::{Mutex, MutexGuard};
 
-use super::{PageDirectory, entry::Entry};
+use super::{PageDirectory, entry::Entry, entry_memory::EntryMemory};
 use crate::cache::EntryStore;
 
 /// With its header and its reference counts, a leaf fills an allocation of 2 KiB.
@@ -102,44 +101,12 @@ impl Drop for Leaf {
     }
 }
 
-/// Allocates and frees the buffers of one entry, and charges them to the cache.
-#[derive(Clone, Copy)]
-pub(super) struct EntryMemory<'a> {
-    cache: &'a EntryStore,
-    tag: u64,
-    pub page_bytes: usize,
-}
-
-impl EntryMemory<'_> {
-    /// Evicts nothing, so the caller first calls [`EntryStore::make_room`] if the entry grows.
-    pub fn allocate_buffer(self, length: usize) -> Option<PackedBuffer> {
-        let buffer = self.cache.arena.allocate_packed(length, self.tag)?;
-        self.cache.charge_directory(self.cache.arena.get_cached_size(length));
-        Some(buffer)
-    }
-
-    pub fn copy_to_buffer(self, content: &[u8]) -> Option<PackedBuffer> {
-        let mut buffer = self.allocate_buffer(content.len())?;
-        buffer.copy_from_slice(content);
-        Some(buffer)
-    }
-
-    pub fn replace_buffer(self, slot: &mut PackedBuffer, buffer: PackedBuffer) {
-        let previous = std::mem::replace(slot, buffer);
-        if !previous.is_empty() {
-            self.cache.release_directory(self.cache.arena.get_cached_size(previous.len()));
-            self.cache.arena.free_packed(previous);
-        }
-    }
-
-    pub fn free_buffer(self, slot: &mut PackedBuffer) {
-        self.replace_buffer(slot, PackedBuffer::default());
-    }
-}
+/// A leaf with its index, so that a probe does not load the leaf.
+type Slot = OnceLock<(u64, Arc<Leaf>)>;
 
 /// A hash table with linear probing, which is at most half full. One thread at a time may insert.
 pub(super) struct LeafTable {
-    slots: Box<[OnceLock<(u64, Arc<Leaf>)>]>,
+    slots: Box<[Slot]>,
     hash_state: PageHashState,
     pub leaf_count: AtomicUsize,
     /// About how many leaves are marked as unused.
@@ -162,7 +129,7 @@ impl LeafTable {
 
     /// Returns the slot that has the leaf, or else the empty one that would get it.
     #[inline]
-    fn find_slot(&self, leaf_index: u64) -> &OnceLock<(u64, Arc<Leaf>)> {
+    fn find_slot(&self, leaf_index: u64) -> &Slot {
         let mut position = self.hash_state.hash_one(leaf_index) as usize;
         loop {
             let slot = &self.slots[position & (self.slots.len() - 1)];

@@ -7,7 +7,10 @@
 //!   unknown: a search at any LSN of the range replaces it and the records through that LSN.
 //! - An entry is *open* if the applier has passed no record of its page above `end_lsn` to the directory.
 
-use std::sync::{Arc, Weak};
+use std::{
+    any::Any,
+    sync::{Arc, Weak},
+};
 
 use pagestore_arena::PackedBuffer;
 use pagestore_layers::{BlockAddress, BlockKind, ChecksumKind, decompress_chunk_into};
@@ -15,10 +18,9 @@ use pagestore_manifest::Extent;
 use pagestore_types::Lsn;
 
 use super::{
-    leaf::EntryMemory,
+    entry_memory::EntryMemory,
     tail::{Tail, TailRecord},
 };
-use crate::Layer;
 
 /// The indexes of [`Entry::read_counts`]: the reads that start from the last image of the tail, and the others.
 pub(super) const BASE_READS: usize = 0;
@@ -30,9 +32,24 @@ const ZEROS_FLAG: u32 = 1 << 31;
 const COMPRESSED_FLAG: u32 = 1 << 30;
 const FINAL_FLAG: u32 = 1 << 29;
 
+/// Refers to a layer in one word. A strong reference would delay the deletion of its object.
+#[derive(Clone)]
+pub struct LayerReference(Arc<Weak<dyn Any + Send + Sync>>);
+
+impl LayerReference {
+    pub fn new<L: Any + Send + Sync>(layer: &Arc<L>) -> Self {
+        Self(Arc::new(Arc::<L>::downgrade(layer)))
+    }
+
+    #[inline]
+    pub fn upgrade(&self) -> Option<Arc<dyn Any + Send + Sync>> {
+        self.0.upgrade()
+    }
+}
+
 /// The chunk whose image is the base. The default is unknown.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) struct BaseAddress {
+pub(crate) struct BaseAddress {
     offset: u32,
     length_and_flags: u32,
     checksum: u32,
@@ -92,8 +109,8 @@ pub(super) struct Entry {
     /// Empty unless the base is cached. See [`decode_base`].
     pub base: PackedBuffer,
     pub tail: Tail,
-    /// The file of `address`. A strong reference would delay the deletion of its object.
-    pub layer: Weak<Layer>,
+    /// The file of `address`.
+    pub layer: Option<LayerReference>,
     pub address: BaseAddress,
     /// They are halved for each tick after `decay_tick`.
     pub read_counts: [u8; 2],
@@ -163,8 +180,14 @@ impl Entry {
         is_loaded
     }
 
-    pub fn set_address(&mut self, layer: Option<&Arc<Layer>>, address: BaseAddress) {
-        (self.layer, self.address) = (layer.map_or_else(Weak::new, Arc::downgrade), address);
+    pub fn set_address(&mut self, layer: Option<&LayerReference>, address: BaseAddress) {
+        (self.layer, self.address) = (layer.cloned(), address);
+    }
+
+    #[inline]
+    pub fn has_address(&self, layer: &LayerReference, address: BlockAddress) -> bool {
+        self.layer.as_ref().is_some_and(|it| Arc::ptr_eq(&it.0, &layer.0))
+            && BaseAddress::new(address) == Some(self.address)
     }
 
     pub fn forget_base(&mut self, memory: EntryMemory<'_>) {

@@ -17,14 +17,13 @@ use pagestore_platform::DiskRead;
 use pagestore_types::Lsn;
 use smallvec::SmallVec;
 
-use super::{
-    entry::{BASE_READS, BaseAddress, decode_base},
-    lookup::{Coverage, Miss, PageHistory, SearchStart},
-    tail::TailRecord,
-};
+use super::provider::{Attempt, BlockProvider, CacheProvider};
 use crate::{
-    Attempt, BlockProvider, CacheProvider, FileMap, Layer, LayerStore, LocalFilePin,
-    cache::CachedLayer,
+    FileMap, Layer, LayerStore, LocalFilePin,
+    cache::{
+        CachedLayer,
+        directory::{Admission, BaseAddress, Coverage, Miss, PageHistory, SearchStart, TailRecord},
+    },
 };
 
 /// No block of a [`ReadPlan`] is larger.
@@ -215,8 +214,10 @@ impl LayerStore {
     ) -> Option<PageRead> {
         let Coverage::Records { base, .. } = &mut miss.coverage else { return None };
         // A search finds the image that has replaced the layer.
-        let chunk = base.take().filter(|(layer, _)| layer.is_current() && layer.is_cached())?;
-        Some(self.read_base(chunk, page, lsn, output))
+        let (layer, address) = base.take()?;
+        let layer =
+            layer.downcast::<Layer>().ok().filter(|it| it.is_current() && it.is_cached())?;
+        Some(self.read_base((layer, address), page, lsn, output))
     }
 
     fn read_base(&self, chunk: ChunkAddress, page: u64, lsn: Lsn, output: &mut [u8]) -> PageRead {
@@ -267,46 +268,29 @@ impl LayerStore {
         (page, lsn): (u64, Lsn),
         output: &mut [u8],
     ) -> bool {
-        if !decode_base(content, output) {
+        // Branches share the blocks of an inherited file.
+        let admission = match (layer.descriptor.origin, source) {
+            (Some(_), _) => Admission::Never,
+            (None, BaseSource::BlockCache) => Admission::Always,
+            (None, BaseSource::File) => Admission::ByScore,
+        };
+        let (directory, chunk) = (&*self.page_directory, (layer.get_reference(), *address));
+        let Some(outcome) =
+            directory.complete_base((page, lsn), chunk, (content, admission), output)
+        else {
             return false;
+        };
+        let key = BaseKey::for_block(layer.get_cache_id(), *address);
+        if admission == Admission::Always && outcome.is_cached {
+            self.block_cache.supersede_block(key);
+        } else if admission == Admission::Never
+            && source == BaseSource::File
+            && is_only_image(*address)
+        {
+            let reads_per_s = directory.estimate_chunk_rate(outcome.read_count, false);
+            self.block_cache.offer_image(key, content, output.len(), reads_per_s);
         }
-        let directory = &*self.page_directory;
-        let key = || BaseKey::for_block(layer.get_cache_id(), *address);
-        let is_served = directory.visit_entry(page, lsn, |locked| {
-            let (memory, entry) = (locked.get_memory(), &mut *locked.entry);
-            if !(entry.covers_lsn(lsn)
-                && entry.layer.as_ptr() == Arc::as_ptr(layer)
-                && BaseAddress::new(*address) == Some(entry.address))
-            {
-                return false;
-            }
-            let read_count = entry.read_counts[BASE_READS];
-            let cached = if directory.compresses_pages { content } else { &*output };
-            // Branches share the blocks of an inherited file.
-            match (layer.descriptor.origin.is_some(), source) {
-                _ if !entry.base.is_empty() => {}
-                (true, BaseSource::BlockCache) => {}
-                (true, BaseSource::File) => {
-                    let reads_per_s = directory.estimate_chunk_rate(read_count, false);
-                    if is_only_image(*address) {
-                        self.block_cache.offer_image(key(), cached, output.len(), reads_per_s);
-                    }
-                }
-                (false, BaseSource::BlockCache) => {
-                    if directory.store_base(entry, cached, memory) {
-                        self.block_cache.supersede_block(key());
-                    }
-                }
-                (false, BaseSource::File) => {
-                    if directory.is_page_worth_caching(read_count, cached.len()) {
-                        directory.store_base(entry, cached, memory);
-                    }
-                }
-            }
-            directory.apply_tail(locked, 0, lsn, output);
-            true
-        });
-        is_served == Some(true)
+        true
     }
 
     /// Searches the indexes at `start.lsn`. Returns `None` if one is not in memory, or the chunks are too many.
@@ -333,22 +317,10 @@ impl LayerStore {
     /// If the result of `plan` is one chunk, stores its address. Returns that if the entry then covers `lsn`.
     fn store_address(&self, plan: &SearchPlan, page: u64, lsn: Lsn) -> Option<ChunkAddress> {
         let (start_lsn, chunk @ (layer, address)) = plan.get_only_image()?;
-        let (address, end_lsn) = (BaseAddress::new(*address)?, plan.search_lsn);
-        let history = PageHistory {
-            start_lsn: start_lsn.max(plan.oldest_lsn),
-            end_lsn,
-            base: None,
-            address: Some((Some(layer), address)),
-            records: &[],
-        };
-        let is_covered = self.page_directory.visit_entry(page, lsn, |mut locked| {
-            self.page_directory.store_history(&mut locked, history);
-            let entry = locked.entry;
-            entry.covers_lsn(lsn)
-                && entry.layer.as_ptr() == Arc::as_ptr(layer)
-                && entry.address == address
-        });
-        is_covered?.then(|| chunk.clone())
+        let lsns = (start_lsn.max(plan.oldest_lsn), plan.search_lsn);
+        let is_base =
+            self.page_directory.store_address((page, lsn), lsns, (layer.get_reference(), *address));
+        is_base.then(|| chunk.clone())
     }
 
     /// Continues a read that the directory has missed with a search. `page` must exist at `lsn`, which
@@ -429,9 +401,10 @@ impl LayerStore {
         };
         let chunk = plan.get_base_chunk();
         let (start_lsn, address) = match (chunk, result.base) {
-            (Some((lsn, (layer, address))), _) => {
-                (lsn, BaseAddress::new(*address).map(|address| (Some(layer), address)))
-            }
+            (Some((lsn, (layer, address))), _) => (
+                lsn,
+                BaseAddress::new(*address).map(|address| (Some(layer.get_reference()), address)),
+            ),
             (None, BaseOrigin::Zeros(lsn)) => (lsn, Some((None, BaseAddress::ZEROS))),
             _ => unreachable!("a tail is restored only above a chunk or zeros"),
         };
@@ -440,15 +413,11 @@ impl LayerStore {
         let (end_lsn, base) = (plan.search_lsn, own_chunk.and(base.as_deref()));
         let start_lsn = start_lsn.max(plan.oldest_lsn);
         let history = PageHistory { start_lsn, end_lsn, base, address, records: &records };
-        let is_advanced = directory.visit_entry(page, lsn, |mut locked| {
-            directory.store_history(&mut locked, history);
-            if let Some((layer, address)) = own_chunk.filter(|_| !locked.entry.base.is_empty()) {
-                self.block_cache
-                    .supersede_block(BaseKey::for_block(layer.get_cache_id(), *address));
-            }
-            super::PageDirectory::advance_page(locked.entry, end_lsn, lsn, output)
-        });
-        end_lsn == lsn || is_advanced == Some(true)
+        let (is_advanced, has_base) = directory.restore_page(page, history, lsn, output);
+        if let Some((layer, address)) = own_chunk.filter(|_| has_base) {
+            self.block_cache.supersede_block(BaseKey::for_block(layer.get_cache_id(), *address));
+        }
+        is_advanced
     }
 
     /// Verifies the `stored` bytes of block `index` of `plan`, and adds them. Only the last missing block

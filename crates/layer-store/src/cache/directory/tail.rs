@@ -9,7 +9,7 @@ use pagestore_arena::{MAX_EXTENT_BYTES, PackedBuffer};
 use pagestore_types::{Lsn, Operation};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use super::leaf::EntryMemory;
+use super::entry_memory::EntryMemory;
 
 const HEADER_BYTES: usize = size_of::<Header>();
 const RECORD_HEADER_BYTES: usize = 12;
@@ -35,7 +35,7 @@ struct Header {
 
 /// One change of a page.
 #[derive(Clone, Copy)]
-pub(super) struct TailRecord<'a> {
+pub(crate) struct TailRecord<'a> {
     pub lsn: Lsn,
     pub is_image: bool,
     pub content: &'a [u8],

@@ -17,7 +17,8 @@ use slab::Slab;
 use super::{
     PageDirectory, Rate,
     entry::{BASE_READS, Entry, IMAGE_READS},
-    leaf::{EntryLock, EntryMemory, LEAF_BYTES, Leaf, LeafTable, decode_tag, spin_for_lock},
+    entry_memory::EntryMemory,
+    leaf::{EntryLock, LEAF_BYTES, Leaf, LeafTable, decode_tag, spin_for_lock},
     tail::TailRecord,
 };
 use crate::cache::ADMISSION_FACTOR;
