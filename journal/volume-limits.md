@@ -41,7 +41,7 @@ The kernel resolves the command's paths without a request, and tells no file sys
 | Idea | Result |
 |---|---|
 | No write permission below the mount | [Built](bugs/volume-command-wrote-below-a-removed-mount.md). It does not stop root. |
-| A private mount namespace | It needs root, keeps other volumes' mounts alive, and hides the command's own mounts. Directories are shared by all namespaces, so a rename still takes effect. |
+| A private mount namespace | It needs root, keeps other volumes' mounts alive, and hides the command's own mounts. Directories are shared by all namespaces, so a rename still takes effect. [A later variant](volume-confinement.md#root-after-a-lazy-unmount) stops root after an unmount. |
 | `inotify` on each parent | It shortens the 100 ms to a wakeup, and still comes after the rename. |
 
 After a rename, the old path does not exist. A write reaches the local disk only if a process creates that path again.
@@ -50,7 +50,6 @@ After a rename, the old path does not exist. A write reaches the local disk only
 
 These have a fix in principle, which needs root or changes what the command sees. Each has an expected-failure test.
 
-- After `umount --lazy`, a command that runs as root can write to the local directory for a moment.
 - Under `--no-trace`, a new process can survive a kill of both `pagestore` processes, and `SIGCONT` resumes a process that the guard cannot trace. A PID namespace and the cgroup freezer would prevent them.
   The first was tried with `unshare --pid --fork --mount-proc`: a daemon that the stopped guard had never seen ended with the kill. But it had the id 16 inside and 25,960 outside, so a debugger or `pg_ctl` would
   address another process, and a debugger is the purpose of that option. The freezer was not tried. It needs a writable cgroup, which a sandbox that forbids `ptrace` hardly grants.

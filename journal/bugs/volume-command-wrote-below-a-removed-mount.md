@@ -6,6 +6,7 @@
 - **Fix:** the directory has no write permission while it is covered. That stops each command without `CAP_DAC_OVERRIDE`, such as PostgreSQL, which refuses to run as root.
 - **Rejected, for root:** an immutable directory, or a read-only mount below the volume's. Both outlast a `SIGKILL`, after which `rmdir`, or one `umount`, no longer cleans up.
 - **Cost:** after a `SIGKILL` the directory stays read-only. A start without root restores the owner's write permission.
-- **Left:** a command that runs as root, and a renamed parent directory ([limits](../volume-limits.md#paths-that-cease-to-lead-to-the-volume)).
+- **Later:** a command that runs as root gets [a mount namespace](../volume-confinement.md#root-after-a-lazy-unmount).
+- **Left:** a renamed parent directory ([limits](../volume-limits.md#paths-that-cease-to-lead-to-the-volume)).
 - **Test:** `unprivileged_command_writes_no_local_file_after_a_lazy_unmount`.
 - **Follow-up, found by the tester of this fix, a model:** each start made a read-only mount point writable. Only a start without root does, which needs that permission (`read_only_mount_point_keeps_its_mode`).

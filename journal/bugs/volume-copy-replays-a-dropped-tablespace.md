@@ -1,6 +1,6 @@
 # A copy's crash recovery removed a directory of the original's tablespace
 
-- **Found by** the tester of connectors, a model. Two cases are open.
+- **Found by** the tester of connectors, a model. A failed start of the copy is open.
 - **Symptom:** after `CREATE TABLESPACE`, `DROP TABLESPACE`, a branch and a new tablespace in the same local directory, the branch's start removed the original's empty `PG_15_*`. The original could then create no table there.
 - **Cause:** the copy has no link for the dropped tablespace, so the replay creates one with the logged path, and its replay of the drop follows that link.
 - **Fix:** if PostgreSQL's startup process creates such a link, and the location's `PG_*` directories are older than the instance, the link leads to a new directory on the volume. In crash recovery, such a tablespace was dropped, so the rule holds at every start.
@@ -13,3 +13,4 @@
 - **Open,** found by the developer, a model: in the original's mount, the replay's `mkdir` gets `EACCES`, or its drop does if the location is in use again, and the copy does not start. The original's daemon could only
   pretend that `mkdir` with an inode that its own command would see too (`copy_replays_a_dropped_tablespace_in_the_mount_of_its_original`).
 - **Tests:** `copy_that_replays_a_dropped_tablespace_does_not_change_its_location`, and the expected failure `replay_of_a_dropped_tablespace_spares_one_that_is_created_after_the_start_of_the_copy`.
+- **Replaced:** [Landlock](../volume-confinement.md) keeps the replay from changing the location, which closes the first open case. The redirection is deleted, so the second one now includes an unused local directory.

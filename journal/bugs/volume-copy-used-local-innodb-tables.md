@@ -15,3 +15,4 @@
   the checkpoint, and disables any path whose directory is local (`path_of_a_local_innodb_table_is_disabled_in_the_redo_log_before_its_link_exists`). That stays open for a log of an unknown format (`unknown_redo_log_of_a_copy_has_no_path_of_a_local_table_before_its_link_exists`).
 - **Tests:** `paths_of_local_innodb_tables_are_disabled_in_their_links_and_in_the_redo_log` encodes its own logs, because CI has no MariaDB. `copy_with_an_unknown_redo_log_starts_only_without_the_local_tables_of_its_original` has the refusal.
   MariaDB 10.11.19 was run with an unchanged, a changed, a new and a renamed table, and after a pass of the log's ring. The original's file stayed unchanged. No real log with a nonce and plain paths was tried.
+- **Replaced:** [Landlock](../volume-confinement.md) has closed the open case. The rewriting and its tests are deleted (`copy_of_mariadb_neither_reads_nor_drops_a_local_table_of_its_original`).

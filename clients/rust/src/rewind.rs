@@ -21,7 +21,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::{
     ChangeQuery, Database, WriterCondition,
     commit_stream::StreamSource,
-    volume_instance::{self, FENCE_DELAY, may_have_running_instance},
+    volume_instance::{
+        self, FENCE_DELAY, LINEAGE_PAGE, compute_rewound_lineage, may_have_running_instance,
+    },
 };
 
 /// For this long, an interrupted rewind keeps its version from expiring.
@@ -53,6 +55,7 @@ impl Database {
     /// Appends a commit after which the database equals its last commit at or before `version`, and
     /// returns its LSN. It fences every earlier writer. All history stays readable, so a second rewind
     /// undoes it. For a volume that may be in use, it returns only after the lease of that instance, 11 s.
+    /// A volume keeps its lineage record, which is no part of its files.
     pub async fn rewind_to_version(&self, version: VersionQuery) -> Result<Lsn, ApiError> {
         self.rewind_to_version_if(version, None).await
     }
@@ -188,10 +191,32 @@ impl Rewind {
         };
         let lsn = durable_lsn.next();
         let header = CommitHeader { previous_lsn: durable_lsn, lsn, page_count: target.page_count };
-        let read_records = || self.read_records(&changes).boxed();
+        let lineage_records =
+            if may_be_volume { self.compute_lineage_records(&changes).await? } else { None };
+        let read_records = || {
+            self.read_records(&changes).chain(stream::iter(lineage_records.clone().map(Ok))).boxed()
+        };
         let source = StreamSource::Rewind { target_lsn: target.lsn };
         database.send_stream(epoch, header, read_records, source).await?;
         Ok((lsn, has_lease.then_some(lease_end)))
+    }
+
+    /// Returns the last records of a volume's rewind, or `None` for another database.
+    async fn compute_lineage_records(
+        &self,
+        current: &ChangeSet,
+    ) -> Result<Option<Vec<RecordBatch>>, ApiError> {
+        let target_version = (self.target.lsn, self.target.page_count);
+        let page = compute_rewound_lineage(
+            &self.database,
+            (current.lsn, current.page_count),
+            target_version,
+        );
+        Ok(page.await?.map(|data| {
+            let mut records = RecordBatchBuilder::default();
+            records.push(LINEAGE_PAGE, Operation::Image { data: &data });
+            records.finish()
+        }))
     }
 
     fn read_records<'a>(

@@ -1,11 +1,12 @@
-//! Finds out whether the writer of a volume can still answer from its caches after a fence.
+//! Finds out whether the writer of a volume can still answer from its caches after a fence, and keeps the
+//! volume's [`LineageRecord`] in a rewind.
 //!
 //! `docs/internals/volumes.md` specifies the lease and the stored values. Both a successor and a rewind
 //! wait for that lease, so this part of volumes belongs to the client.
 
 use std::time::Duration;
 
-use pagestore_types::{DatabaseId, DatabaseStatus, Lsn, WriterEpoch};
+use pagestore_types::{ApiError, DatabaseId, DatabaseStatus, Lsn, WriterEpoch};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Database;
@@ -14,6 +15,7 @@ pub const PAGE_SIZE: usize = 8192;
 /// The start of page 0.
 pub const MAGIC: [u8; 16] = *b"pagestore volume";
 pub const INSTANCE_PAGE: u64 = 1;
+pub const LINEAGE_PAGE: u64 = 2;
 /// It exceeds the duration of a failover, which therefore pauses no process.
 pub const LEASE_DURATION: Duration = Duration::from_secs(10);
 /// After a fence, every instance has paused its processes by this time, even if clock rates differ.
@@ -54,6 +56,75 @@ impl InstanceRecord {
     pub fn encode_fields(self) -> [[u8; 8]; 3] {
         [self.database_hash, self.writer_epoch, self.instance_id].map(u64::to_le_bytes)
     }
+
+    /// Returns whether an instance of a database other than those with `own_ids` has written this record.
+    pub fn is_inherited(self, own_ids: &[DatabaseId]) -> bool {
+        self.database_hash != 0
+            && own_ids.iter().all(|&id| hash_database_id(id) != self.database_hash)
+    }
+}
+
+/// The facts about a volume that a rewind does not undo.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LineageRecord {
+    /// Whether the volume has inherited its files from another database.
+    pub is_copy: bool,
+    pub rewind_state: RewindState,
+    /// The highest timeline that PostgreSQL has used in any version.
+    pub max_timeline: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RewindState {
+    #[default]
+    Complete = 0,
+    /// No instance has started since the last rewind.
+    Rewound = 1,
+    /// PostgreSQL may not have started its new timeline yet.
+    SwitchingTimelines = 2,
+}
+
+impl LineageRecord {
+    pub fn decode_page(page: &[u8]) -> Self {
+        let [is_copy, state, max_timeline] =
+            [0, 1, 2].map(|index| u32::from_le_bytes(page.as_chunks().0[index]));
+        let rewind_state = match state {
+            0 => RewindState::Complete,
+            2 => RewindState::SwitchingTimelines,
+            _ => RewindState::Rewound,
+        };
+        Self { is_copy: is_copy != 0, rewind_state, max_timeline }
+    }
+
+    pub fn encode_into(self, page: &mut [u8]) {
+        let fields = [self.is_copy.into(), self.rewind_state as u32, self.max_timeline];
+        page.as_chunks_mut().0[..fields.len()].copy_from_slice(&fields.map(u32::to_le_bytes));
+    }
+}
+
+/// Returns the content of [`LINEAGE_PAGE`] after a rewind, or `None` unless its target is a volume. Each version
+/// is an LSN with its page count.
+pub(crate) async fn compute_rewound_lineage(
+    database: &Database,
+    current_version: (Lsn, u64),
+    target_version: (Lsn, u64),
+) -> Result<Option<Vec<u8>>, ApiError> {
+    let read_record = async |(lsn, page_count): (Lsn, u64)| {
+        if page_count <= LINEAGE_PAGE || !database.read_page(0, lsn).await?.starts_with(&MAGIC) {
+            return Ok::<_, ApiError>(None);
+        }
+        Ok(Some(LineageRecord::decode_page(&database.read_page(LINEAGE_PAGE, lsn).await?)))
+    };
+    let Some(target) = read_record(target_version).await? else { return Ok(None) };
+    let current = read_record(current_version).await?.unwrap_or_default();
+    let record = LineageRecord {
+        is_copy: current.is_copy || target.is_copy,
+        rewind_state: RewindState::Rewound,
+        max_timeline: current.max_timeline.max(target.max_timeline),
+    };
+    let mut page = vec![0; PAGE_SIZE];
+    record.encode_into(&mut page);
+    Ok(Some(page))
 }
 
 /// An instance that may be running.
@@ -109,6 +180,6 @@ pub(crate) async fn may_have_running_instance(
             .is_some()
 }
 
-pub fn hash_database_id(id: DatabaseId) -> u64 {
+fn hash_database_id(id: DatabaseId) -> u64 {
     xxh3_64(id.to_string().as_bytes())
 }

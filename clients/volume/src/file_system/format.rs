@@ -3,7 +3,9 @@
 //! Every later release must open this format, so a change needs a new [`FORMAT_VERSION`].
 
 use nix::libc::{S_IFDIR, S_IFMT};
-pub use pagestore_client::volume_instance::{INSTANCE_PAGE, InstanceRecord, MAGIC, PAGE_SIZE};
+pub use pagestore_client::volume_instance::{
+    INSTANCE_PAGE, InstanceRecord, LINEAGE_PAGE, LineageRecord, MAGIC, PAGE_SIZE, RewindState,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -52,6 +54,13 @@ pub struct Superblock {
     pub first_free_inode: InodeNumber,
     pub first_reclaim_inode: InodeNumber,
     pub inode_table: ExtentMap,
+}
+
+impl Superblock {
+    /// Returns a random number that a volume shares with its branches, versions and restored backups.
+    pub fn get_family_id(&self) -> u32 {
+        self.name_hash_seed as u32
+    }
 }
 
 /// A radix tree from the extent indexes of a file to extent numbers.

@@ -8,8 +8,8 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::{
     format::{
-        INSTANCE_PAGE, InodeNumber, InstanceRecord, PAYLOAD_SIZE, SUPERBLOCK_PAGE, Superblock,
-        compute_checksum, decode_value,
+        INSTANCE_PAGE, InodeNumber, InstanceRecord, LINEAGE_PAGE, LineageRecord, PAYLOAD_SIZE,
+        SUPERBLOCK_PAGE, Superblock, compute_checksum, decode_value,
     },
     page_cache::{PageCache, ZERO_PAGE},
 };
@@ -90,9 +90,8 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
-    /// Returns a random number that a volume shares with its branches, versions and restored backups.
     pub fn get_family_id(&self) -> u32 {
-        self.superblock.name_hash_seed as u32
+        self.superblock.get_family_id()
     }
 
     pub fn read_instance_record(&mut self) -> Outcome<InstanceRecord> {
@@ -103,6 +102,20 @@ impl<'a> Transaction<'a> {
     pub fn write_instance_record(&mut self, record: InstanceRecord) -> Outcome<()> {
         self.replace_page(INSTANCE_PAGE, ZERO_PAGE.clone(), PageKind::Data);
         self.write_value(INSTANCE_PAGE, 0, record.encode_fields())
+    }
+
+    /// Returns the new record.
+    pub fn update_lineage_record(
+        &mut self,
+        update: impl FnOnce(&mut LineageRecord),
+    ) -> Outcome<LineageRecord> {
+        let old_record = LineageRecord::decode_page(self.read_page(LINEAGE_PAGE, PageKind::Data)?);
+        let mut record = old_record;
+        update(&mut record);
+        if record != old_record {
+            record.encode_into(self.modify_page(LINEAGE_PAGE, PageKind::Data)?);
+        }
+        Ok(record)
     }
 
     pub(super) fn has_changes(&self) -> bool {

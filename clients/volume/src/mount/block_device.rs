@@ -29,7 +29,11 @@ const CONFIG_WORD_COUNT: usize = 76;
 const FLAGS_WORD_INDEX: usize = 15;
 
 /// Mounts the connection `fuse_device`. It fails without privileges or loop devices.
-pub fn mount_on_loop_device(fuse_device: BorrowedFd<'_>, path: &Path) -> io::Result<()> {
+pub fn mount_on_loop_device(
+    fuse_device: BorrowedFd<'_>,
+    path: &Path,
+    subtype: &str,
+) -> io::Result<()> {
     let (device_path, _device) = create_loop_device()?;
     // The last unmount waits for a reply, and no signal interrupts it. If this process were killed as the
     // last of its mount namespace, the kernel would unmount before it closes `fuse_device`, and wait
@@ -42,7 +46,8 @@ pub fn mount_on_loop_device(fuse_device: BorrowedFd<'_>, path: &Path) -> io::Res
         getegid()
     );
     let flags = MsFlags::MS_NOATIME | MsFlags::MS_NODEV | MsFlags::MS_NOSUID;
-    Ok(mount(Some(&*device_path), path, Some("fuseblk.pagestore"), flags, Some(&*options))?)
+    let type_name = format!("fuseblk.{subtype}");
+    Ok(mount(Some(&*device_path), path, Some(&*type_name), flags, Some(&*options))?)
 }
 
 fn create_loop_device() -> io::Result<(String, File)> {

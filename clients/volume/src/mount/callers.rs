@@ -19,7 +19,6 @@ const MAX_CACHED_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(4096).unwrap();
 const CACHE_TIMEOUT: Duration = Duration::from_millis(250);
 /// Process ids can be reused during a search, which could then form a cycle.
 const MAX_ANCESTOR_COUNT: usize = 1024;
-pub const GUARD_NAME_PREFIX: &str = "volume-";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Caller {
@@ -46,15 +45,11 @@ pub struct Callers {
     threads: Mutex<LruCache<u32, (Caller, Instant), FxBuildHasher>>,
 }
 
-/// The kernel keeps 15 bytes.
-pub fn format_guard_name(family_id: u32) -> String {
-    format!("{GUARD_NAME_PREFIX}{family_id:08x}")
-}
-
 impl Callers {
     pub fn new(family_id: u32, is_command_traced: bool) -> Self {
         Self {
-            guard_name: format_guard_name(family_id),
+            // The kernel keeps 15 bytes.
+            guard_name: format!("volume-{family_id:08x}"),
             guard_id: OnceLock::new(),
             is_command_traced,
             threads: Mutex::new(LruCache::with_hasher(MAX_CACHED_THREAD_COUNT, FxBuildHasher)),

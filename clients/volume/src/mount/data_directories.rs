@@ -3,26 +3,22 @@
 //! PostgreSQL refuses to start if the process id in its lock file exists, but that id belongs to
 //! another machine or container. The writer epoch provides the mutual exclusion instead.
 
-use std::{
-    ffi::OsStr,
-    os::unix::ffi::OsStrExt,
-    path::{Path, PathBuf},
-};
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::PathBuf};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use nix::{errno::Errno, libc::S_IFDIR};
-use pagestore_client::volume_instance::hash_database_id;
 
 use super::{
-    family_mounts::FamilyMounts,
-    inherited_links::{DirectoryKind, MAX_CONCURRENT_DIRECTORY_COUNT, isolate_links},
+    inherited_links::{
+        DirectoryKind, MAX_CONCURRENT_DIRECTORY_COUNT, OwnMount, REDO_LOG_FILE, isolate_links,
+    },
     inherited_settings::{VERSION_FILE, override_settings},
-    inherited_tables::REDO_LOG_FILE,
+    timelines::prepare_timeline,
 };
 use crate::{
     file_system::{
         Outcome, Transaction,
-        format::{InodeNumber, InstanceRecord, ROOT_INODE},
+        format::{InodeNumber, ROOT_INODE, RewindState},
     },
     storage::{RequestResult, Volume},
 };
@@ -35,51 +31,52 @@ const MARKERS: [(&[u8], DirectoryKind); 4] = [
     (REDO_LOG_FILE, DirectoryKind::InnodbLog),
 ];
 const LOCK_FILE: &[u8] = b"postmaster.pid";
-/// Covers layouts such as `postgresql/15/main`. The first start of a copy searches without a limit.
+/// Covers layouts such as `postgresql/15/main`. The first start of a copy, and a start after a rewind,
+/// search without a limit.
 const MAX_DEPTH: usize = 3;
 
-/// `record` is that of the starting instance, or `None` for a past version. Returns whether this is the first
-/// start of a copy.
-pub async fn prepare_directories(
-    volume: &Volume,
-    mount_point: &Path,
-    record: Option<InstanceRecord>,
-) -> RequestResult<bool> {
-    // A full copy must start, so that its command can delete files. No step changes anything twice.
+/// Returns whether the volume is a copy.
+pub async fn prepare_directories(volume: &Volume, mount: &OwnMount<'_>) -> RequestResult<bool> {
+    // A full volume must start, so that its command can delete files. No step changes anything twice.
     loop {
-        let result = adapt_directories(volume, mount_point, record).await;
+        let result = adapt_directories(volume, mount).await;
         if result != Err(Errno::ENOSPC) || volume.allow_extra_extent().await.is_err() {
             return result;
         }
     }
 }
 
-async fn adapt_directories(
-    volume: &Volume,
-    mount_point: &Path,
-    record: Option<InstanceRecord>,
-) -> RequestResult<bool> {
-    let previous_hash = volume.execute(|it| it.read_instance_record()).await?.database_hash;
-    let is_copy = record.is_none_or(|record| record.database_hash != previous_hash)
-        && volume.backend.former_ids.iter().all(|&id| hash_database_id(id) != previous_hash);
+async fn adapt_directories(volume: &Volume, mount: &OwnMount<'_>) -> RequestResult<bool> {
+    let previous_record = volume.execute(|it| it.read_instance_record()).await?;
+    let is_new_copy = volume.backend.is_past_version()
+        || previous_record.is_inherited(&volume.backend.database_ids);
+    let lineage =
+        volume.execute(|it| it.update_lineage_record(|it| it.is_copy |= is_new_copy)).await?;
+    let needs_full_search = is_new_copy || lineage.rewind_state != RewindState::Complete;
     let data_directories =
-        find_data_directories(volume, if is_copy { usize::MAX } else { MAX_DEPTH }).await?;
-    for (directory, path, _) in
+        find_data_directories(volume, if needs_full_search { usize::MAX } else { MAX_DEPTH })
+            .await?;
+    let mut rewind_state = RewindState::Complete;
+    for &(directory, ref path, _) in
         data_directories.iter().filter(|it| it.2 == DirectoryKind::PostgresqlData)
     {
-        match volume.execute(|it| it.remove_file(*directory, LOCK_FILE, false)).await {
+        match volume.execute(|it| it.remove_file(directory, LOCK_FILE, false)).await {
             Err(Errno::ENOENT | Errno::EISDIR) => {}
             result => result?,
         }
-        if is_copy {
-            override_settings(volume, *directory, &mount_point.join(path)).await?;
+        let path = mount.path.join(path);
+        if is_new_copy {
+            override_settings(volume, directory, &path).await?;
+        }
+        if prepare_timeline(volume, directory, &path).await? {
+            rewind_state = RewindState::SwitchingTimelines;
         }
     }
-    if is_copy {
-        let family_id = volume.execute(|it| Ok(it.get_family_id())).await?;
-        isolate_links(volume, &FamilyMounts::new(mount_point, family_id), data_directories).await?;
+    volume.execute(|it| it.update_lineage_record(|it| it.rewind_state = rewind_state)).await?;
+    if is_new_copy {
+        isolate_links(volume, mount, data_directories).await?;
     }
-    Ok(is_copy)
+    Ok(lineage.is_copy)
 }
 
 fn classify_directory(

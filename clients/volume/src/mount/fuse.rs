@@ -35,6 +35,7 @@ use super::{
     instance::Instance,
     kernel_cache::{BARRIER_NAME, HANDLE_DIRECTORY_NAME, INVALIDATION_FLAG},
     open_files::{FileUse, UNLISTED_HANDLE},
+    timelines::record_new_timeline,
 };
 use crate::{
     file_system::{
@@ -484,27 +485,13 @@ impl Filesystem for FuseAdapter {
         reply: ReplyEntry,
     ) {
         let entry = (get_number(parent), name.as_bytes());
-        let instance = self.get_instance().clone();
-        let links = &instance.replayed_links;
+        let links = &self.get_instance().replayed_links;
         let former_target = links.take_former_target(request.pid(), entry);
-        let foreign_names = (former_target.is_none())
-            .then(|| links.list_foreign_directories(request.pid(), entry.1, target))
-            .flatten();
         let target = former_target.unwrap_or_else(|| target.as_os_str().as_bytes().to_owned());
         self.add_name(request, name, reply, move |transaction, name| {
             let file = describe_new_file(FileType::Symlink, Mode::from_bits_retain(0o777), owner)?;
             let number = transaction.create_file(get_number(parent), name, file)?;
-            let own_target = match &foreign_names {
-                Some(names) => instance.replayed_links.create_own_location(
-                    transaction,
-                    (get_number(parent), name),
-                    names,
-                )?,
-                None => None,
-            };
-            transaction
-                .write_file(number, 0, own_target.as_ref().unwrap_or(&target))
-                .map(|()| number)
+            transaction.write_file(number, 0, &target).map(|()| number)
         });
     }
 
@@ -548,6 +535,7 @@ impl Filesystem for FuseAdapter {
         self.execute_change(request, reply, send_empty, move |transaction| {
             let source = (get_number(parent), name.as_bytes());
             let destination = (get_number(new_parent), new_name.as_bytes());
+            record_new_timeline(transaction, source.1, destination.1)?;
             transaction.rename_file(source, destination, flags.is_empty())
         });
     }

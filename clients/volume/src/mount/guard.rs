@@ -27,13 +27,15 @@ use nix::{
         prctl,
         signal::{Signal, kill},
     },
-    unistd::{ForkResult, Pid, User, fork, getpid, getsid, setsid},
+    unistd::{ForkResult, Pid, User, fork, geteuid, getpid, getsid, setsid},
 };
 use rustix::io::{FdFlags, fcntl_setfd};
 use tokio::{task::JoinSet, time::sleep};
 
 use super::{
+    confinement::confine_process,
     kernel_cache::KernelCache,
+    mount_point::pin_mount,
     process_tree::{change_user, find_user, kill_descendants, reap_children, set_exit_signal},
     seccomp::SyncFilter,
     signals::Signals,
@@ -89,6 +91,12 @@ pub unsafe fn run_guard(supervisor_id: u32, user: Option<&str>, command: Command
     let (is_traced, guard_id) = (env::var_os(TRACE_VARIABLE).is_some(), getpid());
     let mut watchdog = Watchdog::new(deadline.clone(), guard_id);
     let user = user.map(find_user).transpose()?;
+    if user.as_ref().map_or_else(geteuid, |it| it.uid).is_root() {
+        let mount_point = env::var_os(MOUNT_POINT_VARIABLE).unwrap_or_default();
+        pin_mount(mount_point.as_ref(), &root_directory).map_err(VolumeError::wrap_io(
+            "create a mount namespace, which a command needs that runs as root (see --user)",
+        ))?;
+    }
     prctl::set_child_subreaper(true).map_err(VolumeError::wrap_io("become a subreaper"))?;
     let (start_reader, mut start_writer) = io::pipe().map_err(wrap_error())?;
     // SAFETY: the caller guarantees that no other thread exists.
@@ -186,6 +194,7 @@ fn execute_command(
         // With privileges, the filter does not disable set-user-ID programs.
         SyncFilter::new().install_filter()?;
     }
+    confine_process(&mut command)?;
     if let Some(user) = user {
         change_user(&user, &mut command)?;
     }

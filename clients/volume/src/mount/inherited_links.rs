@@ -4,7 +4,8 @@
 //! Any file or directory that the engine writes can be a symbolic link, which a copy inherits. One that
 //! leads into the original's mount is redirected to the copy's own directory. Any other one that leaves the
 //! mount gets a suffix, so that it leads nowhere. The same applies to the paths in `tablespace_map`, from which
-//! PostgreSQL creates such links.
+//! PostgreSQL creates such links. The copy thus starts with its own files where it can, and reads none of its
+//! original. That it writes to none does not depend on this module, but on `confinement`.
 
 use std::{
     ffi::OsStr,
@@ -19,14 +20,10 @@ use nix::{
     libc::{PATH_MAX, S_IFDIR, S_IFLNK, S_IFREG},
     sys::stat::{major, minor},
 };
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::task::block_in_place;
 
-use super::{
-    family_mounts::FamilyMounts,
-    inherited_tables::{REDO_LOG_FILE, TABLE_LINK_EXTENSION, isolate_tables},
-    mount_point::identify_file,
-};
+use super::mount_point::{SUBTYPE_PREFIX, format_subtype, identify_file};
 use crate::{
     file_system::{
         NewFile, Outcome, Transaction,
@@ -38,6 +35,7 @@ use crate::{
 const TABLESPACE_DIRECTORY: &str = "pg_tblspc";
 /// Those of the files of MyISAM, Aria and InnoDB.
 const TABLE_EXTENSIONS: [&str; 5] = [".MYD", ".MYI", ".MAD", ".MAI", ".ibd"];
+pub const REDO_LOG_FILE: &[u8] = b"ib_logfile0";
 pub const MAX_CONCURRENT_DIRECTORY_COUNT: usize = 64;
 /// The limit of Linux on the links in one path.
 const MAX_LINK_COUNT: usize = 40;
@@ -45,6 +43,12 @@ pub const TABLESPACE_MAP: &[u8] = b"tablespace_map";
 /// One transaction rewrites it.
 const MAX_TABLESPACE_MAP_SIZE: u64 = 128 << 10;
 const DISABLED_SUFFIX: &str = ".disabled-in-copy";
+
+/// The mount of the copy.
+pub struct OwnMount<'a> {
+    pub path: &'a Path,
+    pub family_id: u32,
+}
 
 /// Selects the entries of a directory that an engine writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -94,14 +98,10 @@ impl DirectoryKind {
 /// `data_directories` has a path from the root directory.
 pub async fn isolate_links(
     volume: &Volume,
-    mounts: &FamilyMounts<'_>,
+    mount: &OwnMount<'_>,
     data_directories: Vec<(InodeNumber, PathBuf, DirectoryKind)>,
 ) -> RequestResult<()> {
-    let may_have_log = |kind| matches!(kind, DirectoryKind::MariadbData | DirectoryKind::InnodbLog);
-    let log_directories =
-        Vec::from_iter(data_directories.iter().filter(|it| may_have_log(it.2)).map(|it| it.0));
     let (mut level, mut visited_directories) = (data_directories, FxHashSet::default());
-    let mut table_links = Vec::new();
     while !level.is_empty() {
         level.retain(|&(directory, _, kind)| visited_directories.insert((directory, kind)));
         let list_directory =
@@ -112,11 +112,7 @@ pub async fn isolate_links(
             .map(list_directory)
             .buffer_unordered(MAX_CONCURRENT_DIRECTORY_COUNT)
             .map_ok(|(directory, path, kind, mut entries)| {
-                entries.retain(|it| {
-                    it.file_type != S_IFREG
-                        || it.name == TABLESPACE_MAP
-                        || it.name.ends_with(TABLE_LINK_EXTENSION)
-                });
+                entries.retain(|it| it.file_type != S_IFREG || it.name == TABLESPACE_MAP);
                 (directory, path, kind, entries)
             })
             .try_collect()
@@ -128,38 +124,32 @@ pub async fn isolate_links(
                 match entry.file_type {
                     S_IFDIR => level.extend(child_kind.map(|it| (entry.inode, child_path, it))),
                     S_IFLNK if is_written => {
-                        isolate_link(volume, mounts, (directory, &path), &entry.name).await?;
-                        let child = find_directory(volume, mounts, &child_path).await?;
+                        isolate_link(volume, mount, (directory, &path), &entry.name).await?;
+                        let child = find_directory(volume, mount, &child_path).await?;
                         level.extend(child.zip(child_kind).map(|(it, kind)| (it.0, it.1, kind)));
-                    }
-                    S_IFREG if entry.name != TABLESPACE_MAP => {
-                        table_links.extend(
-                            (kind == DirectoryKind::MariadbDatabase)
-                                .then_some((directory, entry.inode)),
-                        );
                     }
                     S_IFREG if kind == DirectoryKind::PostgresqlData => {
                         let path = path.join(TABLESPACE_DIRECTORY);
-                        isolate_tablespace_map(volume, mounts, &path, entry.inode).await?;
+                        isolate_tablespace_map(volume, mount, &path, entry.inode).await?;
                     }
                     _ => {}
                 }
             }
         }
     }
-    isolate_tables(volume, mounts, &table_links, &log_directories).await
+    Ok(())
 }
 
 /// Returns the directory of this volume that `path` leads to, and its path without links.
 async fn find_directory(
     volume: &Volume,
-    mounts: &FamilyMounts<'_>,
+    mount: &OwnMount<'_>,
     path: &Path,
 ) -> RequestResult<Option<(InodeNumber, PathBuf)>> {
-    let mut target = mounts.own_path.join(path);
+    let mut target = mount.path.join(path);
     for _ in 0..MAX_LINK_COUNT {
-        let Ok(path) = target.strip_prefix(mounts.own_path) else { break };
-        match volume.execute(|it| resolve_path(it, mounts.own_path, path)).await? {
+        let Ok(path) = target.strip_prefix(mount.path) else { break };
+        match volume.execute(|it| resolve_path(it, mount.path, path)).await? {
             Resolution::Link(next_target) => target = next_target,
             Resolution::Missing => break,
             Resolution::Found(number, path) => {
@@ -173,7 +163,7 @@ async fn find_directory(
 
 async fn isolate_link(
     volume: &Volume,
-    mounts: &FamilyMounts<'_>,
+    mount: &OwnMount<'_>,
     (directory, directory_path): (InodeNumber, &Path),
     name: &[u8],
 ) -> RequestResult<()> {
@@ -185,7 +175,7 @@ async fn isolate_link(
     };
     let (number, inode, content) = volume.execute(read_link).await?;
     let location = (directory_path, name);
-    let Some(new_target) = select_new_target(volume, mounts, location, &content).await? else {
+    let Some(new_target) = select_new_target(volume, mount, location, &content).await? else {
         return Ok(());
     };
     let replace_link = |transaction: &mut Transaction<'_>| {
@@ -206,7 +196,7 @@ async fn isolate_link(
 /// Each line of the file `number` has the name of a link in `directory_path`, a space and its target.
 async fn isolate_tablespace_map(
     volume: &Volume,
-    mounts: &FamilyMounts<'_>,
+    mount: &OwnMount<'_>,
     directory_path: &Path,
     number: InodeNumber,
 ) -> RequestResult<()> {
@@ -220,7 +210,7 @@ async fn isolate_tablespace_map(
         if let Some(index) = line.iter().position(|&byte| byte == b' ')
             && let location = (directory_path, &line[..index])
             && let Some(target) =
-                select_new_target(volume, mounts, location, &line[index + 1..]).await?
+                select_new_target(volume, mount, location, &line[index + 1..]).await?
         {
             new_line = [&line[..=index], target.as_os_str().as_bytes()].concat();
         }
@@ -235,7 +225,7 @@ async fn isolate_tablespace_map(
 }
 
 /// Where a path leads, through all links.
-pub enum Destination {
+enum Destination {
     OwnMount,
     /// The mount of the original or of another copy, at a path from its root directory that this volume has too.
     OtherMount(PathBuf),
@@ -243,23 +233,22 @@ pub enum Destination {
     Foreign(PathBuf),
 }
 
-pub async fn find_destination(
+async fn find_destination(
     volume: &Volume,
-    mounts: &FamilyMounts<'_>,
+    mount: &OwnMount<'_>,
     mut target: PathBuf,
 ) -> RequestResult<Destination> {
     let mut has_left_mount = false;
     for _ in 0..MAX_LINK_COUNT {
-        let (root, path) = match target.strip_prefix(mounts.own_path) {
-            Ok(path) => (mounts.own_path.to_owned(), path.to_owned()),
+        let (root, path) = match target.strip_prefix(mount.path) {
+            Ok(path) => (mount.path.to_owned(), path.to_owned()),
             Err(_) => {
-                let split_path =
-                    || split_at_volume(&target).filter(|it| mounts.has_same_path(&it.0, &it.1));
+                let split_path = || split_at_family_mount(&target, mount.family_id);
                 let Some(parts) = block_in_place(split_path) else { break };
                 parts
             }
         };
-        has_left_mount |= root != mounts.own_path;
+        has_left_mount |= root != mount.path;
         match volume.execute(|it| resolve_path(it, &root, &path)).await? {
             Resolution::Link(next_target) => target = next_target,
             _ if !has_left_mount => return Ok(Destination::OwnMount),
@@ -270,34 +259,15 @@ pub async fn find_destination(
     Ok(Destination::Foreign(target))
 }
 
-/// Returns whether this volume has the absolute `path` if it is mounted at an ancestor of its parent.
-/// `excluded_directory` does not count.
-pub async fn has_path_suffix(
-    volume: &Volume,
-    path: &Path,
-    excluded_directory: InodeNumber,
-) -> RequestResult<bool> {
-    for root in path.ancestors().skip(2) {
-        let suffix = path.strip_prefix(root).expect("it is an ancestor");
-        if let Resolution::Found(number, _) =
-            volume.execute(|it| resolve_path(it, root, suffix)).await?
-            && number != excluded_directory
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
 /// Returns `None` if the link `name` in `directory_path` may keep its target, `content`.
 async fn select_new_target(
     volume: &Volume,
-    mounts: &FamilyMounts<'_>,
+    mount: &OwnMount<'_>,
     (directory_path, name): (&Path, &[u8]),
     content: &[u8],
 ) -> RequestResult<Option<PathBuf>> {
-    let target = mounts.own_path.join(directory_path).join(OsStr::from_bytes(content));
-    let target = match find_destination(volume, mounts, target).await? {
+    let target = mount.path.join(directory_path).join(OsStr::from_bytes(content));
+    let target = match find_destination(volume, mount, target).await? {
         Destination::OwnMount => return Ok(None),
         Destination::OtherMount(path) => {
             let parents = directory_path.iter().map(|_| Component::ParentDir);
@@ -312,7 +282,7 @@ async fn select_new_target(
     tracing::warn!(
         "the link {} is disabled, because its target {} belongs to the original of this volume; \
          replace the link if the engine needs it",
-        mounts.own_path.join(directory_path).join(OsStr::from_bytes(name)).display(),
+        mount.path.join(directory_path).join(OsStr::from_bytes(name)).display(),
         target.display()
     );
     // This removes a final slash.
@@ -321,16 +291,16 @@ async fn select_new_target(
     Ok(Some(target))
 }
 
-/// Follows `path` until it enters the mount of a volume, and returns that mount point and the remainder. It
-/// accesses no volume, which might not answer.
-pub fn split_at_volume(path: &Path) -> Option<(PathBuf, PathBuf)> {
+/// Follows `path` until it enters a mount of the root directory of a volume with `family_id`, and returns that
+/// mount point and the remainder. It stops at any other volume, and accesses none, because it might not answer.
+fn split_at_family_mount(path: &Path, family_id: u32) -> Option<(PathBuf, PathBuf)> {
     let mount_table = fs::read("/proc/self/mountinfo").unwrap_or_default();
     let mount_table = String::from_utf8_lossy(&mount_table);
-    let volume_devices: Vec<&str> = (mount_table.lines())
-        .filter(|line| {
-            line.contains(" - fuse.pagestore ") || line.contains(" - fuseblk.pagestore ")
+    let subtypes: FxHashMap<&str, &str> = (mount_table.lines())
+        .filter_map(|line| {
+            let (_, subtype) = line.split_once(" - ")?.1.split(' ').next()?.split_once('.')?;
+            subtype.starts_with(SUBTYPE_PREFIX).then_some((line.split(' ').nth(2)?, subtype))
         })
-        .filter_map(|line| line.split(' ').nth(2))
         .collect();
     let (mut prefix, mut remainder) = (PathBuf::new(), path.to_owned());
     for _ in 0..PATH_MAX {
@@ -345,9 +315,11 @@ pub fn split_at_volume(path: &Path) -> Option<(PathBuf, PathBuf)> {
             remainder = target.join(remainder);
             continue;
         }
-        let (device_id, _) = identify_file(&prefix).ok()?;
-        if volume_devices.contains(&&*format!("{}:{}", major(device_id), minor(device_id))) {
-            return Some((prefix, remainder));
+        let (device_id, number) = identify_file(&prefix).ok()?;
+        if let Some(&subtype) = subtypes.get(&*format!("{}:{}", major(device_id), minor(device_id)))
+        {
+            let is_root = subtype == format_subtype(family_id) && number == u64::from(ROOT_INODE);
+            return is_root.then_some((prefix, remainder));
         }
     }
     None

@@ -3,17 +3,15 @@
 
 use std::path::Path;
 
-use nix::libc::{PATH_MAX, S_IFLNK, S_IFREG};
-
+use super::settings_file::{
+    CLUSTER_DIRECTORY, SETTINGS_FILE, read_file_prefix, read_settings, write_data_file,
+    write_settings,
+};
 use crate::{
-    file_system::{NewFile, Outcome, Transaction, format::InodeNumber},
+    file_system::{Outcome, Transaction, format::InodeNumber},
     storage::{RequestResult, Volume},
 };
 
-/// PostgreSQL reads it last, wherever its other configuration files are. The last value of a setting applies.
-const SETTINGS_FILE: &str = "postgresql.auto.conf";
-/// The directory of a single database has a `PG_VERSION` too, but not this one.
-const CLUSTER_DIRECTORY: &[u8] = b"global";
 const OVERRIDES: &str = "
 # pagestore: these keep this copy of a volume from using the WAL archive and the replication slots of its original.
 archive_mode = off
@@ -54,21 +52,6 @@ pub async fn override_settings(
     Ok(())
 }
 
-/// Returns the start of the regular file `name`, or no bytes if `directory` has none.
-fn read_file_prefix(
-    transaction: &mut Transaction<'_>,
-    directory: InodeNumber,
-    name: &[u8],
-) -> Outcome<Vec<u8>> {
-    if transaction.read_inode(directory)?.is_directory()
-        && let Some(number) = transaction.find_entry(directory, name)?
-        && transaction.read_inode(number)?.get_file_type() == S_IFREG
-    {
-        return Ok(transaction.read_file(number, 0..512)?.to_vec());
-    }
-    Ok(Vec::new())
-}
-
 fn read_major_version(
     transaction: &mut Transaction<'_>,
     directory: InodeNumber,
@@ -97,11 +80,7 @@ fn append_overrides(transaction: &mut Transaction<'_>, directory: InodeNumber) -
     let Some(cluster_directory) = transaction.find_entry(directory, CLUSTER_DIRECTORY)? else {
         return Ok(false);
     };
-    let owner = transaction.read_inode(directory)?;
-    let file =
-        NewFile { mode: S_IFREG as u16 | 0o600, user_id: owner.user_id, group_id: owner.group_id };
-    let name = SETTINGS_FILE.as_bytes();
-    let (mut content, mut overrides) = (Vec::new(), OVERRIDES.to_owned());
+    let mut overrides = OVERRIDES.to_owned();
     if read_major_version(transaction, directory)? >= Some(FIRST_VERSION_WITH_ARCHIVE_LIBRARY) {
         overrides += ARCHIVER_OVERRIDE;
     }
@@ -109,30 +88,13 @@ fn append_overrides(transaction: &mut Transaction<'_>, directory: InodeNumber) -
     if may_have_subscriptions(transaction, cluster_directory)? {
         overrides += RECEIVER_OVERRIDE;
         if transaction.find_entry(directory, RECEIVER_LIBRARY)?.is_none() {
-            transaction.create_file(directory, RECEIVER_LIBRARY, file)?;
+            write_data_file(transaction, directory, RECEIVER_LIBRARY, &[])?;
         }
     }
-    if let Some(number) = transaction.find_entry(directory, name)? {
-        let inode = transaction.read_inode(number)?;
-        if inode.get_file_type() == S_IFREG {
-            let suffix_range = inode.size.saturating_sub(overrides.len() as u64)..inode.size;
-            if transaction.read_file(number, suffix_range)?.to_vec() == overrides.as_bytes() {
-                return Ok(false);
-            }
-            return transaction.write_file(number, inode.size, overrides.as_bytes()).map(|()| true);
-        } else if inode.get_file_type() != S_IFLNK {
-            return Ok(false);
-        }
-        // The target can be the original's file.
-        content.extend(b"include_if_exists '");
-        for byte in transaction.read_file(number, 0..PATH_MAX as u64)?.to_vec() {
-            content.extend(b"'\\".contains(&byte).then_some(byte));
-            content.push(byte);
-        }
-        content.push(b'\'');
-        transaction.remove_file(directory, name, false)?;
+    let settings = read_settings(transaction, directory)?;
+    if settings.ends_with(overrides.as_bytes()) {
+        return Ok(false);
     }
-    content.extend(overrides.as_bytes());
-    let number = transaction.create_file(directory, name, file)?;
-    transaction.write_file(number, 0, &content).map(|()| true)
+    write_settings(transaction, directory, &[&settings, overrides.as_bytes()].concat())
+        .map(|()| true)
 }

@@ -40,18 +40,13 @@ pub struct Instance {
 }
 
 impl Instance {
-    pub fn new(
-        volume: Arc<Volume>,
-        callers: Callers,
-        replayed_links: ReplayedLinks,
-        notifier: Notifier,
-    ) -> Self {
+    pub fn new(volume: Arc<Volume>, callers: Callers, notifier: Notifier) -> Self {
         let writeback = Writeback::new(volume.clone());
         Self {
             volume,
             callers,
             writeback,
-            replayed_links,
+            replayed_links: ReplayedLinks::default(),
             notifier,
             is_closed: false.into(),
             requests: RwLock::default(),

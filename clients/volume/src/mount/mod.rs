@@ -7,25 +7,26 @@ mod allocation;
 mod attributes;
 mod block_device;
 mod callers;
+mod confinement;
+mod control_file;
 mod data_directories;
 mod descriptor_tables;
-mod family_mounts;
 mod fuse;
 mod guard;
 mod inherited_links;
 mod inherited_settings;
-mod inherited_tables;
 mod instance;
 mod kernel_cache;
 mod mount_point;
 mod open_files;
 mod process_tree;
-mod redo_log;
 mod replayed_links;
 mod seccomp;
+mod settings_file;
 mod signals;
 mod supervisor;
 mod sync_calls;
+mod timelines;
 mod tracer;
 mod untraced;
 mod watchdog;
@@ -45,16 +46,17 @@ use tokio::task::block_in_place;
 pub use self::guard::run_guard;
 use self::{
     callers::Callers,
+    confinement::WritablePaths,
     fuse::FuseAdapter,
+    inherited_links::OwnMount,
     instance::Instance,
     mount_point::{Mount, MountPoint},
-    replayed_links::ReplayedLinks,
     signals::Signals,
 };
 use crate::{
     Result, VolumeError, VolumeOptions,
     file_system::format::{InstanceRecord, ROOT_INODE},
-    storage::{Backend, InstanceLock, TemporaryDirectory, Volume},
+    storage::{Backend, InstanceLock, TemporaryDirectory, Volume, VolumeIdentity},
 };
 
 /// Holds the pages of many concurrent requests.
@@ -66,6 +68,8 @@ pub struct RunOptions {
     pub mount_point: PathBuf,
     /// The name or id of the user who owns the root directory.
     pub user: Option<String>,
+    /// The files and directories outside the mount that the command of a copy may change.
+    pub writable_paths: Vec<PathBuf>,
     /// A program that passes the user's command to [`run_guard`].
     pub guard: Command,
     /// Whether the guard traces the command. Otherwise a debugger can, but each change waits until it is
@@ -98,41 +102,37 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
     options.guard.env(guard::MOUNT_POINT_VARIABLE, &mount_point.path);
     options.guard.envs(mount_point.working_directory.map(|it| (guard::DIRECTORY_VARIABLE, it)));
     let temporary_directory = TemporaryDirectory::select(&mount_point.path);
-    let instance_slot = Arc::default();
-    let adapter = FuseAdapter::new(Arc::clone(&instance_slot));
-    let mount = Mount::create(adapter, &mount_point.path, options.volume.version.is_none())?;
+    let writable_paths = WritablePaths::resolve(&options.writable_paths)?;
     signals::preserve_ignored_hangup(&mut options.guard);
     let mut signals = Signals::install_handlers()?;
-    let open_volume = async {
-        let backend = Backend::open(database, options.volume, &temporary_directory).await?;
-        let volume = Volume::start(backend, cache_size_bytes).await?;
-        let record = volume.backend.create_instance_record();
-        let result =
-            data_directories::prepare_directories(&volume, &mount_point.path, record).await;
-        let is_new_copy = volume.describe_result("prepare the data directories", result)?;
-        change_root_owner(&volume, user.as_ref()).await?;
-        let family_id = volume.execute(|it| Ok(it.get_family_id())).await;
-        let family_id = volume.describe_result("read the superblock", family_id)?;
-        // Without the lock, a successor waits for the lease to expire.
-        let instance_lock =
-            record.and_then(|it| InstanceLock::create(&temporary_directory, it.instance_id).ok());
-        if let Some(predecessor) = &volume.backend.predecessor {
-            predecessor.wait_for_end(&temporary_directory).await;
-        }
-        store_record(&volume, record).await?;
-        Ok((
-            Arc::new(Instance::new(
-                volume,
-                Callers::new(family_id, options.is_traced),
-                ReplayedLinks::new(is_new_copy),
-                mount.get_notifier(),
-            )),
-            record,
-            instance_lock,
-        ))
-    };
-    let (instance, record, instance_lock) =
-        signals.run_until_terminated("open the volume", open_volume).await?;
+    let read_identity = VolumeIdentity::read(database, options.volume.version);
+    let VolumeIdentity { family_id, is_copy } =
+        signals.run_until_terminated("open the volume", read_identity).await?;
+    if is_copy {
+        writable_paths.check_support()?;
+    }
+    let instance_slot = Arc::default();
+    let adapter = FuseAdapter::new(Arc::clone(&instance_slot));
+    let needs_syncs = options.volume.version.is_none();
+    let mount = Mount::create(adapter, &mount_point.path, family_id, needs_syncs)?;
+    let own_mount = OwnMount { path: &mount_point.path, family_id };
+    let opening =
+        open_volume(database, options.volume, &own_mount, &temporary_directory, user.as_ref());
+    let OpenVolume { volume, record, instance_lock, is_copy } =
+        signals.run_until_terminated("open the volume", opening).await?;
+    let _command_directory = is_copy
+        .then(|| {
+            writable_paths.configure_guard(
+                &mut options.guard,
+                &mount_point.path,
+                &temporary_directory,
+                user.as_ref(),
+            )
+        })
+        .transpose()
+        .map_err(VolumeError::wrap_io("create a directory in TMPDIR"))?;
+    let callers = Callers::new(family_id, options.is_traced);
+    let instance = Arc::new(Instance::new(volume, callers, mount.get_notifier()));
     instance_slot.get_or_init(|| instance.clone());
 
     let report_guard_id = |guard_id| {
@@ -149,14 +149,60 @@ pub async fn run_command(database: &Database, mut options: RunOptions) -> Result
     )
     .await;
     let mapping_result = close_mount(&instance, mount, &mut signals).await;
-    let volume = &instance.volume;
+    let sync_result = close_volume(&instance.volume, record, instance_lock, &mut signals).await;
+    sync_result.and(mapping_result).and(result)
+}
+
+struct OpenVolume {
+    volume: Arc<Volume>,
+    /// `None` for a past version.
+    record: Option<InstanceRecord>,
+    instance_lock: Option<InstanceLock>,
+    is_copy: bool,
+}
+
+/// Returns once the command may start.
+async fn open_volume(
+    database: &Database,
+    options: VolumeOptions,
+    mount: &OwnMount<'_>,
+    temporary_directory: &TemporaryDirectory,
+    user: Option<&User>,
+) -> Result<OpenVolume> {
+    let backend = Backend::open(database, options, temporary_directory).await?;
+    let volume = Volume::start(backend, options.cache_size_bytes).await?;
+    let family_id = volume.execute(|it| Ok(it.get_family_id())).await;
+    if volume.describe_result("read the superblock", family_id)? != mount.family_id {
+        return Err(VolumeError::NotVolume("it was replaced during the start".to_owned()));
+    }
+    let record = volume.backend.create_instance_record();
+    let result = data_directories::prepare_directories(&volume, mount).await;
+    let is_copy = volume.describe_result("prepare the data directories", result)?;
+    change_root_owner(&volume, user).await?;
+    // Without the lock, a successor waits for the lease to expire.
+    let instance_lock =
+        record.and_then(|it| InstanceLock::create(temporary_directory, it.instance_id).ok());
+    if let Some(predecessor) = &volume.backend.predecessor {
+        predecessor.wait_for_end(temporary_directory).await;
+    }
+    store_record(&volume, record).await?;
+    Ok(OpenVolume { volume, record, instance_lock, is_copy })
+}
+
+/// Records that the instance of `record` has ended.
+async fn close_volume(
+    volume: &Volume,
+    record: Option<InstanceRecord>,
+    instance_lock: Option<InstanceLock>,
+    signals: &mut Signals,
+) -> Result<()> {
     let final_record = record.map(|it| InstanceRecord { instance_id: InstanceRecord::ENDED, ..it });
-    let sync_result = signals.run_last_sync(store_record(volume, final_record)).await;
-    if let (Ok(()), Some(instance_lock)) = (&sync_result, instance_lock) {
+    let result = signals.run_last_sync(store_record(volume, final_record)).await;
+    if let (Ok(()), Some(instance_lock)) = (&result, instance_lock) {
         instance_lock.remove_file();
     }
     volume.backend.release_hold().await;
-    sync_result.and(mapping_result).and(result)
+    result
 }
 
 /// Unmounts, so that no process gets another answer, even if it has an open file. Fails if changes of a

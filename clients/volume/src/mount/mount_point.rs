@@ -2,12 +2,13 @@
 
 use std::{
     env,
+    ffi::OsString,
     fs::{self, File, Permissions},
     io,
     mem::ManuallyDrop,
     os::{
         fd::{AsFd, AsRawFd, OwnedFd},
-        unix::fs::PermissionsExt,
+        unix::fs::{MetadataExt, PermissionsExt},
     },
     path::{self, Path, PathBuf},
     process::Command,
@@ -16,9 +17,10 @@ use std::{
 use fuser::{BackgroundSession, Config, MountOption, Notifier, Session, SessionACL};
 use nix::{
     errno::Errno,
-    mount::{MntFlags, umount2},
+    mount::{MntFlags, MsFlags, mount, umount2},
+    sched::{CloneFlags, unshare},
     sys::statfs::{FUSE_SUPER_MAGIC, statfs},
-    unistd::geteuid,
+    unistd::{Pid, geteuid},
 };
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
@@ -29,8 +31,15 @@ use super::{block_device::mount_on_loop_device, fuse::FuseAdapter};
 use crate::{Result, VolumeError};
 
 const DEVICE_PATH: &str = "/dev/fuse";
+pub const SUBTYPE_PREFIX: &str = "pagestore";
 const WRITE_PERMISSIONS: u32 = 0o222;
 const OWNER_WRITE_PERMISSION: u32 = 0o200;
+
+/// The mount table thus shows which mounts belong to a volume and its copies, even if they do not answer. The
+/// source of a mount cannot have the id, because that of the type `fuseblk` is a device.
+pub fn format_subtype(family_id: u32) -> String {
+    format!("{SUBTYPE_PREFIX}-{family_id:08x}")
+}
 
 /// An empty directory.
 pub struct MountPoint {
@@ -93,11 +102,16 @@ pub struct Mount {
 
 impl Mount {
     /// If `needs_syncs`, it prefers a type of mount that receives `sync` and `syncfs`.
-    pub fn create(adapter: FuseAdapter, path: &Path, needs_syncs: bool) -> Result<Self> {
-        let mut config = Config::default();
+    pub fn create(
+        adapter: FuseAdapter,
+        path: &Path,
+        family_id: u32,
+        needs_syncs: bool,
+    ) -> Result<Self> {
+        let (mut config, subtype) = (Config::default(), format_subtype(family_id));
         config.mount_options = vec![
             MountOption::FSName("pagestore".to_owned()),
-            MountOption::Subtype("pagestore".to_owned()),
+            MountOption::Subtype(subtype.clone()),
             MountOption::DefaultPermissions,
             MountOption::NoAtime,
             MountOption::NoDev,
@@ -109,7 +123,7 @@ impl Mount {
         let (device, directory) = (open_device()?, File::open(path));
         let session = if needs_syncs
             && geteuid().is_root()
-            && mount_on_loop_device(device.as_fd(), path).is_ok()
+            && mount_on_loop_device(device.as_fd(), path, &subtype).is_ok()
         {
             Session::from_fd(adapter, device.into(), config.acl, config)
         } else {
@@ -143,6 +157,19 @@ impl Mount {
             Err(_) => Ok(()),
         }
     }
+
+    /// Fails if the path leads elsewhere in the mount namespace of `guard_id`, which [`pin_mount`] can create.
+    pub fn check_guard_path(&self, guard_id: Pid) -> Result<()> {
+        let mut path = OsString::from(format!("/proc/{guard_id}/root"));
+        path.push(&self.path);
+        match identify_file(path.as_ref()) {
+            Ok((device_id, _)) if device_id != self.device_id => {
+                Err(VolumeError::Unmounted(self.path.clone()))
+            }
+            // After an error, the guard has ended.
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Drop for Mount {
@@ -155,6 +182,20 @@ impl Drop for Mount {
             _ = detach_mount(&self.path);
         }
     }
+}
+
+/// Moves this process into a mount namespace in which no unmount from outside uncovers the directory `path`.
+/// Root needs that, because it can write to a [`CoveredDirectory`]. `root_directory` is that of the mount.
+pub fn pin_mount(path: &Path, root_directory: &File) -> io::Result<()> {
+    unshare(CloneFlags::CLONE_NEWNS)?;
+    // All other mounts keep their propagation. An unmount propagates only to the lower of these two.
+    let no_text = None::<&str>;
+    mount(no_text, path, no_text, MsFlags::MS_PRIVATE, no_text)?;
+    mount(Some(path), path, no_text, MsFlags::MS_BIND, no_text)?;
+    if identify_file(path)?.0 != root_directory.metadata()?.dev() {
+        return Err(io::Error::other("the volume is not mounted at its mount point"));
+    }
+    Ok(())
 }
 
 fn open_device() -> Result<File> {
@@ -178,8 +219,14 @@ fn prepare_directory(path: &Path) -> io::Result<()> {
     if fs::read_dir(path)?.next().is_some() {
         return Err(Errno::ENOTEMPTY.into());
     }
+    let metadata = fs::metadata(path)?;
+    if !geteuid().is_root() && metadata.uid() != geteuid().as_raw() {
+        let message =
+            "it belongs to another user, so it cannot be protected from writes after an unmount";
+        return Err(io::Error::other(message));
+    }
     // A killed instance has left it without write permission, which `fusermount3` requires.
-    let mode = fs::metadata(path)?.permissions().mode();
+    let mode = metadata.mode();
     if mode & WRITE_PERMISSIONS == 0 && !geteuid().is_root() {
         _ = fs::set_permissions(path, Permissions::from_mode(mode | OWNER_WRITE_PERMISSION));
     }

@@ -88,7 +88,7 @@ pub async fn supervise_command(
             () = sleep(CHECK_INTERVAL) => {}
         }
         // The command's paths would lead to another file system.
-        if let Err(error) = mount.check_path() {
+        if let Err(error) = mount.check_path().and_then(|()| mount.check_guard_path(guard_id)) {
             break Err(error);
         }
         update_deadline();

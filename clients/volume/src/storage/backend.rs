@@ -14,6 +14,7 @@ use tokio::{task::block_in_place, time::sleep};
 
 use super::{
     TemporaryDirectory,
+    identity::list_database_ids,
     lease::{Predecessor, get_boot_time},
     overlay::Overlay,
 };
@@ -21,7 +22,9 @@ use crate::{
     Result, VolumeError,
     file_system::{
         MIN_COMMIT_LIMIT,
-        format::{InstanceRecord, PAGE_SIZE, SUPERBLOCK_PAGE, check_format},
+        format::{
+            InstanceRecord, PAGE_SIZE, SUPERBLOCK_PAGE, Superblock, check_format, decode_value,
+        },
     },
 };
 
@@ -58,8 +61,8 @@ pub struct Backend {
     /// The start of the last request that has shown the writer epoch to be current, since boot.
     confirmation_time: Mutex<Duration>,
     pub predecessor: Option<Predecessor>,
-    /// Those of the database before its undeletes.
-    pub former_ids: Vec<DatabaseId>,
+    /// It includes those before the database's undeletes, and is empty for a past version.
+    pub database_ids: Vec<DatabaseId>,
     pub start_lsn: Lsn,
     pub start_page_count: u64,
     pub start_size_limit: Option<u64>,
@@ -71,19 +74,24 @@ pub async fn check_volume(database: &Database) -> Result<DatabaseStatus> {
         let status = database.get_status().await?;
         match check_version(database, status.durable_lsn, status.page_count).await {
             Err(VolumeError::Api(error)) if error.code == ErrorCode::LsnExpired => {}
-            result => return result.map(|()| status),
+            result => return result.map(|_| status),
         }
     }
 }
 
-async fn check_version(database: &Database, lsn: Lsn, page_count: u64) -> Result<()> {
+pub(super) async fn check_version(
+    database: &Database,
+    lsn: Lsn,
+    page_count: u64,
+) -> Result<Superblock> {
     let page_size = database.get_page_size().as_usize();
     if page_size != PAGE_SIZE {
         Err(VolumeError::NotVolume(format!("page_size is {page_size}; expected {PAGE_SIZE}")))
     } else if page_count == 0 {
         Err(VolumeError::NotVolume("it is empty; run `pagestore volume create`".to_owned()))
     } else {
-        check_format(&database.read_page(SUPERBLOCK_PAGE, lsn).await?)
+        let page = database.read_page(SUPERBLOCK_PAGE, lsn).await?;
+        check_format(&page).map(|()| decode_value(&page))
     }
 }
 
@@ -130,7 +138,7 @@ impl Backend {
         temporary_directory: &TemporaryDirectory,
     ) -> Result<Self> {
         let (database, start_time) = (database.with_retry_budget(false), get_boot_time());
-        let (mut predecessor, mut former_ids) = (None, Vec::new());
+        let (mut predecessor, mut database_ids) = (None, Vec::new());
         let (destination, start_lsn, start_page_count, start_size_limit);
         if options.version.is_some() {
             let version = HeldVersion::acquire(&database, options.version).await?;
@@ -153,7 +161,8 @@ impl Backend {
             predecessor = Predecessor::find_running(&database, &status, previous_epoch).await;
             destination = Destination::Database { connection, epoch };
             (start_lsn, start_page_count) = (status.durable_lsn, status.page_count);
-            (start_size_limit, former_ids) = (status.limits.max_size_bytes, status.former_ids);
+            start_size_limit = status.limits.max_size_bytes;
+            database_ids = list_database_ids(&database, &status);
         }
         Ok(Self {
             database,
@@ -161,7 +170,7 @@ impl Backend {
             is_token_renewable: options.is_token_renewable,
             confirmation_time: Mutex::new(start_time),
             predecessor,
-            former_ids,
+            database_ids,
             start_lsn,
             start_page_count,
             start_size_limit,

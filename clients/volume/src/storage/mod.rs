@@ -2,6 +2,7 @@
 
 mod backend;
 mod creation;
+mod identity;
 mod lease;
 mod overlay;
 mod read_ahead;
@@ -10,6 +11,7 @@ mod volume;
 
 pub use backend::{Backend, VolumeOptions};
 pub use creation::create_volume;
+pub use identity::VolumeIdentity;
 pub use lease::{CACHE_TIMEOUT, InstanceLock, get_boot_time};
 pub use temporary_directory::TemporaryDirectory;
 pub use volume::{RequestResult, SyncCallback, Volume, convert_to_nanoseconds};

@@ -54,6 +54,10 @@ pub struct RunArguments {
     /// The name or id of the user who runs the command and owns the root directory
     #[arg(long)]
     user: Option<String>,
+    /// A file or directory outside the mount that the command of a copy (a branch, past version,
+    /// import or restored backup) may change. It is repeatable, and `/` allows all
+    #[arg(long, value_name = "PATH")]
+    allow_write: Vec<PathBuf>,
     /// The memory for cached pages, in addition to the kernel's page cache
     #[arg(long, value_name = "SIZE", default_value = "512MiB")]
     cache_size: ByteSize,
@@ -152,6 +156,7 @@ async fn run_command(client: &Client, mut arguments: RunArguments) -> Result<Exi
         },
         mount_point: arguments.mount_point,
         user: arguments.user,
+        writable_paths: arguments.allow_write,
         guard,
         is_traced: !arguments.no_trace,
     };

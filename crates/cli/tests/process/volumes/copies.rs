@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use pagestore_types::compute_checksum;
 use rustix::process::{Pid, Signal};
 use tokio::process::Command;
 
@@ -22,7 +21,7 @@ async fn command_of_a_copy_cannot_use_the_mount_of_its_original() {
     let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
     cluster.run_command("db branch data branch").await;
     original.mount_volume("data").await;
-    for arguments in ["branch", "branch --no-trace", &past_version] {
+    for arguments in ["branch", "branch --no-trace --allow-write /", &past_version] {
         for script in [
             "cat mount/link/table",
             "ls mount/link/",
@@ -57,8 +56,13 @@ async fn links_of_a_copied_data_directory_lead_to_its_own_files_or_nowhere() {
     for arguments in [&past_version, "branch", "branch"] {
         assert_eq!(node.run_script(arguments, script).await, "copy\ncopy\noriginal\n");
     }
-    node.run_script("branch", "mkdir own; ln -sfn $PWD/own mount/data/pg_tblspc/2").await;
-    node.run_script("branch", "touch mount/data/pg_tblspc/2/file; test -e own/file").await;
+    node.run_script("branch --allow-write .", "mkdir own; ln -sfn $PWD/own mount/data/pg_tblspc/2")
+        .await;
+    node.run_script(
+        "branch --allow-write own",
+        "touch mount/data/pg_tblspc/2/file; test -e own/file",
+    )
+    .await;
     for link in ["pg_wal", "pg_tblspc/1", "pg_tblspc/2"] {
         let path = original.mount_point.join("data").join(link).join("file");
         assert_eq!(fs::read_to_string(path).unwrap(), "original\n");
@@ -280,104 +284,6 @@ async fn copy_of_a_full_volume_starts_with_an_empty_settings_file() {
     node.run_script("branch", "rm mount/a; echo content > mount/new").await;
 }
 
-/// Returns a redo log of InnoDB whose groups start at `position` of a ring of 4,096 bytes. Each has `paths` in
-/// a record of a file, and then `row` in a record of a page.
-fn encode_redo_log(position: usize, nonce: &[u8], paths: &[String], row: &str) -> Vec<u8> {
-    let (header_size, ring_size) = (12288, 4096);
-    let mut log = vec![0; header_size + ring_size];
-    log[..4].copy_from_slice(if nonce.is_empty() { b"Phys" } else { b"\xd0hys" });
-    log[8..16].copy_from_slice(&1000_u64.to_be_bytes());
-    for (offset, lsn) in [(4096, 1000), (8192, 1000 + position as u64)] {
-        log[offset..offset + 8].copy_from_slice(&lsn.to_be_bytes());
-        let checksum = compute_checksum(&log[offset..offset + 60]);
-        log[offset + 60..offset + 64].copy_from_slice(&checksum.to_be_bytes());
-    }
-    let encode_record = |kind: u8, text: &str| {
-        // The length counts from 15, includes itself and the two ids, and has two bytes from 128 on.
-        let length = match u8::try_from(text.len() + 4 - 15) {
-            Ok(..0x80) => vec![(text.len() + 4 - 15) as u8],
-            _ => (0x8000 | (text.len() + 5 - 15 - 0x80) as u16).to_be_bytes().to_vec(),
-        };
-        [&[kind][..], &length, &[0x80, 7, 0], text.as_bytes()].concat()
-    };
-    let mut positions = position..;
-    for path in paths {
-        let kind = if path.contains('\0') { 0xa0 } else { 0xb0 };
-        let records =
-            [encode_record(kind, path), encode_record(0x30, row), encode_record(0xb0, row)];
-        let records = records.concat();
-        let end_byte = ((positions.start + records.len()) / ring_size).is_multiple_of(2).into();
-        let checksum = compute_checksum(&[&records, nonce].concat()).to_be_bytes();
-        for (byte, position) in
-            [&records, &[end_byte][..], nonce, &checksum].concat().iter().zip(&mut positions)
-        {
-            log[header_size + position % ring_size] = *byte;
-        }
-    }
-    log
-}
-
-#[tokio::test]
-#[ignore = "needs root and /dev/fuse"]
-async fn paths_of_local_innodb_tables_are_disabled_in_their_links_and_in_the_redo_log() {
-    let cluster = start_cluster().await;
-    let node = ComputeNode::new(&cluster);
-    // The original's mount point does not exist on this machine.
-    let own_path = "/absent/mount/tables/shop/own.ibd";
-    let encode_logs = |prefix: &str| {
-        let local_path = format!("{prefix}local/shop/orders.ibd");
-        let rename = format!("{local_path}\0{prefix}local/shop/{}.ibd", "a".repeat(200));
-        let paths = [local_path, own_path.to_owned(), "./shop/customers.ibd".to_owned(), rename];
-        let row = "/local/shop/orders.ibd";
-        [
-            encode_redo_log(4086, b"", &paths, row),
-            encode_redo_log(4096 + 9, b"12345678", &paths, row),
-        ]
-    };
-    // The second log is outside the data directory.
-    let names = ["plain", "encrypted"];
-    for (name, log) in names.iter().zip(encode_logs("/")) {
-        fs::write(node.directory.path().join(name), log).unwrap();
-    }
-    let script = format!(
-        "for name in plain encrypted; do mkdir mount/$name; cp $name mount/$name/ib_logfile0; done
-        mkdir -p mount/tables/shop; touch mount/tables/shop/own.ibd; cd mount/plain; mkdir shop; touch ibdata1
-        printf /local/shop/orders.ibd > shop/orders.isl; echo {own_path} > shop/own.isl"
-    );
-    node.run_script("data", &script).await;
-    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
-    cluster.run_command("db branch data branch").await;
-    let script = "for name in plain encrypted; do cp mount/$name/ib_logfile0 $name; done; cat mount/plain/shop/*";
-    for (arguments, prefix) in [("branch", "#"), (&past_version, "#"), ("data", "/")] {
-        let expected_links = format!("{prefix}local/shop/orders.ibd{own_path}\n");
-        assert_eq!(node.run_script(arguments, script).await, expected_links);
-        for (name, log) in names.iter().zip(encode_logs(prefix)) {
-            assert!(
-                fs::read(node.directory.path().join(name)).unwrap() == log,
-                "{arguments}: {name}"
-            );
-        }
-    }
-}
-
-#[tokio::test]
-#[ignore = "needs root and /dev/fuse"]
-async fn copy_with_an_unknown_redo_log_starts_only_without_the_local_tables_of_its_original() {
-    let cluster = start_cluster().await;
-    let node = ComputeNode::new(&cluster);
-    let script = "mkdir mount/shop; touch orders.ibd mount/ibdata1; printf $PWD/orders.ibd > mount/shop/orders.isl
-        printf PHYS > mount/ib_logfile0; truncate -s 1M mount/ib_logfile0";
-    node.run_script("data", script).await;
-    cluster.run_command("db branch data branch").await;
-    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
-    for arguments in ["branch", &past_version] {
-        expect_failure(&mut node.create_command(arguments, "true"), "crash recovery could change")
-            .await;
-    }
-    node.run_script("data", "rm orders.ibd").await;
-    assert_eq!(node.run_script("branch", "head -c 1 mount/shop/orders.isl").await, "#");
-}
-
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
 async fn link_of_a_copy_is_redirected_only_from_a_mount_of_the_root_directory_of_its_original() {
@@ -444,7 +350,6 @@ async fn link_of_a_copy_is_redirected_from_the_stale_mount_of_its_original() {
 
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
-#[should_panic = "the unrelated volume counts as the original"]
 async fn link_of_a_copy_is_not_redirected_from_the_stale_mount_of_an_unrelated_volume() {
     let cluster = start_cluster().await;
     cluster.run_command("volume create unrelated").await;
@@ -458,71 +363,4 @@ async fn link_of_a_copy_is_not_redirected_from_the_stale_mount_of_an_unrelated_v
     leave_stale_mount(&mut unrelated, "unrelated").await;
     let target = node.run_script("branch", "basename $(readlink mount/pg_wal)").await;
     assert_eq!(target, "wal.disabled-in-copy\n", "the unrelated volume counts as the original");
-}
-
-#[tokio::test]
-#[ignore = "needs root and /dev/fuse"]
-async fn path_of_a_local_innodb_table_is_disabled_in_the_redo_log_before_its_link_exists() {
-    let cluster = start_cluster().await;
-    let node = ComputeNode::new(&cluster);
-    let table_path = format!("{}/local/shop/orders.ibd", node.directory.path().display());
-    let encode_log = |prefix: &str| {
-        let paths = [table_path.replacen('/', prefix, 1), "/absent/mount/shop/own.ibd".to_owned()];
-        encode_redo_log(0, b"", &paths, "the content of a row")
-    };
-    let log_path = node.directory.path().join("ib_logfile0");
-    fs::write(&log_path, encode_log("/")).unwrap();
-    node.run_script("data", "mkdir -p local/shop; touch mount/ibdata1; cp ib_logfile0 mount").await;
-    cluster.run_command("db branch data branch").await;
-    node.run_script("branch", "cp mount/ib_logfile0 .").await;
-    assert!(fs::read(log_path).unwrap() == encode_log("#"), "the log has the original's path");
-}
-
-#[tokio::test]
-#[ignore = "needs root and /dev/fuse"]
-#[should_panic = "the command can read the original's path"]
-async fn unknown_redo_log_of_a_copy_has_no_path_of_a_local_table_before_its_link_exists() {
-    let cluster = start_cluster().await;
-    let node = ComputeNode::new(&cluster);
-    let script = r"mkdir -p local/shop; touch local/shop/orders.ibd mount/ibdata1
-        printf PHYS > mount/ib_logfile0; truncate -s 2060 mount/ib_logfile0
-        printf '\200\177\7\0%s' $PWD/local/shop/orders.ibd >> mount/ib_logfile0; truncate -s 1M mount/ib_logfile0";
-    node.run_script("data", script).await;
-    cluster.run_command("db branch data branch").await;
-    // A refused start is right too.
-    let mut search = node.create_command("branch", "grep -qF $PWD/local mount/ib_logfile0");
-    assert!(!search.status().await.unwrap().success(), "the command can read the original's path");
-}
-
-#[tokio::test]
-#[ignore = "needs root and /dev/fuse"]
-async fn innodb_table_on_the_volume_keeps_its_path_in_a_copy_from_within_its_rename() {
-    let cluster = start_cluster().await;
-    let (mut original, node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
-    let script = "cd mount; mkdir -p data/shop tables/shop; touch data/ibdata1 tables/shop/old.ibd
-        echo $PWD/tables/shop/new.ibd > data/shop/new.isl; echo /local/data/shop/other.ibd > data/shop/other.isl";
-    original.run_script("data", script).await;
-    let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
-    let script = "cut -c 1 mount/data/shop/new.isl mount/data/shop/other.isl";
-    assert_eq!(node.run_script(&past_version, script).await, "/\n#\n");
-    original.mount_volume("data").await;
-    assert_eq!(node.run_script(&past_version, script).await, "/\n#\n");
-}
-
-#[tokio::test]
-#[ignore = "needs root, /dev/fuse and Python"]
-async fn standby_replays_a_tablespace_into_a_used_location_unless_it_is_a_copy() {
-    let cluster = start_cluster().await;
-    let node = ComputeNode::new(&cluster);
-    let script =
-        "mkdir -p mount/pg_tblspc local/PG_15_1; touch mount/PG_VERSION mount/standby.signal";
-    node.run_script("data", script).await;
-    cluster.run_command("db branch data branch").await;
-    let program = "import os, pathlib
-pathlib.Path('/proc/self/comm').write_text('postgres')
-os.symlink(os.path.abspath('local'), 'mount/pg_tblspc/1')
-print(os.path.basename(os.readlink('mount/pg_tblspc/1')))";
-    let replay = format!("{} 'postgres: startup'", node.write_program(program));
-    assert_eq!(node.run_script("branch", &replay).await, "pg_replayed_tablespace_1\n");
-    assert_eq!(node.run_script("data", &replay).await, "local\n");
 }

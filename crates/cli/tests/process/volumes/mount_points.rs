@@ -1,6 +1,7 @@
 //! The command's paths lead to the volume, or the command does not run.
 
 use std::{
+    convert::identity,
     fs::{self, File},
     os::unix::fs::{MetadataExt, symlink},
     path::Path,
@@ -14,9 +15,9 @@ use tokio::{
 };
 
 use super::support::{
-    ComputeNode, hide_loop_devices, read_process_state, start_cluster, unshare_mounts,
+    ComputeNode, hide_loop_devices, read_process_state, share_mounts, start_cluster, unshare_mounts,
 };
-use crate::support::{EXECUTABLE, HANG_TIMEOUT, expect_success, wait_until};
+use crate::support::{EXECUTABLE, HANG_TIMEOUT, expect_failure, expect_success, wait_until};
 
 async fn run_shell(node: &ComputeNode<'_>, script: &str) {
     expect_success(Command::new("sh").args(["-ec", script]).current_dir(&node.directory)).await;
@@ -163,26 +164,36 @@ async fn stale_mount_is_removed_without_privileges() {
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and Python"]
 async fn unprivileged_command_writes_no_local_file_after_a_lazy_unmount() {
-    check_write_after_lazy_unmount("data --user 65534").await;
+    check_write_after_lazy_unmount("data --user 65534", identity).await;
 }
 
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and Python"]
-#[should_panic = "the local disk has a file"]
 async fn command_of_root_writes_no_local_file_after_a_lazy_unmount() {
-    check_write_after_lazy_unmount("data").await;
+    check_write_after_lazy_unmount("data", identity).await;
+    check_write_after_lazy_unmount("data", share_mounts).await;
 }
 
-async fn check_write_after_lazy_unmount(arguments: &str) {
+#[tokio::test]
+#[ignore = "needs root and /dev/fuse"]
+async fn command_of_root_ends_when_it_unmounts_its_own_volume() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let script = "while umount --lazy mount; do :; done; exec sleep infinity";
+    expect_failure(&mut node.create_command("data", script), "no longer mounted").await;
+}
+
+async fn check_write_after_lazy_unmount(arguments: &str, configure_mounts: fn(Command) -> Command) {
     let cluster = start_cluster().await;
     let mut node = ComputeNode::new(&cluster);
     run_shell(&node, "mkdir -m 775 mount; chown 65534 mount").await;
     let script = "echo started; while ! test -e unmounted; do sleep 0.05; done
-        touch mount/file || true; echo finished; exec sleep infinity";
+        touch mount/file & echo $! > writer; wait $! || true; echo finished; exec sleep infinity";
     // On a stalled machine the lease can expire, after which the command is paused until it is killed.
     let mut has_finished = false;
     while !has_finished {
-        node.spawn_process(hide_loop_devices(node.create_command(arguments, script)));
+        let command = hide_loop_devices(node.create_command(arguments, script));
+        node.spawn_process(configure_mounts(command));
         node.wait_for_output("started").await;
         // The stop stands for the time until the supervisor notices the change.
         node.send_signal(Signal::STOP);
@@ -198,10 +209,18 @@ async fn check_write_after_lazy_unmount(arguments: &str) {
         command.arg(format!("--mount=/proc/{supervisor_id}/ns/mnt"));
         expect_success(command.args(["python3", "-c", &unmount])).await;
         run_shell(&node, "touch unmounted").await;
-        has_finished =
-            timeout(Duration::from_secs(15), node.wait_for_output("finished")).await.is_ok();
+        // A write that reaches the volume waits for the stopped supervisor.
+        let is_waiting = || {
+            let writer_id = fs::read_to_string(node.directory.path().join("writer")).ok()?;
+            let function = fs::read_to_string(format!("/proc/{}/wchan", writer_id.trim())).ok()?;
+            (function == "request_wait_answer").then_some(())
+        };
+        let has_tried =
+            async || node.read_log().contains("finished").then_some(()).or_else(is_waiting);
+        let attempt = wait_until("the command has tried to write", has_tried);
+        has_finished = timeout(Duration::from_secs(15), attempt).await.is_ok();
         assert_eq!(node.stop_process(Signal::CONT).await, Some(1));
-        run_shell(&node, "rm unmounted").await;
+        run_shell(&node, "rm -f unmounted writer").await;
     }
     assert_eq!(fs::read_dir(&node.mount_point).unwrap().count(), 0, "the local disk has a file");
     assert_eq!(node.mount_point.metadata().unwrap().mode() & 0o777, 0o775);

@@ -31,7 +31,7 @@ struct Server<'a> {
 impl<'a> Server<'a> {
     async fn start(cluster: &'a TestCluster, arguments: &str) -> Self {
         let mut node = ComputeNode::new(cluster);
-        let arguments = format!("{arguments} --user postgres --cache-size 16MiB");
+        let arguments = format!("{arguments} --user postgres --cache-size 16MiB --allow-write .");
         node.spawn_process(node.create_command(&arguments, SERVER_SCRIPT));
         node.wait_for_output("ready to accept connections").await;
         Self { node }
@@ -289,31 +289,36 @@ async fn copy_that_replays_a_dropped_tablespace_does_not_change_its_location() {
     let (original, creation) = branch_after_tablespace_drop(&cluster, &node).await;
     let count_directories = || fs::read_dir(node.directory.path().join("local")).unwrap().count();
     let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
-    Server::start(&cluster, &past_version).await.stop_and_verify_checksums().await;
+    let arguments = format!("{past_version} --user postgres --allow-write .");
+    let copy_node = ComputeNode::new(&cluster);
+    expect_failure(&mut copy_node.create_command(&arguments, SERVER_SCRIPT), "Permission denied")
+        .await;
     assert_eq!(count_directories(), 0, "the copy has changed the unused location");
+    let arguments =
+        format!("{past_version} --allow-write {}/local", node.directory.path().display());
+    Server::start(&cluster, &arguments).await.stop_and_verify_checksums().await;
+    assert_eq!(count_directories(), 0, "the copy has left a directory in the unused location");
     original.run_query(&creation).await;
     for arguments in ["branch", &past_version] {
         Server::start(&cluster, arguments).await.stop_and_verify_checksums().await;
         assert_eq!(count_directories(), 1, "the copy has changed the location");
     }
-    assert_eq!(node.run_script("branch", "ls mount/data/pg_tblspc").await, "");
     original.run_query("CREATE TABLE names (name text) TABLESPACE space").await;
 }
 
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and PostgreSQL"]
-#[should_panic = "the copy has changed the location"]
 async fn replay_of_a_dropped_tablespace_spares_one_that_is_created_after_the_start_of_the_copy() {
     let cluster = start_cluster().await;
-    let mut node = ComputeNode::new(&cluster);
-    let (original, creation) = branch_after_tablespace_drop(&cluster, &node).await;
+    let (local_node, mut node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
+    let (original, creation) = branch_after_tablespace_drop(&cluster, &local_node).await;
     let script = format!("mkfifo start; sleep 0.1; echo mounted; cat start; {SERVER_SCRIPT}");
-    node.spawn_process(node.create_command("branch --user postgres", &script));
+    node.spawn_process(node.create_command("branch --user postgres --allow-write .", &script));
     node.wait_for_output("mounted").await;
     original.run_query(&creation).await;
     expect_success(Command::new("sh").args(["-c", ": > start"]).current_dir(&node.directory)).await;
     node.wait_for_output("ready to accept connections").await;
-    let directory_count = fs::read_dir(node.directory.path().join("local")).unwrap().count();
+    let directory_count = fs::read_dir(local_node.directory.path().join("local")).unwrap().count();
     assert_eq!(directory_count, 1, "the copy has changed the location");
 }
 
@@ -330,7 +335,7 @@ async fn copy_archives_nothing_although_the_options_of_its_command_turn_archivin
         pg_ctl start --silent -D mount/data --log server.log --options "$options"
         psql -Xqc 'CREATE TABLE other AS SELECT pg_switch_wal()'
         pg_ctl stop --silent -D mount/data; ls archive"#;
-    assert_eq!(node.run_script("branch --user postgres", script).await, "");
+    assert_eq!(node.run_script("branch --user postgres --allow-write .", script).await, "");
     assert_ne!(node.run_script("data --user postgres", script).await, "");
 }
 
@@ -352,7 +357,6 @@ async fn copy_replays_a_dropped_tablespace_in_the_mount_of_its_original() {
 
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and PostgreSQL"]
-#[should_panic = "an archived segment has changed"]
 async fn rewound_volume_overwrites_no_segment_of_its_wal_archive() {
     let cluster = start_cluster().await;
     let node = ComputeNode::new(&cluster);

@@ -63,6 +63,17 @@ pub fn unshare_mounts(mut command: Command) -> Command {
     command
 }
 
+/// Makes the mounts of the namespace from [`unshare_mounts`] shared, as on a machine with systemd.
+pub fn share_mounts(mut command: Command) -> Command {
+    let change_propagation = || match bind_mount(c"", c"/", libc::MS_REC | libc::MS_SHARED) {
+        0 => Ok(()),
+        _ => Err(io::Error::last_os_error()),
+    };
+    // SAFETY: `change_propagation` only makes a system call.
+    unsafe { command.pre_exec(change_propagation) };
+    command
+}
+
 /// Gives `volume run` a mount namespace without loop devices, as in a container. The kernel then passes it
 /// no `sync` or `syncfs`.
 pub fn hide_loop_devices(command: Command) -> Command {

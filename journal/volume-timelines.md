@@ -1,0 +1,44 @@
+# A new timeline after the rewind of a volume
+
+## Problem
+
+PostgreSQL started on a rewound volume as after a crash. It stayed on its timeline, and archived other WAL under the names of the discarded segments ([the report](bugs/volume-rewind-reuses-wal-segment-names.md)).
+Only an archive recovery starts a timeline. It takes the first number whose history file `restore_command` does not find, and the volume knows no command that reads the archive.
+
+## Where the number comes from
+
+| Option | Result |
+|---|---|
+| `recovery.signal` and `restore_command = false` | A review tried it on PostgreSQL 15: timeline 2, and no overwritten segment. A second rewind to the same version gets timeline 2 again. |
+| The writer epoch, or the time | Not built. The numbers would have gaps. `recovery_target_timeline = latest` stops at the first gap, so a default restore would silently return the discarded history. |
+| Read `pg_wal` of the version before the rewind | Not built. That version can have expired, the token can exclude history, and the version can lack the data directory. A rewind within one instance also leaves no trace by which a start could find it. |
+| Count the rewinds, or reserve a number at each start | Not built. Two rewinds without a start of PostgreSQL leave a gap, and PostgreSQL's own promotions are not counted. |
+| **A page that a rewind keeps, raised when a history file is created** | Chosen. It has exactly the used numbers, needs no history, and costs a rewind of a volume four page reads. Another database with pages of 8 KiB pays one. |
+
+The page was unused, so the format version stays, and 0.5.0 still runs the volume. A rewind by a client of 0.5.0 restores that page like any other, and requests no timeline.
+All data directories of a volume share the number. One that is not started between two rewinds, or is initialized again, can therefore have a gap.
+
+## How PostgreSQL gets it
+
+The settings are in `recovery.signal` itself, and `postgresql.auto.conf` includes that file if it exists. PostgreSQL removes it, so no later standby or restore inherits them.
+`restore_command` creates an empty file for each used number. Placeholders in `pg_wal` would have stayed there for good.
+
+| Hazard | How it was found | Rule |
+|---|---|---|
+| PostgreSQL removes the signal file before `pg_control` has the timeline. A crash in between continues the old one. | From the order of its steps. Starts at each LSN of the first start show that window: they get timeline 3 instead of 2. | The include line names the old timeline, and each start repeats the request while `pg_control` has that one. |
+| A second rewind into one segment archives another `.partial` file with the same name. | Reasoning | That segment is marked as archived. The new timeline's first segment has its content. |
+| A rewind into an earlier switch leaves that switch's first segment, without a status. A checkpoint archived it over the complete one. | The random test, with its first seed | All segments of other timelines from the switch on are marked. |
+| The first version marked in `recovery_end_command`, which runs after `pg_control` has changed. A crash in between would archive incomplete segments. | The analysis of that failure | `restore_command` marks them. Its last call is between the creation of the first segment and that of the history file. |
+| The checkpoint that starts a timeline looks like a shutdown for one or two LSNs. After a rewind to those and a crash, PostgreSQL never started again: `requested timeline 3 does not contain minimum recovery point`. | The random test, in its next run | The start sets the state in `pg_control` to "in production", as PostgreSQL does next. |
+| The checkpoint at the end of an archive recovery removes segments that wait for the archiver. | Reasoning, and then a test | `wal_keep_size` keeps them, and `recovery_end_command` reloads the settings. |
+| The user's `restore_command` would replay the discarded WAL, and an old recovery target would end the replay early. | Reasoning | The file overrides them. |
+
+Marking every segment without a status before the start would be simpler. But a segment is synced before its `.ready` file exists, and each sync is a version, so a complete segment could be skipped.
+
+## Costs and limits
+
+- An archive recovery empties unlogged tables, even after a clean shutdown. The selected version still has them. The switch cannot depend on `archive_mode`, which can be in a file outside the volume or in an option.
+- The reload logs that `hot_standby` and the recovery targets need a restart. None affects a primary.
+- Options of the command override the file. `recovery_target = immediate` is no protection, because the recovery fails if no record follows.
+- If PostgreSQL crashes in the window above and something inside the same `volume run` restarts it, it stays on the old timeline.
+- Only PostgreSQL 15 was run.
