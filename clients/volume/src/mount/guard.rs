@@ -35,6 +35,7 @@ use tokio::{task::JoinSet, time::sleep};
 use super::{
     confinement::confine_process,
     kernel_cache::KernelCache,
+    mapping_calls::find_mapped_files,
     mount_point::pin_mount,
     process_tree::{change_user, find_user, kill_descendants, reap_children, set_exit_signal},
     seccomp::SyncFilter,
@@ -228,6 +229,14 @@ async fn wait_for_command(
                     syncs.spawn_blocking(move || {
                         Ok((thread_id, perform_sync_call(&root_directory, call)?))
                     });
+                }
+                Stop::MappingCall(call) => {
+                    kernel_cache.add_mapped_files(find_mapped_files(
+                        thread_id,
+                        call,
+                        kernel_cache.device_id,
+                    ));
+                    resumptions.push((thread_id, Resumption::Continue(0)));
                 }
                 Stop::FileLeaseCall => {
                     let kernel_cache = kernel_cache.clone();

@@ -12,7 +12,7 @@ use std::{
     io::{self, BufReader, Read, Write},
     os::{
         fd::{AsRawFd, BorrowedFd, IntoRawFd, OwnedFd, RawFd},
-        unix::net::UnixStream,
+        unix::{fs::MetadataExt, net::UnixStream},
     },
     sync::Arc,
     thread,
@@ -33,10 +33,12 @@ use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
 use super::{
     descriptor_tables::{DescriptorTable, DescriptorTables},
+    mapping_calls::MappedFiles,
     open_files::FileUse,
     watchdog::{CHECK_INTERVAL, LeaseDeadline},
+    writable_files::WritableFiles,
 };
-use crate::file_system::format::MAX_NAME_LENGTH;
+use crate::file_system::format::{InodeNumber, MAX_NAME_LENGTH};
 
 /// The name of the guard's directory in the root directory. It is too long for any file.
 pub const HANDLE_DIRECTORY_NAME: [u8; MAX_NAME_LENGTH + 1] = [b'#'; _];
@@ -51,7 +53,8 @@ pub const INVALIDATION_FLAG: OFlags = OFlags::NONBLOCK;
 pub struct Message {
     /// 0 if the message is a request.
     handle: u64,
-    /// The flags of a file, which are 0 after its release, or the kind of a request.
+    /// The flags of a file, which are 0 after its release, or the kind of a request. The upper half of the flags
+    /// is the inode number.
     value: u64,
 }
 
@@ -64,13 +67,20 @@ impl Message {
 
     const MAY_HAVE_DIRTY_PAGES: u64 = 1;
     const HAS_OUTSIDE_READER: u64 = 2;
+    const HAS_UNTRACED_WRITER: u64 = 4;
 
-    pub fn describe_file((handle, file_use): (u64, Option<FileUse>)) -> Self {
-        let encode_flags = |it: FileUse| {
+    pub fn describe_file((handle, file): (u64, Option<(InodeNumber, FileUse)>)) -> Self {
+        let encode_flags = |(number, it): (InodeNumber, FileUse)| {
             u64::from(it.may_have_dirty_pages) * Self::MAY_HAVE_DIRTY_PAGES
                 + u64::from(it.has_outside_reader) * Self::HAS_OUTSIDE_READER
+                + u64::from(it.has_untraced_writer) * Self::HAS_UNTRACED_WRITER
+                + (u64::from(number) << InodeNumber::BITS)
         };
-        Self { handle, value: file_use.map_or(0, encode_flags) }
+        Self { handle, value: file.map_or(0, encode_flags) }
+    }
+
+    fn decode_inode(flags: u64) -> InodeNumber {
+        (flags >> InodeNumber::BITS) as InodeNumber
     }
 }
 
@@ -82,10 +92,13 @@ struct OpenFile {
 }
 
 pub struct KernelCache {
+    pub device_id: u64,
     /// It is in every [`DescriptorTable`].
     directory: OwnedFd,
     /// By handle.
     files: Mutex<FxHashMap<u64, OpenFile>>,
+    /// Its handles are in `files`, except during an update.
+    writable_files: Mutex<WritableFiles>,
     /// The flags of the files whose open has failed, by handle.
     unopened_files: Mutex<FxHashMap<u64, u64>>,
     tables: Mutex<DescriptorTables>,
@@ -98,8 +111,9 @@ impl KernelCache {
         let directory = openat(root_directory, &HANDLE_DIRECTORY_NAME[..], flags, Mode::empty())
             .map_err(|_| io::Error::other("the volume is not mounted at its mount point"))?;
         let tables = Mutex::new(DescriptorTables::new(vec![directory.as_raw_fd()]));
-        let (files, unopened_files) = Default::default();
-        Ok(Arc::new(Self { directory, files, unopened_files, tables }))
+        let (files, writable_files, unopened_files) = Default::default();
+        let device_id = root_directory.metadata()?.dev();
+        Ok(Arc::new(Self { device_id, directory, files, writable_files, unopened_files, tables }))
     }
 
     /// Call it after the command's fork, which must not inherit the higher limit on descriptors.
@@ -135,10 +149,17 @@ impl KernelCache {
         _ = statat(&self.directory, BARRIER_NAME, AtFlags::empty());
     }
 
+    /// Call it before the system call that can map `files` continues.
+    pub fn add_mapped_files(&self, files: MappedFiles) {
+        self.writable_files.lock().add_mapped_files(files);
+    }
+
     /// Makes the next read of each process outside the command a request. This waits for no page, and
     /// spares the mapped ones.
     pub fn remove_outside_pages(&self) {
-        for (table, descriptors) in self.list_descriptors(Message::HAS_OUTSIDE_READER) {
+        let has_outside_reader = |file: &&OpenFile| file.flags & Message::HAS_OUTSIDE_READER != 0;
+        let tables = group_descriptors(self.files.lock().values().filter(has_outside_reader));
+        for (table, descriptors) in tables {
             _ = table.urgent_worker.run_job(move || {
                 for descriptor in descriptors {
                     // SAFETY: the table has only files of the volume, so a reused number does no harm.
@@ -159,16 +180,6 @@ impl KernelCache {
                 _ = thread::Builder::new().spawn(open_file);
             }
         }
-    }
-
-    /// Returns the descriptors of the files that have `flag`, by their table.
-    fn list_descriptors(&self, flag: u64) -> Vec<(Arc<DescriptorTable>, Vec<RawFd>)> {
-        let mut tables = BTreeMap::new();
-        for file in self.files.lock().values().filter(|file| file.flags & flag != 0) {
-            let entry = tables.entry(Arc::as_ptr(&file.table));
-            entry.or_insert_with(|| (file.table.clone(), Vec::new())).1.push(file.descriptor);
-        }
-        tables.into_values().collect()
     }
 
     fn serve_messages(self: &Arc<Self>, mut socket: &UnixStream) -> io::Result<()> {
@@ -202,6 +213,14 @@ impl KernelCache {
         match result {
             Ok((table, descriptor)) => {
                 self.files.lock().insert(handle, OpenFile { flags, table, descriptor });
+                if is_writable {
+                    let is_traced = flags & Message::HAS_UNTRACED_WRITER == 0;
+                    self.writable_files.lock().add_file(
+                        handle,
+                        Message::decode_inode(flags),
+                        is_traced,
+                    );
+                }
                 Ok(())
             }
             // The file has been released, after its last writeback.
@@ -212,7 +231,8 @@ impl KernelCache {
 
     fn remove_file(&self, handle: u64) {
         self.unopened_files.lock().remove(&handle);
-        if let Some(OpenFile { table, descriptor, .. }) = self.files.lock().remove(&handle) {
+        if let Some(OpenFile { flags, table, descriptor }) = self.files.lock().remove(&handle) {
+            self.writable_files.lock().remove_file(handle, Message::decode_inode(flags));
             // SAFETY: it belongs to this table, and `files` was its only owner.
             table.close_descriptors(move || unsafe { rustix::io::close(descriptor) });
         }
@@ -259,7 +279,11 @@ impl KernelCache {
             }
             true
         });
-        for (table, descriptors) in self.list_descriptors(Message::MAY_HAVE_DIRTY_PAGES) {
+        let handles = self.writable_files.lock().list_mapped_handles();
+        let files = self.files.lock();
+        let tables = group_descriptors(handles.iter().filter_map(|handle| files.get(handle)));
+        drop(files);
+        for (table, descriptors) in tables {
             let write_back = || descriptors.into_iter().try_for_each(write_back_file);
             table.blocking_worker.run_job(write_back)?;
         }
@@ -270,6 +294,18 @@ impl KernelCache {
     fn drain_requests(&self) -> io::Result<()> {
         Ok(fstatfs(&self.directory).map(drop)?)
     }
+}
+
+/// Returns the descriptors of `files` by their table.
+fn group_descriptors<'a>(
+    files: impl Iterator<Item = &'a OpenFile>,
+) -> Vec<(Arc<DescriptorTable>, Vec<RawFd>)> {
+    let mut tables = BTreeMap::new();
+    for file in files {
+        let entry = tables.entry(Arc::as_ptr(&file.table));
+        entry.or_insert_with(|| (file.table.clone(), Vec::new())).1.push(file.descriptor);
+    }
+    tables.into_values().collect()
 }
 
 /// Unlike `fsync`, this neither takes the lock of the inode nor sends a sync.

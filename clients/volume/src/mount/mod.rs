@@ -17,6 +17,7 @@ mod inherited_links;
 mod inherited_settings;
 mod instance;
 mod kernel_cache;
+mod mapping_calls;
 mod mount_point;
 mod open_files;
 mod process_tree;
@@ -30,6 +31,7 @@ mod timelines;
 mod tracer;
 mod untraced;
 mod watchdog;
+mod writable_files;
 mod writeback;
 
 use std::{

@@ -28,7 +28,7 @@ pub struct OpenFiles {
     last_handle: u64,
     writable_count: usize,
     /// What the guard does not know yet. `None` is a release.
-    changes: FxHashMap<u64, Option<FileUse>>,
+    changes: FxHashMap<u64, Option<(InodeNumber, FileUse)>>,
 }
 
 struct OpenFile {
@@ -46,7 +46,7 @@ impl OpenFiles {
         let handle = *self.handles.entry((number, file_use)).or_insert_with(|| {
             self.last_handle += 1;
             self.writable_count += usize::from(file_use.may_have_dirty_pages);
-            self.changes.insert(self.last_handle, Some(file_use));
+            self.changes.insert(self.last_handle, Some((number, file_use)));
             self.last_handle
         });
         self.files
@@ -96,7 +96,7 @@ impl OpenFiles {
         !self.changes.is_empty()
     }
 
-    pub fn take_changes(&mut self) -> FxHashMap<u64, Option<FileUse>> {
+    pub fn take_changes(&mut self) -> FxHashMap<u64, Option<(InodeNumber, FileUse)>> {
         std::mem::take(&mut self.changes)
     }
 }

@@ -1,6 +1,6 @@
 //! Traces the command's processes with `ptrace`, so that the kernel kills all of them when the guard ends.
 //!
-//! A tracee stops for each signal, new thread and process, `sync`, `syncfs` and `F_SETLEASE`. No signal
+//! A tracee stops for each signal, new thread and process, and each call that `seccomp` reports. No signal
 //! except `SIGKILL` interrupts such a stop. The thread that attaches must make all other calls.
 
 use std::{io, os::unix::process::CommandExt, process::Command};
@@ -13,7 +13,7 @@ use nix::{
 };
 use rustix::process::WaitStatus;
 
-use super::seccomp::{FILE_LEASE_MESSAGE, SyncCall, SyncFilter};
+use super::seccomp::{FILE_LEASE_MESSAGE, MappingCall, SyncCall, SyncFilter};
 use crate::{Result, VolumeError};
 
 const TRACE_OPTIONS: c_int = libc::PTRACE_O_EXITKILL
@@ -79,6 +79,7 @@ pub enum Stop {
     Transparent(Resumption),
     SyncCall(SyncCall),
     FileLeaseCall,
+    MappingCall(MappingCall),
 }
 
 pub fn classify_stop(thread_id: Pid, status: WaitStatus) -> Stop {
@@ -88,7 +89,8 @@ pub fn classify_stop(thread_id: Pid, status: WaitStatus) -> Stop {
             return match ptrace::getevent(thread_id).map(|message| message as u32) {
                 Ok(FILE_LEASE_MESSAGE) => Stop::FileLeaseCall,
                 Ok(it) if it == SyncCall::FileSystem as u32 => Stop::SyncCall(SyncCall::FileSystem),
-                _ => Stop::SyncCall(SyncCall::All),
+                message => (message.ok().and_then(MappingCall::decode_message))
+                    .map_or(Stop::SyncCall(SyncCall::All), Stop::MappingCall),
             };
         }
         0 => Resumption::Continue(signal_number),

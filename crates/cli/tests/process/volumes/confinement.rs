@@ -1,11 +1,10 @@
 //! The command of a copy changes no file outside its mount and the paths that the user allows.
 
-use std::{fs, io, path::Path};
+use std::{fs, path::Path};
 
 use rustix::process::Signal;
-use tokio::process::Command;
 
-use super::support::{ComputeNode, get_durable_lsn, start_cluster};
+use super::support::{ComputeNode, disable_system_call, get_durable_lsn, start_cluster};
 use crate::support::{expect_failure, expect_success};
 
 #[tokio::test]
@@ -73,34 +72,17 @@ async fn command_of_a_copy_writes_to_its_mount_its_temporary_directory_and_the_a
     assert_eq!(node.wait_for_exit().await, Some(0), "{}", node.read_log());
 }
 
-/// Makes `landlock_create_ruleset` fail, as on a kernel without Landlock.
-fn disable_landlock(mut command: Command) -> Command {
-    let install_filter = || {
-        let encode = |code: u32, k, jt, jf| libc::sock_filter { code: code as u16, jt, jf, k };
-        let mut instructions = [
-            encode(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0, 0),
-            encode(libc::BPF_JMP | libc::BPF_JEQ, libc::SYS_landlock_create_ruleset as u32, 0, 1),
-            encode(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32, 0, 0),
-            encode(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
-        ];
-        let program = libc::sock_fprog { len: 4, filter: instructions.as_mut_ptr() };
-        // SAFETY: the kernel only reads `program` and its instructions.
-        match unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &program) } {
-            0 => Ok(()),
-            _ => Err(io::Error::last_os_error()),
-        }
-    };
-    // SAFETY: `install_filter` only makes a system call.
-    unsafe { command.pre_exec(install_filter) };
-    command
-}
-
 #[tokio::test]
 #[ignore = "needs root and /dev/fuse"]
 async fn copy_is_refused_without_landlock_and_fences_nobody() {
     let cluster = start_cluster().await;
     let (mut running_node, node) = (ComputeNode::new(&cluster), ComputeNode::new(&cluster));
-    let create_command = |arguments: &str| disable_landlock(node.create_command(arguments, "true"));
+    let create_command = |arguments: &str| {
+        disable_system_call(
+            node.create_command(arguments, "true"),
+            libc::SYS_landlock_create_ruleset,
+        )
+    };
     for _ in 0..2 {
         expect_success(&mut create_command("data")).await;
     }

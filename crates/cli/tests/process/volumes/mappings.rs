@@ -11,8 +11,8 @@ use rustix::{
 use tokio::{process::Command, time::sleep};
 
 use super::support::{
-    ComputeNode, get_durable_lsn, has_kernel_syncs, hide_loop_devices, limit_descriptors,
-    start_cluster,
+    ComputeNode, disable_system_call, get_durable_lsn, has_kernel_syncs, hide_loop_devices,
+    limit_descriptors, start_cluster,
 };
 use crate::support::expect_success;
 use crate::support::{expect_failure, wait_until};
@@ -325,4 +325,72 @@ subprocess.run(["stat", "--cached=always", "--format=%h", "-"], stdin=file)
     let node = ComputeNode::new(&cluster);
     let link_count = node.run_script("data", &node.write_program(program)).await;
     assert_eq!(link_count, "1\n", "the kernel has a wrong link count");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn sync_covers_a_mapping_of_a_descriptor_that_the_command_has_sent_to_another_process() {
+    let sender = r#"
+import os, signal, socket
+supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
+file = os.open("mount/file", os.O_RDWR | os.O_CREAT)
+os.write(file, b"0")
+listener = socket.create_server("socket", family=socket.AF_UNIX)
+print("listening")
+connection, _ = listener.accept()
+socket.send_fds(connection, [b"-"], [file])
+connection.recv(1)
+os.fsync(os.open("mount", 0))
+os.kill(supervisor_id, signal.SIGKILL)
+signal.pause()
+"#;
+    let receiver = r#"
+import mmap, socket
+connection = socket.socket(socket.AF_UNIX)
+connection.connect("socket")
+view = mmap.mmap(socket.recv_fds(connection, 1, 1)[1][0], 1)
+view[:] = b"1"
+connection.send(b"-")
+connection.recv(1)
+"#;
+    let cluster = start_cluster().await;
+    let mut node = ComputeNode::new(&cluster);
+    node.spawn_process(node.create_command("data", &node.write_program(sender)));
+    node.wait_for_output("listening").await;
+    expect_success(Command::new("python3").args(["-c", receiver]).current_dir(&node.directory))
+        .await;
+    assert_eq!(node.wait_for_exit().await, None);
+    assert_eq!(node.run_script("data", "cat mount/file").await, "1");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+async fn sync_writes_back_no_file_that_is_open_but_not_mapped() {
+    let program = r#"
+import mmap, os, socket, tempfile
+files = [os.open(f"mount/{index}", os.O_RDWR | os.O_CREAT) for index in range(100)]
+local_file = tempfile.TemporaryFile(buffering=0)
+for file in files[0], local_file.fileno():
+    os.write(file, b"0")
+views = [mmap.mmap(files[0], 1, mmap.MAP_PRIVATE), mmap.mmap(local_file.fileno(), 1), mmap.mmap(-1, 1)]
+sockets = socket.socketpair()
+sockets[0].sendmsg([b"message"])
+os.fsync(files[0])
+print("synced")
+views.append(mmap.mmap(files[0], 1))
+os.fsync(files[1])
+"#;
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let command = node.create_command("data --user 65534", &node.write_program(program));
+    // Each writeback then fails its sync.
+    let mut command = disable_system_call(command, libc::SYS_sync_file_range);
+    // SAFETY: the closure only makes a system call. A container lacks this capability.
+    unsafe {
+        command.pre_exec(|| Ok(remove_capability_from_bounding_set(CapabilitySet::SYS_PTRACE)?))
+    };
+    let output = command.output().await.unwrap();
+    let errors = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.stdout, b"synced\n", "{errors}");
+    assert!(errors.contains("Input/output error"), "{errors}");
 }

@@ -88,6 +88,28 @@ pub fn hide_loop_devices(command: Command) -> Command {
     command
 }
 
+/// Makes the system call `number` fail, as on a kernel that lacks it.
+pub fn disable_system_call(mut command: Command, number: libc::c_long) -> Command {
+    let install_filter = move || {
+        let encode = |code: u32, k, jt, jf| libc::sock_filter { code: code as u16, jt, jf, k };
+        let mut instructions = [
+            encode(libc::BPF_LD | libc::BPF_W | libc::BPF_ABS, 0, 0, 0),
+            encode(libc::BPF_JMP | libc::BPF_JEQ, number as u32, 0, 1),
+            encode(libc::BPF_RET, libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32, 0, 0),
+            encode(libc::BPF_RET, libc::SECCOMP_RET_ALLOW, 0, 0),
+        ];
+        let program = libc::sock_fprog { len: 4, filter: instructions.as_mut_ptr() };
+        // SAFETY: the kernel only reads `program` and its instructions.
+        match unsafe { libc::prctl(libc::PR_SET_SECCOMP, libc::SECCOMP_MODE_FILTER, &program) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    };
+    // SAFETY: `install_filter` only makes a system call.
+    unsafe { command.pre_exec(install_filter) };
+    command
+}
+
 pub fn limit_descriptors(mut command: Command, descriptor_count: u64) -> Command {
     let limit = Rlimit { current: Some(descriptor_count), maximum: Some(descriptor_count) };
     // SAFETY: the closure only makes a system call.
