@@ -39,6 +39,6 @@ Marking every segment without a status before the start would be simpler. But a 
 
 - An archive recovery empties unlogged tables, even after a clean shutdown. The selected version still has them. The switch cannot depend on `archive_mode`, which can be in a file outside the volume or in an option.
 - The reload logs that `hot_standby` and the recovery targets need a restart. None affects a primary.
-- Options of the command override the file. `recovery_target = immediate` is no protection, because the recovery fails if no record follows.
+- Options of the command override the file, so a `restore_command` there replays the discarded WAL (`restore_command_among_the_options_does_not_undo_a_rewind`, an expected failure). `recovery_target = immediate` is no protection, because the recovery fails if no record follows.
 - If PostgreSQL crashes in the window above and something inside the same `volume run` restarts it, it stays on the old timeline.
 - Only PostgreSQL 15 was run.

@@ -14,7 +14,7 @@ use crate::support::TestCluster;
 const FUNCTIONS: &str = r#"export PGHOST=$PWD PGPORT=5432
     run_query() { psql -XAtqc "$1"; }
     start_server() {
-        postgres -D ${1:-mount/data} -k $PGHOST --listen_addresses= &
+        postgres -D ${1:-mount/data} -k $PGHOST --listen_addresses= ${OPTION:+"$OPTION"} &
         until test "$(run_query 'SELECT pg_is_in_recovery()' 2>/dev/null)" = f; do kill -0 $!; sleep 0.05; done
     }
     stop_server() { kill -INT $!; wait $!; }
@@ -225,6 +225,19 @@ async fn rewind_changes_neither_a_standby_nor_a_server_with_the_minimal_wal_leve
     let script =
         "test ! -e mount/standby/recovery.signal; start_server; print_timeline; print_names";
     assert_eq!(server.run_script(script).await, "00000001\nbase minimal\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "the discarded WAL was replayed"]
+async fn restore_command_among_the_options_does_not_undo_a_rewind() {
+    let cluster = start_cluster().await;
+    let server = ArchivingServer::initialize(&cluster).await;
+    let lsn = server.get_lsn().await;
+    server.run_script("start_server; add_name discarded; archive_wal; stop_server").await;
+    server.rewind_volume(lsn).await;
+    let script = "OPTION=\"--restore_command=cp $PWD/archive/%f %p\"; start_server; print_names";
+    assert_eq!(server.run_script(script).await, "base\n", "the discarded WAL was replayed");
 }
 
 /// `VOLUME_REWIND_SEED_COUNT` adds seeds.
