@@ -1,6 +1,9 @@
 //! Keeps a manifest small by moving the descriptors of older layers into immutable objects.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_bucket::Bucket;
@@ -23,6 +26,9 @@ pub struct LayerSet {
     pub inline: Vec<Arc<LayerDescriptor>>,
     /// Whether an earlier generation may have left objects that no manifest lists.
     pub may_have_orphans: bool,
+    /// The inherited layers that the newest copy of the manifest may still list, by origin. They count as
+    /// references, so that a lost manifest can be rebuilt from that copy. It is empty below format level 5.
+    pub dropped_inherited_ids: BTreeMap<DatabaseId, BTreeSet<LayerId>>,
 }
 
 impl LayerSet {

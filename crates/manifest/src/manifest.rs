@@ -175,6 +175,7 @@ impl Manifest {
             self.oldest_lsn > Lsn::ZERO && self.owner.generation > Generation::ZERO;
         match self.get_erasure_progress() {
             _ if self.layers.may_have_orphans => Some(Timestamp(0)),
+            _ if !self.layers.dropped_inherited_ids.is_empty() => Some(Timestamp(0)),
             Some(progress) => progress.due_time,
             None => (may_expire || may_have_garbage).then_some(Timestamp(0)),
         }

@@ -6,6 +6,7 @@
 //! - Its id is in the parent's `branch_ids` from before that, and a tombstone keeps those ids.
 //! - A parent is read before its branches. If it no longer lists a layer, it therefore names every
 //!   branch that can have inherited it.
+//! - A manifest names the inherited layers that it has dropped until its copy lacks them too.
 //! - A branch whose manifest does not exist fails the search (I12). Every creation ends with a
 //!   manifest, which is a tombstone if the creation is abandoned. So that failure is retryable, unless
 //!   a copy proves that the manifest has existed.
@@ -66,10 +67,10 @@ impl BranchReferences {
             if !descendant.is_purged() {
                 references.purged_branch_ids.remove(&branch_id);
             }
-            let layers = (catalog.iter_layers(descendant))
-                .filter(|layer| layer.get_database_id(id) == manifest.database_id);
+            let layers = iter_references(descendant, catalog)
+                .filter(|&(origin_id, _)| origin_id == manifest.database_id);
             let known_count = references.layer_ids.len();
-            references.layer_ids.extend(layers.map(|layer| layer.name.id));
+            references.layer_ids.extend(layers.map(|(_, layer_id)| layer_id));
             if references.layer_ids.len() > known_count {
                 references.holder_ids.insert(id);
             }
@@ -81,6 +82,18 @@ impl BranchReferences {
     pub fn contains_key(&self, key: &str) -> bool {
         ObjectName::parse(key).is_some_and(|name| self.layer_ids.contains(&name.id))
     }
+}
+
+/// Returns the origin and the id of each inherited layer that `manifest` or its newest copy may need.
+fn iter_references<'a>(
+    manifest: &'a Manifest,
+    catalog: &'a LayerCatalog,
+) -> impl Iterator<Item = (DatabaseId, LayerId)> + 'a {
+    let listed = (catalog.iter_layers(manifest))
+        .filter_map(|layer| Some((layer.origin?.database_id, layer.name.id)));
+    let dropped = (manifest.layers.dropped_inherited_ids.iter())
+        .flat_map(|(&origin_id, ids)| ids.iter().map(move |&id| (origin_id, id)));
+    listed.chain(dropped)
 }
 
 /// Passes each descendant of `manifest` to `visit`, parents first, with the direct branch from which it
@@ -148,10 +161,9 @@ pub async fn list_inherited_layers(
         .map(|id| read_descendant(bucket, id))
         .buffer_unordered(MAX_CONCURRENT_READS);
     while let Some(result) = reads.next().await {
-        for layer in result.iter().flat_map(|(manifest, catalog)| catalog.iter_layers(manifest)) {
-            if let Some(origin) = layer.origin {
-                layer_ids.entry(origin.database_id).or_default().insert(layer.name.id);
-            }
+        let Ok((manifest, catalog)) = result else { continue };
+        for (origin_id, layer_id) in iter_references(&manifest, &catalog) {
+            layer_ids.entry(origin_id).or_default().insert(layer_id);
         }
     }
     layer_ids

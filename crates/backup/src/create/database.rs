@@ -186,7 +186,8 @@ impl DatabaseCopier {
             let layers: Vec<_> = catalog.iter_layers(&manifest).cloned().collect();
             validate_descriptors(&manifest, layers.iter().map(Arc::as_ref))
                 .map_err(|error| create_corruption_error(&get_manifest_key(id), &error))?;
-            let layers = LayerSet { lists: Vec::new(), inline: layers, ..manifest.layers };
+            let may_have_orphans = manifest.layers.may_have_orphans;
+            let layers = LayerSet { may_have_orphans, ..LayerSet::from_inline(layers) };
             return Ok(Manifest { layers, ..manifest });
         }
     }

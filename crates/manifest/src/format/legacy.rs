@@ -117,7 +117,7 @@ impl LegacyFormat for Manifest {
             earlier_ids,
             hold_signing_key_ids,
             owner: OwnerState { generation, ownership, .. },
-            layers: LayerSet { lists: layer_lists, inline: layers, may_have_orphans },
+            layers: LayerSet { lists: layer_lists, inline: layers, may_have_orphans, .. },
             settings:
                 ManifestSettings {
                     retention_s,
@@ -210,6 +210,7 @@ fn convert_manifest(
             lists: v1.layer_lists,
             inline: layers,
             may_have_orphans: v1.may_have_orphans,
+            ..LayerSet::default()
         },
         settings: ManifestSettings {
             retention_s: v1.retention_s,

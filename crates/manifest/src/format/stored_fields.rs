@@ -12,9 +12,9 @@ use pagestore_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DurabilityMark, ErasureProgress, GrowthAllowance, HandoverState, LayerDescriptor, LayerSet,
-    LogStream, Manifest, ManifestSettings, ObjectName, OwnerState, Ownership, RecoverableDeletion,
-    StoredRateDebts, StoredRefusal, StoredReservation, VersionHold,
+    DurabilityMark, ErasureProgress, GrowthAllowance, HandoverState, LayerDescriptor, LayerId,
+    LayerSet, LogStream, Manifest, ManifestSettings, ObjectName, OwnerState, Ownership,
+    RecoverableDeletion, StoredRateDebts, StoredRefusal, StoredReservation, VersionHold,
 };
 
 /// [`Manifest`] documents each field. Both conversions name every field of their result, so a field that
@@ -67,6 +67,8 @@ pub(crate) struct StoredFields {
     handover_time: Option<Timestamp>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     refusal: Option<Box<StoredRefusal>>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    dropped_inherited_layers: BTreeMap<DatabaseId, BTreeSet<LayerId>>,
 }
 
 impl From<Manifest> for StoredFields {
@@ -89,6 +91,7 @@ impl From<Manifest> for StoredFields {
             may_have_followers: manifest.owner.may_have_followers,
             layer_lists: manifest.layers.lists,
             layers: manifest.layers.inline,
+            dropped_inherited_layers: manifest.layers.dropped_inherited_ids,
             branch_point: manifest.branch_point,
             branch_ids: manifest.branch_ids,
             origin_id: manifest.origin_id,
@@ -145,6 +148,7 @@ impl From<StoredFields> for Manifest {
                 may_have_orphans: fields.may_have_orphans,
                 lists: fields.layer_lists,
                 inline: fields.layers,
+                dropped_inherited_ids: fields.dropped_inherited_layers,
             },
             settings: ManifestSettings {
                 retention_s: fields.retention_s,

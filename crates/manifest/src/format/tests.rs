@@ -76,6 +76,7 @@ fn create_manifest(format_version: u32) -> Manifest {
             lists: vec![create_name(4)],
             inline: create_layer_list(format_version >= 2).layers,
             may_have_orphans: true,
+            ..LayerSet::default()
         },
         ..Manifest::new(DatabaseId(u128::MAX - 1), PageSize::MIN, Some(40), None)
     };

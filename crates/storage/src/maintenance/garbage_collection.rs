@@ -78,8 +78,11 @@ impl GarbageCollector {
     }
 
     /// Deletes the objects whose last handle has been dropped, once a manifest copy lacks them too and
-    /// no branch needs them.
+    /// no branch needs them. It first lets the origins delete the inherited layers that have been dropped.
     pub(super) async fn delete_unused_objects(&self) -> Result<()> {
+        while self.manifest.has_dropped_layers() {
+            Box::pin(self.manifest.release_dropped_layers(Priority::Compaction)).await?;
+        }
         if !self.is_deletion_due() {
             return Ok(());
         }

@@ -6,7 +6,9 @@ use bytes::Bytes;
 use futures::stream;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_legacy_objects::downgrade_databases;
-use pagestore_manifest::{Manifest, get_copy_key, get_manifest_key, read_latest_copy};
+use pagestore_manifest::{
+    Manifest, get_copy_key, get_layer_prefix, get_manifest_key, read_latest_copy,
+};
 use pagestore_platform::Environment;
 use pagestore_protocol::control::ServerRequest;
 use pagestore_recovery::Outcome;
@@ -237,31 +239,55 @@ async fn check_recovery_with_refused_commit(level: FormatLevel) {
     assert_eq!(read_version(&cluster, id).await, Ok(2));
 }
 
-/// A known issue: the origin's search reads the manifests of its descendants, but not their copies.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "NotRecovered")]
-async fn a_branch_is_rebuilt_if_the_copy_after_its_compaction_is_not_stored() {
-    let cluster = Cluster::start(1).await;
+/// Compacts a branch of a purged parent while the result's second part keeps copies from being stored.
+async fn drop_inherited_layers(cluster: &Cluster) -> (Manifest, impl Sized + use<>) {
     let parent = cluster.create_counter("orders", 0).await;
-    let branch = create_branch(&cluster, parent.id, "branch", None).await;
+    let branch = create_branch(cluster, parent.id, "branch", None).await;
     add_value(&branch, [0], 1, 1).await;
     branch.flush().await.unwrap();
     branch.expire_versions(Lsn(2)).await.unwrap();
     let filter = RequestFilter::new(RequestKind::Put, ".manifest");
-    let _failure = cluster.store.intercept_requests(filter, Interception::Reject);
-    let has_inherited_layer = async || {
-        cluster
-            .get_manifest(branch.get_id())
-            .await
-            .layers
-            .inline
-            .iter()
-            .any(|it| it.origin.is_some())
-    };
-    assert!(has_inherited_layer().await);
+    let failure = cluster.store.intercept_requests(filter, Interception::Reject);
+    let has_inherited_layer =
+        |manifest: &Manifest| manifest.layers.inline.iter().any(|it| it.origin.is_some());
+    assert!(has_inherited_layer(&cluster.get_manifest(branch.get_id()).await));
     _ = cluster.call_server(0, branch.get_id(), ServerRequest::Compact).await;
-    assert!(!has_inherited_layer().await);
+    let manifest = cluster.get_manifest(branch.get_id()).await;
+    assert!(!has_inherited_layer(&manifest));
     cluster.client.purge_database(parent.id).await.unwrap();
     sleep(Duration::from_secs(3)).await;
-    rebuild_manifest(&cluster, branch.get_id()).await;
+    (manifest, failure)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_branch_is_rebuilt_if_the_copy_after_its_compaction_is_not_stored() {
+    let cluster = Cluster::start(1).await;
+    let (manifest, _failure) = drop_inherited_layers(&cluster).await;
+    rebuild_manifest(&cluster, manifest.database_id).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dropped_inherited_layers_are_deleted_once_the_copy_is_stored() {
+    for has_crash in [false, true] {
+        let mut cluster = Cluster::start(2).await;
+        let (manifest, failure) = drop_inherited_layers(&cluster).await;
+        let (store, prefix) =
+            (cluster.store.clone(), get_layer_prefix(manifest.origin_id.unwrap()));
+        assert!(!store.list_keys(&prefix).is_empty());
+        if has_crash {
+            cluster.kill_server(0).await;
+        }
+        drop(failure);
+        wait_until(async || store.list_keys(&prefix).is_empty()).await;
+        rebuild_manifest(&cluster, manifest.database_id).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_of_level_4_names_no_dropped_layer() {
+    let cluster = Cluster::new();
+    let environment = Environment::simulated(&cluster.network, "creator");
+    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V4).await.unwrap();
+    let (manifest, _failure) = drop_inherited_layers(&cluster.start_nodes(1).await).await;
+    assert!(manifest.layers.dropped_inherited_ids.is_empty());
 }
