@@ -45,6 +45,9 @@ If a module exists and cannot be wrapped, the extension does not load.
 - All six expected failures of these issues pass. A backup, a blob and the statement after an interrupt no longer fail once, and a violated constraint no longer expires statements or empties SQLite's cache.
 - `workarounds/` went from 2,227 to 1,887 lines, which includes 50 new ones for [Python's exceptions](bugs/python-discards-exception-of-failed-commit.md). The extension reads no private structure any more, and a transaction installs no hook.
 - `test_virtual_tables.py` stops a write to each of five modules at every step of the virtual machine, by an interrupt and by a progress handler.
+- Random statements ran on a local file in WAL mode, with SQLite 3.40, 3.51 and 3.54. They included triggers, external content, `fts5vocab`, renames and savepoints. Without the extension, 227 of 18,000 left a stale snapshot,
+  and 121 of another 18,000 with random interrupts. With it none did, and the first series had identical rows and errors.
+- The test of injected failures passed seven seeds with each of its four builds of SQLite.
 
 **Cost.** An R-tree opens its blob handle again for each row. These are microseconds of CPU time for each of 100,000 inserts in memory, in three alternating runs on a busy host:
 

@@ -24,4 +24,4 @@ Any later update empties that field if the stored version has a copy. The cleanu
 **Cost.** One more write of the manifest for such a compaction, unless another update follows first. While copies cannot be stored, a purged origin keeps those layers, as it does for a branch that is deleted in that moment, until its purge.
 Level 4 keeps the former window.
 
-**Tests.** `a_branch_is_rebuilt_if_the_copy_after_its_compaction_is_not_stored`, which was an expected failure, and `dropped_inherited_layers_are_deleted_once_the_copy_is_stored`.
+**Tests.** `a_branch_is_rebuilt_if_the_copy_after_its_compaction_is_not_stored`, which was an expected failure, `dropped_inherited_layers_are_deleted_once_the_copy_is_stored` and `a_manifest_of_level_4_names_no_dropped_layer`.
