@@ -14,6 +14,8 @@ use std::{
     task::{Poll, Waker},
 };
 
+use smallvec::SmallVec;
+
 use super::sync::{Arc, Mutex};
 
 /// Counts running operations by name. Clones share one count.
@@ -25,8 +27,9 @@ pub struct Gate {
 #[derive(Default)]
 struct GateState {
     is_closed: bool,
-    /// Guard counts by holder name. A database has a handful of names, so search is linear.
-    holders: Vec<(&'static str, usize)>,
+    /// Guard counts by holder name. A database has a handful of names, so search is linear. The
+    /// first ones are inline, which saves a disk read a dependent load.
+    holders: SmallVec<[(&'static str, usize); 2]>,
     waiters: Vec<Waker>,
 }
 
@@ -79,7 +82,7 @@ impl Gate {
 
     /// Returns the number of live guards for each holder name, sorted by name.
     pub fn list_holders(&self) -> Vec<(&'static str, usize)> {
-        let mut holders = self.state.lock().holders.clone();
+        let mut holders = self.state.lock().holders.to_vec();
         holders.sort_unstable();
         holders
     }

@@ -16,7 +16,11 @@ use pagestore_types::ApiError;
 use tokio::io::AsyncRead;
 use tokio_util::io::poll_read_buf;
 
-use crate::frame::{Frame, FrameHeader, HEADER_BYTES, create_transport_error};
+use crate::{
+    ReadRequest, RequestId,
+    frame::{Frame, FrameHeader, HEADER_BYTES, create_transport_error, kind},
+    request::decode_read,
+};
 
 const MIN_READ_BYTES: usize = 256;
 const DEFAULT_MAX_READ_BYTES: usize = 256 << 10;
@@ -180,6 +184,19 @@ impl FrameReader {
             self.allocated_bytes = self.buffer.capacity();
         }
         Ok(Some(Frame { kind, request_id, payload }))
+    }
+
+    /// Like [`Self::take_buffered_frame`], if the next frame is a valid read. Decoding it in place avoids
+    /// the reference count of the buffer.
+    #[inline]
+    pub fn take_buffered_read(&mut self) -> Option<(RequestId, ReadRequest)> {
+        let FrameHeader { payload_bytes, kind, request_id } = self.peek_header().ok()??;
+        if !matches!(kind, kind::READ_PAGES | kind::READ_REPLICA_PAGES) {
+            return None;
+        }
+        let request = decode_read(kind, self.buffer[HEADER_BYTES..].get(..payload_bytes)?).ok()?;
+        self.buffer.advance(HEADER_BYTES + payload_bytes);
+        Some((request_id, request))
     }
 
     #[inline]

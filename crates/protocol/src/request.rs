@@ -198,12 +198,8 @@ impl Request {
         let mut fields = FieldReader(&frame.payload);
         let request = match frame.kind {
             kind::PING => Self::Ping,
-            kind::READ_PAGES => Self::ReadPages(decode_read(&mut fields, ReadTarget::Owner)?),
-            kind::READ_REPLICA_PAGES => {
-                let (lsn, tag) =
-                    (Lsn(fields.read_u64("receipt_lsn")?), fields.read_u64("receipt_tag")?);
-                let target = ReadTarget::AnyReplica(Receipt { lsn, tag });
-                Self::ReadPages(decode_read(&mut fields, target)?)
+            kind::READ_PAGES | kind::READ_REPLICA_PAGES => {
+                return decode_read(frame.kind, &frame.payload).map(Self::ReadPages);
             }
             kind::OPEN_WRITER => Self::OpenWriter {
                 database_id: read_database_id(&mut fields)?,
@@ -259,9 +255,18 @@ pub fn release_receive_buffer(batch: &mut RecordBatch) {
     }
 }
 
+/// `frame_kind` must be one of the two kinds of reads.
 #[inline]
-fn decode_read(fields: &mut FieldReader<'_>, target: ReadTarget) -> Result<ReadRequest, ApiError> {
-    let database_id = read_database_id(fields)?;
+pub(crate) fn decode_read(frame_kind: u32, payload: &[u8]) -> Result<ReadRequest, ApiError> {
+    let mut fields = FieldReader(payload);
+    let target = match frame_kind {
+        kind::READ_PAGES => ReadTarget::Owner,
+        _ => ReadTarget::AnyReplica(Receipt {
+            lsn: Lsn(fields.read_u64("receipt_lsn")?),
+            tag: fields.read_u64("receipt_tag")?,
+        }),
+    };
+    let database_id = read_database_id(&mut fields)?;
     let lsn = Lsn(fields.read_u64("lsn")?);
     let not_modified_since = fields.read_u64("not_modified_since")?;
     let not_modified_since = (not_modified_since != ABSENT_LSN).then_some(Lsn(not_modified_since));
@@ -280,6 +285,7 @@ fn decode_read(fields: &mut FieldReader<'_>, target: ReadTarget) -> Result<ReadR
         pages.push(fields.read_u64("pages")?);
     }
     let deadline_ms = (!fields.0.is_empty()).then(|| fields.read_u32("deadline_ms")).transpose()?;
+    fields.check_end()?;
     Ok(ReadRequest { database_id, lsn, not_modified_since, timeout_ms, pages, deadline_ms, target })
 }
 

@@ -40,6 +40,8 @@ pub(super) struct LocalFile {
     copy_id: u64,
     path: PathBuf,
     usage: Arc<CopyUsage>,
+    /// What the cache of open files returned last, and the clock at that time.
+    open_file: Mutex<Option<(Weak<dyn DiskFile>, u32)>>,
     /// `None` once the unlink has been started.
     reservation: Mutex<Option<Reservation>>,
 }
@@ -55,7 +57,8 @@ impl LocalFile {
         let layer = layer.map_or_else(Weak::new, Arc::downgrade);
         let usage =
             CopyUsage::new(layer, reservation.get_byte_count(), store.disk_cache.get_clock_s());
-        Self { store: store.clone(), copy_id, path, usage, reservation: Some(reservation).into() }
+        let (open_file, reservation) = (Mutex::default(), Some(reservation).into());
+        Self { store: store.clone(), copy_id, path, usage, open_file, reservation }
     }
 
     /// Returns the handle of a file that does not exist yet, with a name that no attachment adopts.
@@ -98,6 +101,19 @@ impl LocalFile {
         let file = disk.open_file(&self.path, guard).await?;
         self.store.disk_cache.open_files.insert(self.copy_id, file.clone());
         Ok(file)
+    }
+
+    /// The cache of open files owns the descriptor, and learns once per second that it is in use. A lookup
+    /// there takes a shared lock and three dependent loads.
+    #[inline]
+    fn get_open_file(&self, clock_s: u32) -> Option<Arc<dyn DiskFile>> {
+        let mut open_file = self.open_file.lock();
+        let recent_file = open_file.as_ref().filter(|(_, lookup_s)| *lookup_s == clock_s);
+        recent_file.and_then(|(file, _)| file.upgrade()).or_else(|| {
+            let file = self.store.disk_cache.open_files.get(&self.copy_id)?;
+            *open_file = Some((Arc::downgrade(&file), clock_s));
+            Some(file)
+        })
     }
 
     pub async fn read_range(&self, priority: Priority, range: Range<u64>) -> io::Result<Bytes> {
@@ -158,23 +174,19 @@ impl Drop for LocalFile {
     }
 }
 
-/// Keeps a local file from being unlinked or overwritten during a read.
-pub struct LocalFilePin {
-    _file: Arc<LocalFile>,
-}
-
 impl Layer {
     /// Prepares a client's read of `range`. Returns `None` unless that is in an open local file, or if
-    /// the layer should be loaded whole. The caller must verify the bytes.
+    /// the layer should be loaded whole. The caller must verify the bytes. The guard keeps the file from being
+    /// unlinked or overwritten.
     #[inline]
-    pub fn prepare_local_read(&self, range: Range<u64>) -> Option<(DiskRead, LocalFilePin)> {
-        let disk_cache = &self.store.disk_cache;
+    pub fn prepare_local_read(&self, range: Range<u64>) -> Option<DiskRead> {
         let (copy, range) = self.locate_range(range).filter(|_| !self.needs_load())?;
-        let file = disk_cache.open_files.get(&copy.copy_id)?;
-        let (_, guard) = copy.store.enter_disk(Priority::Foreground, "read file").ok()?;
-        copy.usage.record_read(disk_cache.get_clock_s());
+        let clock_s = self.store.disk_cache.get_clock_s();
+        let file = copy.get_open_file(clock_s)?;
+        let guard = copy.store.enter_file_read(copy.clone()).ok()?;
+        copy.usage.record_read(clock_s);
         let (offset, length) = (range.start, (range.end - range.start) as usize);
-        Some((DiskRead { file, offset, length, guard }, LocalFilePin { _file: copy }))
+        Some(DiskRead { file, offset, length, guard })
     }
 
     fn set_local_file(self: &Arc<Self>, file: LocalFile) {

@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 
 use super::provider::{Attempt, BlockProvider, CacheProvider};
 use crate::{
-    FileMap, Layer, LayerStore, LocalFilePin,
+    FileMap, Layer, LayerStore,
     cache::{
         CachedLayer,
         directory::{Admission, BaseAddress, Coverage, Miss, PageHistory, SearchStart, TailRecord},
@@ -115,7 +115,7 @@ impl ReadPlan {
 
     /// Returns `None` unless the block is in an open local file.
     #[inline]
-    pub fn prepare_disk_read(&self, index: usize) -> Option<(DiskRead, LocalFilePin)> {
+    pub fn prepare_disk_read(&self, index: usize) -> Option<DiskRead> {
         let (layer, address) = self.get_block(index)?;
         layer.prepare_local_read(address.extent.get_range())
     }

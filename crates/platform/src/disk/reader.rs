@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Range,
     sync::Arc,
     task::{Context, Poll},
     time::Duration,
@@ -11,7 +12,13 @@ use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagestore_scheduler::Consumer;
 
-use super::{DiskFile, OperationGuard, system::Ring};
+use super::{
+    DiskFile, OperationGuard,
+    system::{PIECE_BYTES, Ring},
+};
+
+/// Reading this much takes a device about as long as starting another transfer.
+const MAX_MERGED_GAP_BYTES: usize = 16 << 10;
 
 /// The arguments of [`DiskFile::read_range`].
 pub struct DiskRead {
@@ -19,6 +26,22 @@ pub struct DiskRead {
     pub offset: u64,
     pub length: usize,
     pub guard: OperationGuard,
+}
+
+impl DiskRead {
+    /// Extends this read over `next`, if that follows it closely in the same file, and one transfer can have
+    /// both. Its guard must then be good for both. Returns the range of `next` in the result.
+    #[inline]
+    pub fn try_merge(&mut self, next: &Self) -> Option<Range<usize>> {
+        let start = usize::try_from(next.offset.checked_sub(self.offset)?).ok()?;
+        let end = start.checked_add(next.length)?;
+        let is_adjacent = (self.length..=self.length + MAX_MERGED_GAP_BYTES).contains(&start);
+        if !(is_adjacent && end <= PIECE_BYTES && Arc::ptr_eq(&self.file, &next.file)) {
+            return None;
+        }
+        self.length = end;
+        Some(start..end)
+    }
 }
 
 /// Reads in flight, each with a `Tag` that is returned with its result exactly once.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use pagestore_protocol::{
-    Access, CallHeader, CallKey, Frame, Permission, Principal, Request, RequestId, Response,
-    control::ServerRequest,
+    Access, CallHeader, CallKey, Frame, Permission, Principal, ReadRequest, Request, RequestId,
+    Response, control::ServerRequest,
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::{ApiError, DatabaseId};
@@ -25,10 +25,25 @@ const CONTROL_REQUEST_COST_BYTES: usize = 8 << 10;
 const JSON_COST_FACTOR: usize = 32;
 
 impl Connection {
+    #[inline]
+    pub(super) fn handle_read(&mut self, io: &mut SharedIo, id: RequestId, read: ReadRequest) {
+        self.slice.input_cost_bytes += READ_REQUEST_COST_BYTES;
+        let permission = Permission::Database(read.database_id, Access::Read);
+        let result = (self.principal.authorize(permission, &self.server.environment))
+            .and_then(|()| self.server.lease.check_lease(self.slice.start_time))
+            .and_then(|()| self.admit_request(Consumer::new(WorkClass::Read, read.database_id)));
+        match result {
+            Ok(()) => self.accept_read(io, id, read),
+            Err(error) => self.send_error(id, &error),
+        }
+    }
+
     pub(super) fn handle_frame(&mut self, io: &mut SharedIo, frame: &Frame) {
-        let request = Request::decode_from(self.principal, frame);
+        let request = match Request::decode_from(self.principal, frame) {
+            Ok(Request::ReadPages(read)) => return self.handle_read(io, frame.request_id, read),
+            request => request,
+        };
         self.slice.input_cost_bytes += match request {
-            Ok(Request::ReadPages(_)) => READ_REQUEST_COST_BYTES,
             Ok(Request::Server { .. } | Request::Call { .. }) => {
                 CONTROL_REQUEST_COST_BYTES + JSON_COST_FACTOR * frame.payload.len()
             }
@@ -63,9 +78,7 @@ impl Connection {
         request: Request,
     ) -> Result<(), ApiError> {
         if let Some(consumer) = get_consumer(&request) {
-            self.check_request_count()?;
-            self.consumer = consumer;
-            self.buffer_account.set_consumer(consumer);
+            self.admit_request(consumer)?;
         }
         match request {
             Request::Ping => self.output.writer.push_response(request_id, &Response::Pong),
@@ -167,9 +180,13 @@ impl Connection {
         Ok(())
     }
 
-    fn check_request_count(&self) -> Result<(), ApiError> {
+    /// Charges the connection to `consumer` from now on, unless it has too many requests in flight.
+    #[inline]
+    fn admit_request(&mut self, consumer: Consumer) -> Result<(), ApiError> {
         let limit = self.server.limits.max_requests_in_flight;
         if self.count_requests_in_flight() < limit {
+            self.consumer = consumer;
+            self.buffer_account.set_consumer(consumer);
             return Ok(());
         }
         Err(ApiError::throttled(format!(

@@ -24,7 +24,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use pagestore_scheduler::Resource;
 
-pub(super) use self::ring::Ring;
+pub(super) use self::{cost_model::PIECE_BYTES, ring::Ring};
 use self::{
     device::Device,
     file::{SystemFile, detect_direct_alignment},

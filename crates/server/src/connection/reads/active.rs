@@ -1,7 +1,7 @@
 //! The reads that have started and not finished. They are entries of one slab per loop, and no futures.
 //!
 //! An *active* read looks its pages up in order. It stops at the end of a slice, and while it has many blocks
-//! in flight. A page may lack any number of blocks, each of which is one disk read. A page that the local disk
+//! in flight. A page may lack any number of blocks, which the loop reads. A page that the local disk
 //! cannot supply stays empty, and a future fetches it once the others are complete.
 //!
 //! Invariants:
@@ -10,15 +10,16 @@
 //! - An active read has a block in flight, a block in `steps`, or [`Step::Lookup`] there. So it always continues.
 //! - The cache gets a copy of a block, so the kernel never writes to its memory.
 
-use std::io;
-
 use bytes::Bytes;
-use pagestore_platform::DiskReader;
-use pagestore_storage::{BlockOutcome, LocalFilePin, PageRead, ReadPlan};
+use pagestore_storage::{BlockOutcome, PageRead, ReadPlan};
 use pagestore_types::ApiError;
 use slab::Slab;
 
-use super::{DurableRead, page_fetch::PageList};
+use super::{
+    DurableRead,
+    blocks::{Block, BlockError, BlockKey, BlockReader},
+    page_fetch::PageList,
+};
 use crate::{
     admission::BLOCK_COST_BYTES,
     connection::{Connection, SharedIo},
@@ -58,19 +59,6 @@ struct PlannedPage {
     extra_bytes: usize,
 }
 
-pub(in crate::connection) struct BlockTag {
-    page_key: usize,
-    block_index: usize,
-    _file: LocalFilePin,
-}
-
-/// The result of a disk read.
-pub(crate) struct Block {
-    page_key: usize,
-    block_index: usize,
-    content: io::Result<Bytes>,
-}
-
 /// Work of an active read that waits for a slice of its connection.
 pub(super) enum Step {
     Lookup { read_key: usize },
@@ -81,22 +69,17 @@ pub(super) enum Step {
 pub(in crate::connection) struct ActiveReads {
     reads: Slab<ActiveRead>,
     pages: Slab<PlannedPage>,
-    pub disk: DiskReader<BlockTag>,
+    pub blocks: BlockReader,
 }
 
 impl ActiveReads {
     /// Passes each finished disk read to `accept_block`, with the key of its connection.
     #[inline]
     pub fn take_disk_results(&mut self, mut accept_block: impl FnMut(usize, Block)) {
-        for (BlockTag { page_key, block_index, .. }, content) in self.disk.take_results() {
-            match self.pages[page_key].read_key {
-                Some(read_key) => accept_block(
-                    self.reads[read_key].connection_key,
-                    Block { page_key, block_index, content },
-                ),
-                None => _ = release_block(&mut self.pages, page_key),
-            }
-        }
+        self.blocks.take_blocks(|block| match self.pages[block.key.page_key].read_key {
+            Some(read_key) => accept_block(self.reads[read_key].connection_key, block),
+            None => _ = release_block(&mut self.pages, block.key.page_key),
+        });
         if self.pages.capacity().max(self.reads.capacity()) > MAX_IDLE_CAPACITY
             && self.pages.is_empty()
             && self.reads.is_empty()
@@ -110,10 +93,10 @@ impl ActiveReads {
         let (entry, active) = (self.pages.vacant_entry(), &mut self.reads[read_key]);
         let (page_key, mut block_count, mut extra_bytes) = (entry.key(), 0, 0);
         while block_count < plan.count_blocks()
-            && let Some((disk_read, _file)) = plan.prepare_disk_read(block_count)
+            && let Some(disk_read) = plan.prepare_disk_read(block_count)
         {
             extra_bytes += if block_count > 0 { disk_read.length } else { 0 };
-            self.disk.start_read(disk_read, BlockTag { page_key, block_index: block_count, _file });
+            self.blocks.add_block(disk_read, BlockKey { page_key, block_index: block_count });
             block_count += 1;
         }
         if block_count > 0 {
@@ -190,7 +173,13 @@ impl Connection {
     }
 
     /// Looks up further pages of a read, and finishes it if all are complete.
+    #[inline]
     fn continue_read(&mut self, io: &mut SharedIo, read_key: usize) {
+        self.look_up_pages(io, read_key);
+        io.active.blocks.end_transfer();
+    }
+
+    fn look_up_pages(&mut self, io: &mut SharedIo, read_key: usize) {
         loop {
             let active = &mut io.active.reads[read_key];
             let (request, view) = (&active.read.request, active.read.replica.get_view());
@@ -243,7 +232,8 @@ impl Connection {
         true
     }
 
-    fn supply_block(&mut self, io: &mut SharedIo, Block { page_key, block_index, content }: Block) {
+    fn supply_block(&mut self, io: &mut SharedIo, Block { key, content }: Block) {
+        let BlockKey { page_key, block_index } = key;
         let page = &mut io.active.pages[page_key];
         let read_key = page.read_key.expect("the steps of a connection leave the loop with it");
         let (active, page_index) = (&mut io.active.reads[read_key], page.page_index);
@@ -256,7 +246,7 @@ impl Connection {
         };
         if outcome == BlockOutcome::Slow {
             page.plan = None;
-            active.is_refused |= content.is_err_and(|it| it.kind() == io::ErrorKind::ResourceBusy);
+            active.is_refused |= content == Err(BlockError::Refused);
         }
         active.block_count -= 1;
         if let Some(page) = release_block(&mut io.active.pages, page_key) {
@@ -271,7 +261,10 @@ impl Connection {
             }
             active.pages[page_index] = Bytes::copy_from_slice(output);
         }
-        self.continue_read(io, read_key);
+        // Otherwise each block that arrives would be replaced by a transfer of one.
+        if active.block_count <= MAX_BLOCKS_IN_FLIGHT / 2 {
+            self.continue_read(io, read_key);
+        }
     }
 
     fn remove_active_read(&mut self, io: &mut SharedIo, read_key: usize) -> ActiveRead {
@@ -303,7 +296,9 @@ impl Connection {
         if self.reads.active_count == 0 {
             return;
         }
-        let ActiveReads { reads, pages, .. } = &mut io.active;
+        let ActiveReads { reads, pages, blocks } = &mut io.active;
+        // A panic can have left one open.
+        blocks.end_transfer();
         for (_, page) in pages.iter_mut() {
             if page.read_key.take_if(|key| reads[*key].connection_key == self.key).is_some() {
                 self.reads.window.charged_bytes -= page.extra_bytes;
@@ -311,7 +306,7 @@ impl Connection {
         }
         for step in std::mem::take(&mut self.reads.steps) {
             if let Step::Block(block) = step {
-                release_block(pages, block.page_key);
+                release_block(pages, block.key.page_key);
             }
         }
         let own_reads = reads.iter().filter(|(_, active)| active.connection_key == self.key);

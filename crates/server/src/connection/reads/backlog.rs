@@ -174,7 +174,7 @@ impl Connection {
         let (disk_time, consumer) =
             (&self.server.resources.disk_time, Consumer::new(WorkClass::Read, database_id));
         let future_queue_age = disk_time.as_ref().and_then(|it| get_disk_queue_age(it, consumer));
-        io.active.disk.get_queue_age(consumer).max(future_queue_age).is_some_and(|age| {
+        io.active.blocks.disk.get_queue_age(consumer).max(future_queue_age).is_some_and(|age| {
             age >= READ_QUEUE_TIMEOUT / 10 || self.reads.queue.is_overloaded(database_id)
         })
     }
