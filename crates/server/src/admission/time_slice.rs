@@ -13,6 +13,8 @@ const BACKLOG_QUANTUM_BYTES: usize = 128 << 10;
 /// Many connections with a backlog divide this, so that each gets a slice within the queue timeout.
 const BACKLOG_ROUND_BYTES: usize = 16 << 20;
 const MIN_QUANTUM_BYTES: usize = 32 << 10;
+/// A smaller read is not worth a wait for the next slice.
+const SMALL_RESPONSE_BYTES: usize = 16 << 10;
 /// Input has a quantum of its own, so that a connection can refuse reads faster than it serves them.
 pub(crate) const INPUT_QUANTUM_BYTES: usize = BACKLOG_QUANTUM_BYTES;
 /// About the rate at which a reactor sends cached pages.
@@ -49,6 +51,7 @@ pub(crate) struct TimeSlice {
     pub end_time: Instant,
     pub cost: Duration,
     pub quantum_bytes: usize,
+    max_quantum_bytes: usize,
     pub input_cost_bytes: usize,
     pub response_cost_bytes: usize,
     pub refusal_counts: RefusalCounts,
@@ -63,6 +66,7 @@ impl TimeSlice {
             end_time: now,
             cost: MIN_SLICE_COST,
             quantum_bytes: BURST_QUANTUM_BYTES,
+            max_quantum_bytes: BURST_QUANTUM_BYTES,
             input_cost_bytes: 0,
             response_cost_bytes: 0,
             refusal_counts: RefusalCounts::default(),
@@ -77,12 +81,32 @@ impl TimeSlice {
         self.quantum_bytes = waiter_count.map_or(BURST_QUANTUM_BYTES, |count| {
             (BACKLOG_ROUND_BYTES / (count + 1)).clamp(MIN_QUANTUM_BYTES, BACKLOG_QUANTUM_BYTES)
         });
+        self.max_quantum_bytes = BURST_QUANTUM_BYTES;
         (self.start_time, self.input_cost_bytes, self.response_cost_bytes) = (now, 0, 0);
         (self.refusal_counts, self.pages_since_clock_read) = Default::default();
     }
 
     pub fn limit_quantum(&mut self, max_bytes: usize) {
-        self.quantum_bytes = self.quantum_bytes.min(max_bytes.max(MIN_QUANTUM_BYTES));
+        self.max_quantum_bytes = max_bytes.max(MIN_QUANTUM_BYTES);
+        self.quantum_bytes = self.quantum_bytes.min(self.max_quantum_bytes);
+    }
+
+    /// Returns whether a read of `response_bytes` may start behind `queued_bytes` of output. A response that
+    /// is made within one slice is not copied, so the quantum grows for the first read of a slice, and a later
+    /// one that does not fit waits for the next. A read that exceeds every slice starts at once.
+    #[inline]
+    pub fn admit_read(&mut self, queued_bytes: usize, response_bytes: usize) -> bool {
+        if self.has_room_for(queued_bytes + response_bytes) {
+            return true;
+        }
+        if response_bytes > self.max_quantum_bytes || response_bytes <= SMALL_RESPONSE_BYTES {
+            return self.has_room_for(queued_bytes);
+        }
+        let is_first = self.response_cost_bytes + queued_bytes <= SMALL_RESPONSE_BYTES;
+        if is_first {
+            self.quantum_bytes = self.quantum_bytes.max(response_bytes + 2 * SMALL_RESPONSE_BYTES);
+        }
+        is_first
     }
 
     /// Computes the reactor time that is charged for the slice: its counted work, or half of its duration

@@ -83,7 +83,9 @@ impl Connection {
         if self.reads.queue.count_reads(Fetch) > 0 {
             self.start_queued_fetches(io);
         }
-        while self.reads.queue.count_reads(Lookup) > 0 && self.has_quantum_left() {
+        while let Some(read) = self.reads.queue.peek_read(Lookup)
+            && self.slice.admit_read(self.output.get_queued_bytes(), read.get_response_bytes())
+        {
             let is_refused = self.reads.queue.refuses_next_read(Lookup, self.slice.start_time);
             self.start_next_read(io, Lookup, is_refused);
         }
