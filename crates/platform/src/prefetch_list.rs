@@ -1,7 +1,7 @@
 //! Loads memory into the CPU's cache ahead of its use.
 
 const CACHE_LINE_BYTES: usize = 64;
-const MAX_LINE_COUNT: usize = 23;
+const MAX_LINE_COUNT: usize = 15;
 
 /// The cache lines that some work is expected to touch. Following pointers to them would wait for one
 /// load at a time, and a prefetch overlaps the loads. An address is only a hint, and may be dangling.
@@ -17,7 +17,7 @@ impl PrefetchList {
         self.line_count = 0;
     }
 
-    /// Adds the line at `pointer`, unless the list is full.
+    /// Adds the line at `pointer`, unless the list has it or is full.
     #[inline]
     pub fn add_line<T: ?Sized>(&mut self, pointer: *const T) {
         self.add_address(pointer.addr());
@@ -31,7 +31,10 @@ impl PrefetchList {
 
     #[inline]
     fn add_address(&mut self, address: usize) {
-        if let Some(slot) = self.addresses.get_mut(self.line_count) {
+        let address = address - address % CACHE_LINE_BYTES;
+        if !self.addresses[..self.line_count].contains(&address)
+            && let Some(slot) = self.addresses.get_mut(self.line_count)
+        {
             (*slot, self.line_count) = (address, self.line_count + 1);
         }
     }
@@ -45,6 +48,11 @@ impl PrefetchList {
 #[inline]
 pub fn prefetch_value<T: ?Sized>(value: &T) {
     iter_lines(value).for_each(prefetch_line);
+}
+
+#[inline]
+pub fn prefetch_address<T: ?Sized>(pointer: *const T) {
+    prefetch_line(pointer.addr());
 }
 
 #[inline]
@@ -74,6 +82,7 @@ mod tests {
         let (lines, mut list) = (Lines([0; 4096]), PrefetchList::default());
         let start = lines.0.as_ptr().addr();
         list.add_value(&lines.0[63..129]);
+        list.add_line(&lines.0[70]);
         assert_eq!(list.addresses[..list.line_count], [start, start + 64, start + 128]);
         list.add_value(&lines);
         assert_eq!(list.line_count, MAX_LINE_COUNT);

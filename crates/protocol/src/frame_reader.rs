@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::{Buf, Bytes, BytesMut};
-use pagestore_platform::PrefetchList;
+use pagestore_platform::prefetch_address;
 use pagestore_types::ApiError;
 use tokio::io::AsyncRead;
 use tokio_util::io::poll_read_buf;
@@ -83,10 +83,10 @@ impl FrameReader {
         self.received_bytes
     }
 
-    /// Adds the memory that the next small frame will occupy.
+    /// Starts to load the memory that the next small frame will occupy.
     #[inline]
-    pub fn list_next_lines(&self, list: &mut PrefetchList) {
-        list.add_line(self.buffer.as_ptr_range().end);
+    pub fn prefetch_buffer(&self) {
+        prefetch_address(self.buffer.as_ptr_range().end);
     }
 
     /// Returns the size of the receive buffer.

@@ -11,7 +11,6 @@ use std::{
 };
 
 use bytes::{Buf, Bytes};
-use pagestore_platform::PrefetchList;
 use pagestore_types::ApiError;
 use smallvec::SmallVec;
 use tokio::io::AsyncWrite;
@@ -50,13 +49,6 @@ impl FrameWriter {
 
     pub fn get_queued_bytes(&self) -> usize {
         self.queued_bytes
-    }
-
-    /// Adds the memory that the next frame will occupy.
-    #[inline]
-    pub fn list_next_lines(&self, list: &mut PrefetchList) {
-        list.add_line(self.inline_bytes.as_ptr_range().end);
-        list.add_line(self.segments.as_slices().0.as_ptr_range().end);
     }
 
     /// Returns whether everything has been written and flushed.

@@ -32,22 +32,13 @@ impl Replica {
 
     #[inline]
     pub fn get_page_size(&self) -> PageSize {
-        match self {
-            Self::Owner(attachment) => attachment.get_page_size(),
-            Self::Follower(follower) => follower.get_page_size(),
-        }
+        self.get_view().get_page_size()
     }
 
     /// Adds the memory that every read touches.
-    #[inline]
     pub fn list_read_lines(&self, list: &mut PrefetchList) {
-        if let Self::Owner(attachment) = self {
-            list.add_line(&attachment.view);
-            list.add_line(&attachment.store);
-            list.add_line(Arc::as_ptr(&attachment.store.page_directory));
-            list.add_value(&*attachment.view);
-            list.add_value(&*attachment.store);
-        }
+        list.add_line(self.get_view());
+        self.get_view().list_read_lines(list);
     }
 
     /// Tokens of a lower generation are revoked. It must be loaded after the check of the lease.

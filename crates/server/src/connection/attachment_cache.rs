@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use pagestore_platform::PrefetchList;
 use pagestore_protocol::Principal;
 use pagestore_storage::{Attachment, Replica, StorageEngine};
 use pagestore_types::{DatabaseId, ReadTarget};
@@ -14,12 +15,15 @@ pub(super) struct AttachmentCache {
     principal: Principal,
     /// The entry that was used last is not in `entries`. Most connections have only one database.
     latest_entry: Option<(DatabaseId, Replica)>,
+    /// What a read of that entry touches.
+    prefetch_list: PrefetchList,
     entries: FxHashMap<DatabaseId, Replica>,
 }
 
 impl AttachmentCache {
     pub fn new(principal: Principal) -> Self {
-        Self { principal, latest_entry: None, entries: FxHashMap::default() }
+        let (latest_entry, prefetch_list, entries) = Default::default();
+        Self { principal, latest_entry, prefetch_list, entries }
     }
 
     /// Returns the attachment of `database_id` if it serves reads and has not revoked the token.
@@ -49,6 +53,11 @@ impl AttachmentCache {
                 self.entries.clear();
             }
             let previous_entry = self.latest_entry.replace((database_id, replica));
+            // A connection that alternates between databases needs no prefetch of its previous one.
+            match previous_entry {
+                Some(_) => self.prefetch_list.clear(),
+                None => self.update_prefetch_list(),
+            }
             self.entries.extend(previous_entry.filter(|(id, _)| *id != database_id));
         }
         let (_, replica) = self.latest_entry.as_ref()?;
@@ -71,5 +80,19 @@ impl AttachmentCache {
         };
         self.latest_entry.take_if(|(_, replica)| !is_active(replica));
         self.entries.retain(|_, replica| is_active(replica));
+        // The directory of a database grows.
+        self.update_prefetch_list();
+    }
+
+    #[inline]
+    pub fn prefetch_latest_replica(&self) {
+        self.prefetch_list.prefetch_lines();
+    }
+
+    fn update_prefetch_list(&mut self) {
+        self.prefetch_list.clear();
+        if let Some((_, replica)) = &self.latest_entry {
+            replica.list_read_lines(&mut self.prefetch_list);
+        }
     }
 }

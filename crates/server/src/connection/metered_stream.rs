@@ -65,12 +65,17 @@ impl AsyncRead for MeteredStream {
 }
 
 impl AsyncWrite for MeteredStream {
+    /// Can exceed the quota, like a vectored write of one slice.
     fn poll_write(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+        let this = self.get_mut();
+        let quota_bytes = ready!(this.poll_quota(this.write_quota_bytes));
+        let byte_count = ready!(Pin::new(&mut this.stream).poll_write(context, bytes))?;
+        this.write_quota_bytes = quota_bytes.saturating_sub(byte_count);
+        Poll::Ready(Ok(byte_count))
     }
 
     /// Writes whole slices, so it can exceed the quota by less than one slice.

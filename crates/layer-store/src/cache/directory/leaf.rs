@@ -11,6 +11,7 @@ use std::{
 };
 
 use pagestore_layers::PageHashState;
+use pagestore_platform::PrefetchList;
 use pagestore_types::Lsn;
 use parking_lot::{Mutex, MutexGuard};
 
@@ -104,6 +105,8 @@ impl Drop for Leaf {
 /// A leaf with its index, so that a probe does not load the leaf.
 type Slot = OnceLock<(u64, Arc<Leaf>)>;
 
+const MAX_PREFETCHED_SLOT_COUNT: usize = 8;
+
 /// A hash table with linear probing, which is at most half full. One thread at a time may insert.
 pub(super) struct LeafTable {
     slots: Box<[Slot]>,
@@ -125,6 +128,13 @@ impl LeafTable {
         };
         leaves.into_iter().for_each(|leaf| table.insert_leaf(leaf));
         table
+    }
+
+    pub fn list_read_lines(&self, list: &mut PrefetchList) {
+        list.add_value(self);
+        if self.slots.len() <= MAX_PREFETCHED_SLOT_COUNT {
+            list.add_value(&*self.slots);
+        }
     }
 
     /// Returns the slot that has the leaf, or else the empty one that would get it.

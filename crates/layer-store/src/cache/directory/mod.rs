@@ -36,6 +36,7 @@ use std::sync::{
 use arc_swap::ArcSwapOption;
 use pagestore_arena::prefetch_value;
 use pagestore_layers::PageHashState;
+use pagestore_platform::PrefetchList;
 use pagestore_types::{Lsn, PageSize};
 use parking_lot::Mutex;
 
@@ -164,6 +165,12 @@ impl PageDirectory {
         let (leaf_index, entry_index) = locate_page(page);
         let table = self.find_table_slot(leaf_index)?.load();
         Some(visit(table.as_ref()?.find_leaf(leaf_index)?, entry_index))
+    }
+
+    /// Adds the memory that a read of a small database touches before its entry.
+    pub fn list_read_lines(&self, list: &mut PrefetchList) {
+        list.add_line(self);
+        self.first_table.load().iter().for_each(|table| table.list_read_lines(list));
     }
 
     /// Starts to load the entry of `page`.
