@@ -131,18 +131,22 @@ async fn disk_reads_of_a_client_that_does_not_read_delay_no_shutdown() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn long_reads_from_the_disk_need_no_future() {
+async fn long_reads_from_the_disk_need_no_future_and_share_transfers() {
     let (node, id) = start_server_with_small_cache().await;
     let mut client = node.connect().await;
-    let earlier_count = node.get_metric("slow_reads_total").await;
+    let get_counts = async || {
+        [node.get_metric("disk_block_reads_total").await, node.get_metric("slow_reads_total").await]
+    };
+    let earlier_counts = get_counts().await;
     node.disk.start_operation_log();
     // The index of these pages stays cached, unlike the pages.
     verify_short_reads(&mut client, id, 32).await;
-    let (read_count, future_count) = (
-        node.disk.take_operations().len() as u64,
-        node.get_metric("slow_reads_total").await - earlier_count,
+    let (counts, transfer_count) = (get_counts().await, node.disk.take_operations().len() as u64);
+    let [block_count, future_count] = [0, 1].map(|index| counts[index] - earlier_counts[index]);
+    assert!(
+        block_count > 1000 && transfer_count < block_count / 2 && future_count <= 8,
+        "{block_count} blocks, {transfer_count} transfers, {future_count} futures"
     );
-    assert!(read_count > 1000 && future_count <= 8, "{read_count} reads, {future_count} futures");
 }
 
 #[tokio::test]
