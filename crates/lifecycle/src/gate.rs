@@ -28,8 +28,8 @@ pub struct Gate {
 struct GateState {
     is_closed: bool,
     /// Guard counts by holder name. A database has a handful of names, so search is linear. The
-    /// first ones are inline, which saves a disk read a dependent load.
-    holders: SmallVec<[(&'static str, usize); 2]>,
+    /// first one is inline, which saves a disk read a dependent load.
+    holders: SmallVec<[(&'static str, usize); 1]>,
     waiters: Vec<Waker>,
 }
 
