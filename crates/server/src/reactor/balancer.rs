@@ -150,10 +150,45 @@ struct BusyTimes {
     task_time: Duration,
 }
 
+/// The mean busy fractions that decide whether the service workers get connections.
+#[derive(Clone, Copy, Default)]
+struct Demand {
+    /// Of the other reactors.
+    reactors: f64,
+    /// What commits and flushes use of the service workers' CPUs.
+    pool: f64,
+}
+
+impl Demand {
+    /// Updates a moving average with the demand of the last check interval. A pause between two flushes must
+    /// not attract a busy connection, which would wait behind the next ones until its cooldown ends.
+    fn add_sample(&mut self, sample: Self) {
+        let weight = SATURATION_CHECK_INTERVAL.div_duration_f64(BALANCE_INTERVAL);
+        self.reactors += weight * (sample.reactors - self.reactors);
+        self.pool += weight * (sample.pool - self.pool);
+    }
+}
+
 impl BusyTimes {
+    fn compute_demand(&self, earlier: &Self, primary_count: usize) -> Demand {
+        let elapsed = self.sample_time - earlier.sample_time;
+        let service_count = (self.slice_times.len() - primary_count).max(1);
+        let runtime_load = (self.runtime_time - earlier.runtime_time).div_duration_f64(elapsed);
+        let task_load = (self.task_time - earlier.task_time).div_duration_f64(elapsed);
+        Demand {
+            reactors: runtime_load / primary_count as f64,
+            pool: task_load / service_count as f64,
+        }
+    }
+
     /// Returns the loads since `earlier`, with the penalty of the service workers, and their ratio to the
     /// time in slices.
-    fn compute_loads(&self, earlier: &Self, primary_count: usize) -> (Vec<f64>, f64) {
+    fn compute_loads(
+        &self,
+        earlier: &Self,
+        primary_count: usize,
+        demand: Demand,
+    ) -> (Vec<f64>, f64) {
         let elapsed = self.sample_time - earlier.sample_time;
         let times = self.slice_times.iter().zip(&earlier.slice_times);
         let mut loads =
@@ -163,11 +198,7 @@ impl BusyTimes {
         let slice_load = loads[..primary_count].iter().sum::<f64>().max(f64::EPSILON);
         let overhead_factor = (runtime_load / slice_load).clamp(1.0, 2.0);
         loads.iter_mut().for_each(|load| *load *= overhead_factor);
-        let demand = runtime_load / primary_count as f64;
-        let service_count = (loads.len() - primary_count).max(1);
-        let pool_demand =
-            (self.task_time - earlier.task_time).div_duration_f64(elapsed) / service_count as f64;
-        add_service_penalty(&mut loads, primary_count, demand, pool_demand);
+        add_service_penalty(&mut loads, primary_count, demand.reactors, demand.pool);
         (loads, overhead_factor)
     }
 }
@@ -190,17 +221,20 @@ pub(crate) async fn balance_reactors(
         task_time: executor.get_task_time(),
     };
     let mut interval_start = sample_times();
-    let mut previous = interval_start.clone();
+    let (mut previous, mut demand) = (interval_start.clone(), Demand::default());
     loop {
         sleep(SATURATION_CHECK_INTERVAL).await;
         let current = sample_times();
-        let (recent_loads, overhead_factor) = current.compute_loads(&previous, primary_count);
+        demand.add_sample(current.compute_demand(&previous, primary_count));
+        let (recent_loads, overhead_factor) =
+            current.compute_loads(&previous, primary_count, demand);
         let saturation_threshold = SATURATION_THRESHOLD_FACTOR * threshold;
         if has_avoidable_saturation(&recent_loads, saturation_threshold) {
             issue_orders(&reactors, &recent_loads, saturation_threshold, overhead_factor);
             interval_start = current.clone();
         } else if current.sample_time - interval_start.sample_time >= BALANCE_INTERVAL {
-            let (loads, overhead_factor) = current.compute_loads(&interval_start, primary_count);
+            let (loads, overhead_factor) =
+                current.compute_loads(&interval_start, primary_count, demand);
             issue_orders(&reactors, &loads, threshold, overhead_factor);
             interval_start = current.clone();
         }
@@ -297,6 +331,21 @@ mod tests {
         assert_eq!(adjust(vec![0.5, 0.5, 0.0]), [0.5, 0.5]);
         assert_eq!(adjust(vec![0.25, 0.25, 0.25]), [0.25, 0.25, 1.25]);
         assert_eq!(adjust(vec![0.9, 0.9, 0.0]), [0.9, 0.9, 0.0]);
+    }
+
+    #[test]
+    fn service_workers_attract_no_connection_in_a_pause_between_flushes() {
+        let is_attractive = |demand: Demand| {
+            let mut loads = vec![0.95, 0.95, 0.0];
+            add_service_penalty(&mut loads, 2, demand.reactors, demand.pool);
+            loads.len() == 3 && has_avoidable_saturation(&loads, 0.15)
+        };
+        let (mut demand, pause) = (Demand::default(), Demand { reactors: 0.95, pool: 0.1 });
+        (0..100).for_each(|_| demand.add_sample(Demand { reactors: 0.8, pool: 0.4 }));
+        for (sample_count, expected) in [(2, false), (20, true)] {
+            (0..sample_count).for_each(|_| demand.add_sample(pause));
+            assert_eq!((is_attractive(pause), is_attractive(demand)), (true, expected));
+        }
     }
 
     #[test]
