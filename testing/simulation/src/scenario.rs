@@ -37,7 +37,7 @@ pub enum Profile {
     Backups,
     /// Like one of the other small profiles, with memory for so few attachments that they are evicted constantly
     Eviction,
-    /// Databases are deleted while their server is partitioned for longer than its lease
+    /// Databases are deleted and tokens are revoked while their server is partitioned for longer than its lease
     Partition,
     /// Like one of the other small profiles, on a cluster that starts at the previous format level and is finalized under faults
     Upgrade,

@@ -78,8 +78,12 @@ fn promises_hold_with_branches() {
 }
 
 #[test]
-fn reads_of_a_deleted_database_end_with_the_lease_of_a_partitioned_server() {
-    check_seeds(Profile::Partition, 8, &["database deleted", "lease expired", "server fenced"]);
+fn a_partitioned_server_serves_no_read_after_a_deletion_or_a_revocation() {
+    check_seeds(
+        Profile::Partition,
+        8,
+        &["database deleted", "lease expired", "revoked token refused", "server fenced"],
+    );
 }
 
 #[test]

@@ -36,6 +36,7 @@ use crate::{
     context::Context,
     damage::{accept_damage_report, run_until_damage_report},
     erasure::Marker,
+    faults::Fault,
     model::{DatabaseModel, Existence, Knowledge},
     report::{Violation, ensure},
 };
@@ -150,7 +151,11 @@ impl Workload {
                 workload.context.recorder.check_result("prefix tokens", result);
             });
         }
-        if self.context.scenario.has_backups || self.context.scenario.has_prefix_tokens {
+        let scenario = &self.context.scenario;
+        if scenario.has_backups
+            || scenario.has_prefix_tokens
+            || scenario.faults.contains(&Fault::LongPartition)
+        {
             let workload = self.clone();
             tasks.spawn_local(async move {
                 let result = tokens::run_token_operator(&workload).await;

@@ -11,8 +11,8 @@ use super::{
     TrackedDatabase, branching, create_client, lease::spawn_lease_check, writer::remove_all_pages,
 };
 use crate::{
-    cluster::get_server_id, context::Context, damage::accept_damage_report, faults::Fault,
-    model::Existence, recovery::read_stored_manifest, report::Violation,
+    cluster::ADMIN_TOKEN, cluster::get_server_id, context::Context, damage::accept_damage_report,
+    faults::Fault, model::Existence, recovery::read_stored_manifest, report::Violation,
 };
 
 /// It exceeds the retention of 1 s, and the 10 s after a restart in which nothing expires.
@@ -214,8 +214,6 @@ pub(crate) async fn delete_database(
     database.get_model().deletion_time.get_or_insert_with(Instant::now);
     database.context.ended_token_generations.borrow_mut().insert(database.info.id, u64::MAX);
     database.record_event("database deleted", format_args!(""));
-    if database.context.scenario.faults.contains(&Fault::LongPartition) {
-        spawn_lease_check(database);
-    }
+    spawn_lease_check(database, ADMIN_TOKEN.into(), "deletion");
     Ok(())
 }

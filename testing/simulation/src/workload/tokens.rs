@@ -4,21 +4,20 @@ use std::{rc::Rc, time::Duration};
 
 use pagestore_client::{Access, Client, Database};
 use pagestore_types::{ApiError, ErrorCode, Lsn};
-use tokio::time::Instant;
 
-use super::{TrackedDatabase, Workload, create_client};
+use super::{
+    TrackedDatabase, Workload, create_client,
+    lease::{are_former_owners_recorded, spawn_lease_check},
+};
 use crate::{
     model::Existence,
     report::{Violation, ensure},
 };
 
-const MAX_REVOCATION_DELAY: Duration = Duration::from_secs(1);
-
 /// An open database whose token has been revoked.
 struct RevokedHandle {
     database: Rc<TrackedDatabase>,
     handle: Database,
-    revocation_time: Instant,
 }
 
 pub(super) async fn run_token_operator(workload: &Workload) -> Result<(), Violation> {
@@ -58,22 +57,23 @@ async fn use_and_revoke_token(
     let (id, ttl) = (database.info.id, Duration::from_secs(3650 * 86_400));
     let tenant = create_client(&database.context);
     let issued = client.issue_token(id, Access::Write, ttl).await?;
-    tenant.set_token(issued.token);
+    tenant.set_token(issued.token.clone());
     let handle = tenant.open_database(id).await?;
     handle.get_status().await?;
     client.revoke_tokens(id).await?;
+    spawn_lease_check(database, issued.token.into(), "revocation");
     let mut generations = database.context.ended_token_generations.borrow_mut();
     let generation = generations.entry(id).or_default();
     *generation = issued.grant.token_generation.max(*generation);
-    Ok(RevokedHandle { database: database.clone(), handle, revocation_time: Instant::now() })
+    Ok(RevokedHandle { database: database.clone(), handle })
 }
 
 impl RevokedHandle {
     async fn check_refusal(&self) -> Result<(), Violation> {
         let Self { database, handle, .. } = self;
-        // A former owner that is cut off cannot learn of a revocation, and serves the pages that it has.
-        let must_refuse_reads = database.context.scenario.faults.is_empty()
-            && self.revocation_time.elapsed() >= MAX_REVOCATION_DELAY;
+        let context = &database.context;
+        let must_refuse_reads =
+            are_former_owners_recorded(context) || context.scenario.faults.is_empty();
         let (request, result) = match database.context.random.generate_in_range(0..3) {
             0 if must_refuse_reads => {
                 let lsn = Lsn(database.get_knowledge().durable_lsn);
