@@ -59,7 +59,7 @@ The other three were bugs. A chain of tombstones no longer delays other purges. 
 | No default retention | Stays. Any finite default would delete versions that users of earlier releases rely on, and deletion cannot be undone. The cluster default is one setting. |
 | `tenant-1` covers `tenant-12` | Stays. The prefix is an explicit argument with no default. Requiring a separator breaks documented use for names such as `tenant1`; refusing only a final digit would fail at random for hexadecimal ids. |
 | Offline guesses of the admin token | Stays. It follows from tokens that nodes verify locally. `generate admin-token` and `dev` make random ones; a slow key derivation would invalidate every issued token and still not protect a weak one. |
-| Cached pages and 30 s on a partitioned owner | No fix exists ([details](limit-revocation-without-communication.md)). |
+| Cached pages and 30 s on a partitioned owner | Cached pages have [no fix](limit-revocation-without-communication.md). The 30 s were wrongly judged to have none, and [are fixed](former-owner-leases.md). |
 | The systemd unit needs a restart | Stays. The unit passes root-only files as credentials, which systemd 251 cannot refresh; reading the originals needs a group that the operator creates. The rotation steps wait for the reload message, so they cannot be finished by mistake. Not tried here: there is no systemd. |
 | A branch's shared files keep the parent's data | Stays by design, and is bounded: the purge names the branches, and their retention or `db compact` erases it ([details](limit-erasure-of-shared-files-and-backups.md)). Erasing at the purge would copy the parent once per branch. A new randomized test checks that a branch keeps no unreadable byte after its retention. |
 | Backups are not encrypted and keep purged databases; past versions keep the old key | Stay. Encryption needs key management (a feature), a backup that a purge changed would not protect against a mistaken purge, and the server has no key to re-encrypt with. |

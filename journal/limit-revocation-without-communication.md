@@ -2,9 +2,8 @@
 
 A model checked each limit of a revocation against the code.
 
-- **A former owner that is cut off** receives the same messages, none, whether the rest of the cluster is down or has revoked a token. In the first history it should serve its cache, and
-  in the second it must not. It serves for 30 s, and then refuses in both. A revocation could wait out those 30 s after each failover, at the cost of that delay. It does not, and
-  [Security](../docs/operations/security.md#revoke-a-databases-tokens) states the limit. Such a server has no version that the token could not read before the revocation.
+- **A former owner that is cut off** was listed here, because it receives the same messages, none, whether the rest of the cluster is down or has revoked a token. That shows only that it cannot
+  stop by itself. The revocation can wait for it, and [now does](former-owner-leases.md).
 - **After the loss of the manifest, its copy, the catalog and the catalog's backups,** the store has the same objects whether or not a revocation has happened. Refusing all
   earlier tokens is right in only one of these histories. A rotation of the admin token ends them all.
 - **A hold from below format level 3** is stored without its token, because release 0.2.0 must be able to read the manifest. The next owner cannot tell it from the hold of a backup,

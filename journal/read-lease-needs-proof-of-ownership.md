@@ -28,6 +28,8 @@ With log servers nothing is lost, because two of them confirm the log. Reads con
 
 ## Consequences
 
+Deletions and revocations later began to [wait for the lease](former-owner-leases.md), and heartbeats then stopped renewing it.
+
 - The announcements, the idle connection to each standby and the lease's own renewal loop are gone. The check of the log that runs every 2 s renews the lease.
 - The lease and the detection of suspensions are one type. They keep two deadlines: one refuses reads, and the other holds back all output for one check.
   A single deadline of 0.5 s would refuse reads whenever a store request is slow.

@@ -8,5 +8,5 @@
   subtracted from the lease. The wall clock advances during a suspend as `CLOCK_BOOTTIME` does, and the simulation can shift it.
 - **Cost:** after 30 s of an outage of the store, the log servers and [one controller](store-outage-stops-cached-reads.md) together, cached pages are refused too. Each read compares two times, and each
   write to a socket reads the wall clock. A forward step of the clock holds responses for one check of the log.
-- **Remains:** the 30 s themselves, since a deletion does not wait for the lease. A pause that stops both clocks of a guest is not detected.
+- **Remains:** deletions and revocations [now wait for the lease](../former-owner-leases.md), which they did not at first. A pause that stops both clocks of a guest is not detected.
 - **Tests:** `server_refuses_reads_only_while_nobody_has_confirmed_it_for_30_seconds`, `server_answers_after_a_suspension_of_its_machine_only_once_it_is_confirmed`.

@@ -446,6 +446,10 @@ impl Client {
             .await
     }
 
+    pub(crate) fn get_operation_timeout(&self) -> Duration {
+        self.0.config.operation_timeout
+    }
+
     /// Returns the caller's `request_id`, or else a random one.
     pub(crate) fn ensure_request_id(&self, request_id: Option<u64>) -> u64 {
         request_id.unwrap_or_else(|| self.0.config.environment.generate_u64())

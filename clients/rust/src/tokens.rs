@@ -17,12 +17,13 @@ use pagestore_protocol::{
     is_prefix_token,
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, Lsn};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::Client;
 
 const MAX_EXCHANGED_TOKEN_COUNT: usize = 1 << 17;
 const MAX_CONCURRENT_REVOCATIONS: usize = 64;
+const DELETION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The database tokens that a client has obtained with its prefix token.
 #[derive(Clone, Default)]
@@ -116,15 +117,12 @@ impl Client {
         });
         // One unavailable database must not keep the tokens of the others valid.
         let revocations =
-            stream::iter(databases).map(|info| client.start_revocation(info.id.into()));
+            stream::iter(databases).map(|info| client.start_revocation_unless_deleted(info.id));
         let mut end_time = Instant::now();
         for result in
             revocations.buffer_unordered(MAX_CONCURRENT_REVOCATIONS).collect::<Vec<_>>().await
         {
-            match result {
-                Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
-                result => end_time = end_time.max(result?),
-            }
+            end_time = end_time.max(result?);
         }
         sleep_until(end_time).await;
         client
@@ -175,7 +173,31 @@ impl Client {
         Ok(())
     }
 
-    /// Returns the time from which on the source of a move serves none of the revoked tokens either.
+    /// A database that is being deleted can revoke nothing, but a former owner may serve its tokens until the
+    /// deletion has left the catalog.
+    async fn start_revocation_unless_deleted(&self, id: DatabaseId) -> Result<Instant, ApiError> {
+        match self.start_revocation(id.into()).await {
+            Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
+            result => return result,
+        }
+        let deadline = Instant::now() + self.get_operation_timeout();
+        loop {
+            match self.get_catalog_entry(id).await {
+                Err(error) if error.code == ErrorCode::DatabaseNotFound => {
+                    return Ok(Instant::now());
+                }
+                Err(error) => return Err(error),
+                Ok(_) if Instant::now() < deadline => sleep(DELETION_POLL_INTERVAL).await,
+                Ok(_) => {
+                    return Err(ApiError::unavailable(format!(
+                        "the deletion of database id {id} has not ended within operation_timeout"
+                    )));
+                }
+            }
+        }
+    }
+
+    /// Returns the time from which on the former owners serve none of the revoked tokens either.
     async fn start_revocation(&self, database: DatabaseSelector) -> Result<Instant, ApiError> {
         let info = self.get_database(database).await?;
         let (database_id, next_generation) = (info.id, info.token_generation.saturating_add(1));

@@ -19,6 +19,7 @@ mod error;
 mod fetch;
 mod format;
 mod garbage;
+mod lease;
 mod owner;
 mod packing;
 mod recovery;
@@ -29,6 +30,7 @@ pub use config::{BatchPolicy, LogConfig};
 pub use entry::{CommitPart, Coverage, EntrySpan, LogEntry, LogPayload, RecoveredEntry};
 pub use error::{LogClosed, LogError};
 pub use format::{LogHeader, LogState, ObjectDescription, describe_object, is_log_object};
+pub use lease::{LeaseDeadlines, MAX_LEASE_DURATION, MIN_LEASE_DURATION};
 pub use owner::{
     CommitLog, DurabilityTicket, IoRuntime, LogRuntimes, LogStatistics, ReplicationServices,
 };

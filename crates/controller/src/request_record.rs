@@ -54,6 +54,7 @@ impl<'a> RequestRecord<'a> {
             InitializeCluster => ("initialize_cluster", true),
             AcceptStore { state_id } => ("accept_store", state_id.is_some()),
             Heartbeat(_) => ("heartbeat", false),
+            ConfirmLog { .. } => ("confirm_log", false),
             PrepareShutdown { .. } => ("prepare_shutdown", true),
             LogServer(
                 LogServerRequest::Heartbeat(_) | LogServerRequest::GetLastHeartbeat { .. },

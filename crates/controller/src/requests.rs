@@ -315,6 +315,9 @@ impl Node {
                 }
                 leader.log_servers.handle_request(request, &leader.term.catalog, fence).await
             }
+            ConfirmLog { server, log_id } => {
+                encode_result(leader.fleet.confirm_log(&server, log_id).await)
+            }
             PrepareShutdown { server, log_id } => {
                 encode_result(leader.servers.prepare_shutdown(&server, log_id).await)
             }

@@ -47,7 +47,7 @@ pub use references::{
 pub use settings::{GrowthAllowance, ManifestSettings};
 pub use sharing_changes::SharingChanges;
 pub use store::{
-    CasOutcome, ManifestError, StoredManifest, create_derived_manifest, create_manifest,
+    CasOutcome, ManifestError, OwnerEnd, StoredManifest, create_derived_manifest, create_manifest,
     ensure_not_abandoned, list_database_ids, read_existing_manifest, read_manifest,
     replace_manifest, write_tombstone,
 };

@@ -243,7 +243,10 @@ impl Manifest {
         *self = Self {
             format_level: self.format_level,
             version: self.version,
-            owner: OwnerState::new(self.owner.generation, Ownership::Deleted),
+            owner: OwnerState {
+                former_owners: std::mem::take(&mut self.owner.former_owners),
+                ..OwnerState::new(self.owner.generation, Ownership::Deleted)
+            },
             branch_ids: std::mem::take(&mut self.branch_ids),
             origin_id: self.origin_id,
             branch_point: self.branch_point,

@@ -1,6 +1,8 @@
 //! The part of a manifest that names the owner of a database, and the logs that continue its layers.
 
-use pagestore_types::{Generation, LogId, ServerAddress};
+use std::collections::BTreeSet;
+
+use pagestore_types::{Generation, LogId, ServerAddress, envelope::FormatLevel};
 use serde::{Deserialize, Serialize};
 
 /// Who may append to a database.
@@ -44,12 +46,28 @@ pub struct OwnerState {
     pub inherited_logs: Vec<LogStream>,
     /// Whether a follower of an ended attachment may have had a lease when the ownership last changed.
     pub may_have_followers: bool,
+    /// The logs of the owners that were replaced without a release, and may still serve reads under their
+    /// lease. Each is sealed, or is one of `inherited_logs`. It is empty below format level 5.
+    pub former_owners: BTreeSet<LogId>,
 }
 
 impl OwnerState {
     /// Returns a state without inherited logs, in which no former owner or follower serves reads.
     pub fn new(generation: Generation, ownership: Ownership) -> Self {
-        Self { generation, ownership, inherited_logs: Vec::new(), may_have_followers: false }
+        Self {
+            generation,
+            ownership,
+            inherited_logs: Vec::new(),
+            may_have_followers: false,
+            former_owners: BTreeSet::new(),
+        }
+    }
+
+    /// Records that the owner with `log_id` is replaced without having confirmed the end of its attachment.
+    pub fn add_former_owner(&mut self, log_id: LogId, format_level: FormatLevel) {
+        if format_level >= FormatLevel::V5 {
+            self.former_owners.insert(log_id);
+        }
     }
 
     /// Returns whether the attachment of `generation` still owns the database.

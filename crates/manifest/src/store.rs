@@ -1,5 +1,7 @@
 //! Reads and conditional writes of manifests.
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join_all;
 use pagestore_bucket::{Bucket, BucketError, ObjectVersion, StoredObject, WriteOutcome};
 use pagestore_types::{
@@ -190,7 +192,17 @@ pub async fn replace_manifest(
     Ok(outcome)
 }
 
-/// Marks a database as purged, even one whose creation has not reached its manifest.
+/// Why an owner can acknowledge no further commit of a database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OwnerEnd {
+    /// Its attachment has shut down, so it serves no read either.
+    Confirmed,
+    /// Its log is sealed. It may serve reads until its lease ends.
+    Sealed,
+}
+
+/// Marks a database as purged, even one whose creation has not reached its manifest. Returns the
+/// `former_owners` of the tombstone, whose leases must end before the deletion is reported.
 ///
 /// While the database is owned, `ensure_owner_stopped` gets the owner with each inherited log and with
 /// its own, concurrently. It must return `Ok` only if no further commit of the database can be acknowledged from
@@ -200,10 +212,10 @@ pub async fn write_tombstone<E, F>(
     bucket: &Bucket,
     database_id: DatabaseId,
     mut ensure_owner_stopped: impl FnMut(ServerAddress, LogId) -> F,
-) -> Result<(), E>
+) -> Result<BTreeSet<LogId>, E>
 where
     E: From<ManifestError>,
-    F: Future<Output = Result<(), E>>,
+    F: Future<Output = Result<OwnerEnd, E>>,
 {
     let (mut current, copy_version) = futures::try_join!(
         read_manifest(bucket, database_id),
@@ -218,21 +230,26 @@ where
                 create_manifest(bucket, tombstone).await?
             }
             Some(stored) => {
+                let mut tombstone = stored.manifest.clone();
                 match &stored.manifest.owner.ownership {
-                    Ownership::Deleted if stored.manifest.is_purged() => return Ok(()),
+                    Ownership::Deleted if tombstone.is_purged() => {
+                        return Ok(tombstone.owner.former_owners);
+                    }
                     // No lease is renewed while this version of the manifest is current.
                     Ownership::Released { .. } if stored.manifest.owner.may_have_followers => {
                         tokio::time::sleep(crate::FOLLOWER_LEASE_DURATION).await;
                     }
                     Ownership::Deleted | Ownership::Released { .. } => {}
-                    Ownership::Owned { server, .. } => {
+                    Ownership::Owned { server, log_id } => {
                         let streams = stored.manifest.owner.list_log_streams().into_iter();
                         let stops =
                             streams.map(|it| ensure_owner_stopped(server.clone(), it.log_id));
-                        try_join_all(stops).await?;
+                        if try_join_all(stops).await?.last() == Some(&OwnerEnd::Sealed) {
+                            let level = tombstone.format_level.max(bucket.get_format_level());
+                            tombstone.owner.add_former_owner(*log_id, level);
+                        }
                     }
                 }
-                let mut tombstone = stored.manifest.clone();
                 tombstone.mark_deleted();
                 // A manifest that has gone back lacks its later branches, whose layers must stay.
                 if let Some(version) = copy_version.filter(|&it| it > stored.manifest.version) {
@@ -247,7 +264,7 @@ where
             }
         };
         match outcome {
-            CasOutcome::Written(_) => return Ok(()),
+            CasOutcome::Written(stored) => return Ok(stored.manifest.owner.former_owners),
             CasOutcome::Conflict(stored) => current = Some(stored),
         }
     }

@@ -176,7 +176,10 @@ async fn execute_request(
             engine.finish_release(database_id).await;
             encode_result(Ok(()))
         }
-        ServerRequest::Delete => encode_result(engine.delete(database_id).await),
+        ServerRequest::Delete => {
+            let former_owners = engine.delete(database_id).await?;
+            encode_result(Ok(Some(former_owners).filter(|log_ids| !log_ids.is_empty())))
+        }
         ServerRequest::Purge => encode_result(engine.purge(database_id).await),
         ServerRequest::EraseLogEntries => {
             encode_result(engine.erase_log_entries(database_id).await)

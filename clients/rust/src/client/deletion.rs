@@ -9,7 +9,7 @@ use pagestore_types::{ApiError, DatabaseId, DatabaseName};
 use super::Client;
 
 impl Client {
-    /// Returns once the deletion is durable. The database can be undeleted until the result's `purge_time`.
+    /// Returns once the deletion is durable, and no server serves the database. The database can be undeleted until the result's `purge_time`.
     pub async fn delete_database(
         &self,
         database: impl Into<DatabaseSelector>,
@@ -39,7 +39,9 @@ impl Client {
             let lookup = ControllerRequest::create_catalog_lookup(database.clone());
             database.id = Some(self.call_controller::<DatabaseInfo>(lookup).await?.id);
         }
-        self.call_controller(ControllerRequest::DeleteDatabase { database, mode: Some(mode) }).await
+        // After a failover, the call waits for the lease of the former owner.
+        let request = ControllerRequest::DeleteDatabase { database, mode: Some(mode) };
+        self.call_controller_with_timeout(request, self.get_operation_timeout()).await
     }
 
     /// Restores the most recently deleted database of `name`, or the one with `id`, with all its history.

@@ -361,6 +361,7 @@ fn merge_manifests(restored: &Manifest, import: &Manifest) -> Manifest {
         ..restored.clone()
     };
     manifest.owner.ownership = import.owner.ownership.clone();
+    manifest.owner.former_owners.clone_from(&import.owner.former_owners);
     manifest.layers.may_have_orphans = import.layers.may_have_orphans;
     manifest.retain_holds(|hold| hold.lsn >= restored.oldest_lsn);
     let first_epoch = &mut manifest.writer_epochs[0].epoch;

@@ -4,6 +4,7 @@
 mod blocked_calls;
 mod extreme_inputs;
 mod followers;
+mod former_owners;
 mod idle_databases;
 mod interceptor;
 mod log_servers;

@@ -37,7 +37,12 @@ use pagestore_manifest::Manifest;
 use pagestore_platform::Environment;
 use pagestore_types::{DatabaseId, Generation, LogId, Lsn, ServerId};
 use parking_lot::Mutex;
-use tokio::{runtime::Handle, sync::mpsc, task::JoinSet, time::timeout};
+use tokio::{
+    runtime::Handle,
+    sync::mpsc,
+    task::JoinSet,
+    time::{Instant, timeout},
+};
 
 use self::{
     checkpointer::run_checkpointer,
@@ -58,6 +63,7 @@ use crate::{
     Coverage, EntryReader, LogClosed, LogConfig, LogEntry, LogError, LogHeader, LogPayload,
     LogRecovery,
     format::{HeaderCas, StoredHeader, StreamId, split_batches},
+    lease::select_lease_duration,
     recovery::{RunSource, discard_sealed_log},
 };
 
@@ -74,6 +80,7 @@ struct LogHandle {
     confirmer: Confirmer,
     recovery: LogRecovery,
     tasks: Mutex<JoinSet<()>>,
+    creation_time: Instant,
 }
 
 impl Drop for LogHandle {
@@ -113,6 +120,7 @@ impl CommitLog {
         config: LogConfig,
         runtimes: LogRuntimes,
     ) -> Result<Self, LogError> {
+        let creation_time = Instant::now();
         let header = create_header(&bucket, &environment, server_id).await?;
         let recovery = LogRecovery::new(bucket.clone(), environment.clone());
         let log_id = header.header.log_id;
@@ -126,7 +134,13 @@ impl CommitLog {
         tasks.spawn(supervise_task(&shared, run_indexer(shared.clone())));
         tasks.spawn(supervise_task(&shared, run_merger(shared.clone())));
         tasks.spawn(supervise_task(&shared, confirmer_task));
-        Ok(Self(Arc::new(LogHandle { shared, confirmer, recovery, tasks: Mutex::new(tasks) })))
+        Ok(Self(Arc::new(LogHandle {
+            shared,
+            confirmer,
+            recovery,
+            tasks: Mutex::new(tasks),
+            creation_time,
+        })))
     }
 
     /// From now on, segments go to log servers whenever `services` offers an ensemble that responds.
@@ -270,6 +284,17 @@ impl CommitLog {
     pub fn uses_log_servers(&self) -> bool {
         let destinations = self.0.shared.required_destinations.borrow();
         destinations.iter().any(|destination| destination.get_members().is_some())
+    }
+
+    /// Returns a time at which the log was not sealed.
+    pub fn get_creation_time(&self) -> Instant {
+        self.0.creation_time
+    }
+
+    /// Returns for how long after the start of a confirmation this process may serve reads. It can change at
+    /// any time, and then applies to earlier confirmations too.
+    pub fn get_lease_duration(&self) -> Duration {
+        select_lease_duration(self.uses_log_servers())
     }
 
     /// Returns a position below which object storage has every segment, or a checkpoint in its place.

@@ -25,7 +25,7 @@ const ATTACH_CONCURRENCY: usize = 128;
 const MAX_CONCURRENT_SCANS: usize = 4;
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The second trim removes objects whose PUTs were in flight during the first.
-pub(super) const SECOND_TRIM_DELAY: Duration = Duration::from_secs(45);
+pub(crate) const SECOND_TRIM_DELAY: Duration = Duration::from_secs(45);
 const LOG_SWEEP_INTERVAL: Duration = Duration::from_secs(15);
 
 /// When to erase the covered databases from a log that the others keep from being trimmed.

@@ -11,7 +11,12 @@ mod retention;
 mod shared_layers;
 
 pub(crate) use self::{
-    former_logs::FormerLogEraser, imports::ImportCleaner, logs::LogCleaner,
-    origins::purge_finished_origins, orphans::OrphanScanner, purges::Purger,
-    retention::RetentionScanner, shared_layers::SharedLayers,
+    former_logs::FormerLogEraser,
+    imports::ImportCleaner,
+    logs::{LogCleaner, SECOND_TRIM_DELAY},
+    origins::purge_finished_origins,
+    orphans::OrphanScanner,
+    purges::Purger,
+    retention::RetentionScanner,
+    shared_layers::SharedLayers,
 };

@@ -5,7 +5,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use pagestore_commit_log::LogState;
 use pagestore_protocol::control::{Heartbeat, HeartbeatReply};
-use pagestore_types::{ApiError, ErrorCode, ServerAddress, ServerId, Zone};
+use pagestore_types::{ApiError, ErrorCode, LogId, ServerAddress, ServerId, Zone};
+use tokio::time::timeout;
 
 use super::{Fleet, follower_candidates::FollowerCandidates};
 use crate::catalog::{
@@ -13,6 +14,8 @@ use crate::catalog::{
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A server repeats its request for a confirmation, so these reads must not accumulate in an outage.
+const HEADER_READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// A new server gets no share that is smaller than this, since such counts say little about load.
 const MIN_FILL_DATABASE_COUNT: usize = 32;
 
@@ -63,6 +66,21 @@ impl Fleet {
             follower_candidate_checksum,
             format_level: self.term.bucket.get_format_level(),
         })
+    }
+
+    /// The catalog alone cannot confirm a process: its successor seals the log before it registers.
+    pub async fn confirm_log(&self, id: &ServerId, log_id: LogId) -> Result<bool, ApiError> {
+        if self.term.catalog.get_state().get_live_process(id, log_id).is_none() {
+            return Ok(false);
+        }
+        let header = timeout(HEADER_READ_TIMEOUT, self.term.recovery.get_header(log_id))
+            .await
+            .map_err(|_| {
+                ApiError::unavailable(format!(
+                    "the header of log {log_id} was not read within {HEADER_READ_TIMEOUT:?}"
+                ))
+            })?;
+        Ok(header?.state == LogState::Open)
     }
 
     /// Stages the zone of a server if the catalog lacks it. The heartbeat does not wait for the commit.

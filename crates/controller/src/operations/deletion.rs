@@ -1,21 +1,24 @@
 //! Deletes a database: first the tombstone, then the name. Its objects are purged in the background.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
+use pagestore_commit_log::MAX_LEASE_DURATION;
 use pagestore_manifest::{
-    CasOutcome, FOLLOWER_LEASE_DURATION, Manifest, Ownership, RecoverableDeletion,
+    CasOutcome, FOLLOWER_LEASE_DURATION, Manifest, OwnerEnd, Ownership, RecoverableDeletion,
     read_existing_manifest, read_manifest, replace_manifest, write_tombstone,
 };
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, LogId, ServerAddress, Timestamp};
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use super::Attempt;
 use crate::{
     catalog::{Change, DeletedRecord, ServerRecord},
+    cleanup::SECOND_TRIM_DELAY,
     placement::{Placement, create_no_server_error},
 };
 
@@ -25,7 +28,7 @@ impl Attempt {
         let (term, id) = (&self.term, self.record.id);
         term.reach_failpoint("delete.before_tombstone", id).await?;
         let mut is_verified = false;
-        let Manifest { page_size, deletion, .. } = loop {
+        let Manifest { page_size, deletion, owner, .. } = loop {
             let stored = read_existing_manifest(&term.bucket, id).await?;
             match &stored.manifest.owner.ownership {
                 Ownership::Deleted => break stored.manifest,
@@ -55,6 +58,7 @@ impl Attempt {
         };
         self.end_read_period().await;
         self.end_prefetches().await;
+        self.wait_for_former_owners(&owner.former_owners).await;
         term.reach_failpoint("delete.before_catalog", id).await?;
         let change = deletion.map_or(Change::RemoveDatabase(id), |deletion| {
             Change::PutDeletedDatabase(Arc::new(DeletedRecord { id, page_size, deletion }))
@@ -118,53 +122,85 @@ impl Attempt {
         term.reach_failpoint("delete.before_tombstone", record.id).await?;
         let is_ready = self.fleet.get_view().get_condition(&record.server).is_ready;
         let server = term.catalog.get_state().get_live_server(&record.server).cloned();
-        match server.filter(|server| server.is_schedulable() && is_ready && self.failure_count == 0)
+        let former_owners = match server
+            .filter(|server| server.is_schedulable() && is_ready && self.failure_count == 0)
         {
             Some(server) => self.delete_on_server(&server).await?,
             None => self.delete_through_store().await?,
-        }
+        };
         self.end_prefetches().await;
+        self.wait_for_former_owners(&former_owners).await;
         term.reach_failpoint("delete.before_catalog", record.id).await?;
         self.transact_if_pending(|transaction| transaction.push(Change::RemoveDatabase(record.id)))
             .await
     }
 
-    /// The server writes the tombstone, or refuses if another one owns the database.
-    async fn delete_on_server(&self, server: &ServerRecord) -> Result<(), ApiError> {
+    /// The server writes the tombstone, or refuses if another one owns the database. Returns the tombstone's
+    /// `former_owners`.
+    async fn delete_on_server(&self, server: &ServerRecord) -> Result<BTreeSet<LogId>, ApiError> {
         let result = self.fleet.call_server(server, self.record.id, ServerRequest::Delete).await;
-        result.inspect_err(|_| self.fleet.record_blocked_request(server))
+        result
+            .map(Option::unwrap_or_default)
+            .inspect_err(|_| self.fleet.record_blocked_request(server))
     }
 
-    async fn delete_through_store(&self) -> Result<(), ApiError> {
+    async fn delete_through_store(&self) -> Result<BTreeSet<LogId>, ApiError> {
         let Self { term, record, .. } = self;
         if read_manifest(&term.bucket, record.id).await?.is_none() {
             // The manifest is lost, and only the route tells which server may have it attached.
             let state = term.catalog.get_state();
-            self.stop_owner(state.get_route(record), state.get_server(&record.server)?.log_id)
-                .await?;
+            let log_id = state.get_server(&record.server)?.log_id;
+            // The tombstone will not record this owner, so the wait precedes it.
+            if self.stop_owner(state.get_route(record), log_id).await? == OwnerEnd::Sealed {
+                self.wait_for_former_owners(&[log_id].into()).await;
+            }
         }
-        write_tombstone(&term.bucket, record.id, |owner, log_id| self.stop_owner(owner, log_id))
-            .await?;
+        let former_owners = write_tombstone(&term.bucket, record.id, |owner, log_id| {
+            self.stop_owner(owner, log_id)
+        })
+        .await?;
         self.end_read_period().await;
-        Ok(())
+        Ok(former_owners)
+    }
+
+    /// Returns once the owners of the sealed logs `log_ids` have no lease, and so serve no read.
+    async fn wait_for_former_owners(&self, log_ids: &BTreeSet<LogId>) {
+        const _: () = assert!(SECOND_TRIM_DELAY.as_secs() > MAX_LEASE_DURATION.as_secs() + 1);
+        let (recovery, mut deadline) = (&self.term.recovery, None);
+        let deadlines = recovery.get_lease_deadlines();
+        for &log_id in log_ids {
+            // A log counts as trimmed only `SECOND_TRIM_DELAY` after its seal, which an earlier term has timed.
+            if !self.term.catalog.get_state().trimmed_logs.contains(&log_id)
+                && !deadlines.has_lease_ended(log_id)
+            {
+                // Without the header, the longest lease applies.
+                _ = recovery.get_header(log_id).await;
+                deadline = deadline.max(Some(deadlines.record_seal(log_id)));
+            }
+        }
+        if let Some(deadline) = deadline {
+            self.awaits_leases.store(true, Relaxed);
+            sleep_until(deadline).await;
+            self.awaits_leases.store(false, Relaxed);
+        }
     }
 
     /// Returns once `owner` can acknowledge no further commit of the database, and has no follower of it.
-    async fn stop_owner(&self, owner: ServerAddress, log_id: LogId) -> Result<(), ApiError> {
+    async fn stop_owner(&self, owner: ServerAddress, log_id: LogId) -> Result<OwnerEnd, ApiError> {
         match self.term.catalog.get_state().get_live_process(&owner.id, log_id).cloned() {
             Some(server) => {
                 let result = self.delete_on_server(&server).await;
                 if result.is_err() {
                     self.fleet.fence_if_exited(&server).await?;
                 }
-                result
+                result.map(|_| OwnerEnd::Confirmed)
             }
             None => {
                 self.term.ensure_log_sealed(log_id).await?;
                 self.awaits_leases.store(true, Relaxed);
                 sleep(FOLLOWER_LEASE_DURATION).await;
                 self.awaits_leases.store(false, Relaxed);
-                Ok(())
+                Ok(OwnerEnd::Sealed)
             }
         }
     }

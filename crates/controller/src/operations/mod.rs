@@ -37,7 +37,7 @@ pub(crate) struct Attempt {
     pub is_routable: Arc<AtomicBool>,
     /// Set if a move cannot seal the log of its source.
     pub has_seal_failed: Arc<AtomicBool>,
-    /// A deletion has sealed the log and waits for its followers, so earlier damage no longer blocks it.
+    /// A deletion has sealed the log and waits for leases, so earlier damage no longer blocks it.
     pub awaits_leases: Arc<AtomicBool>,
     /// Paces the attach. All attempts that have waited for a seal would otherwise attach at once.
     pub attach_budget: Option<Arc<StoreBudget>>,

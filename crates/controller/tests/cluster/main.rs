@@ -21,6 +21,7 @@ mod fill;
 mod finalization;
 mod fleet;
 mod followers;
+mod former_owners;
 mod gray_failures;
 mod harness;
 mod http_input;

@@ -241,7 +241,6 @@ async fn cached_pages_stay_readable_for_30_seconds_of_a_store_outage_without_log
     cluster.store.set_outage(true);
     sleep(Duration::from_secs(29)).await;
     counter.check_value().await.unwrap();
-    // The leader accepts heartbeats until its own lease ends.
     sleep(Duration::from_secs(3)).await;
     assert_eq!(get_error_code(counter.check_value().await), Some(ErrorCode::Unavailable));
     cluster.store.set_outage(false);

@@ -6,8 +6,8 @@ use std::{
 };
 
 use pagestore_types::{
-    BranchPoint, CommitDigest, CommitInfo, DatabaseId, DatabaseSettings, Generation, Lsn, PageSize,
-    Timestamp, UsageCounters, WriterEpochStart, envelope::FormatLevel,
+    BranchPoint, CommitDigest, CommitInfo, DatabaseId, DatabaseSettings, Generation, LogId, Lsn,
+    PageSize, Timestamp, UsageCounters, WriterEpochStart, envelope::FormatLevel,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,8 +67,11 @@ pub(crate) struct StoredFields {
     handover_time: Option<Timestamp>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     refusal: Option<Box<StoredRefusal>>,
+    // Level 5 adds:
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     dropped_inherited_layers: BTreeMap<DatabaseId, BTreeSet<LayerId>>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    former_owners: BTreeSet<LogId>,
 }
 
 impl From<Manifest> for StoredFields {
@@ -112,6 +115,7 @@ impl From<Manifest> for StoredFields {
             growth_allowance: manifest.settings.growth_allowance,
             handover_time: manifest.handover.time,
             refusal: manifest.handover.refusal,
+            former_owners: manifest.owner.former_owners,
         }
     }
 }
@@ -143,6 +147,7 @@ impl From<StoredFields> for Manifest {
                 ownership: fields.ownership,
                 inherited_logs: fields.inherited_logs,
                 may_have_followers: fields.may_have_followers,
+                former_owners: fields.former_owners,
             },
             layers: LayerSet {
                 may_have_orphans: fields.may_have_orphans,

@@ -131,6 +131,9 @@ pub enum ControllerRequest {
     /// -> `()`, once the databases have moved away, or at once if no other server can take them.
     /// The server is active again when it registers with another log.
     PrepareShutdown { server: ServerId, log_id: LogId },
+    /// -> `bool`: whether the process is registered, and a read that began after this request found its log
+    /// open. It is for a server that cannot check its log itself.
+    ConfirmLog { server: ServerId, log_id: LogId },
     /// Each [`LogServerRequest`] names its reply type.
     LogServer(LogServerRequest),
 }

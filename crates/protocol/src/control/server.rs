@@ -46,7 +46,8 @@ pub enum ServerRequest {
     },
     /// Ends the prefetches and the read period of a release, if any, and waits for the end of the shutdown.
     FinishRelease,
-    /// Shuts the attachment down and writes the tombstone.
+    /// Shuts the attachment down and writes the tombstone. Result: null, or the sealed logs of the former
+    /// owners that may still serve reads.
     Delete,
     /// Removes the objects of a purged database without branches. Any server can do it.
     Purge,

@@ -201,8 +201,8 @@ async fn server_refuses_reads_only_while_nobody_has_confirmed_it_for_30_seconds(
         for elapsed_s in 0..100 {
             let outcome = client.call(create_read(id, 1, [0])).await;
             match elapsed_s {
-                29..=30 => {}
-                31.. if !reaches_store && !reaches_controller => {
+                30..=31 => {}
+                32.. if !reaches_store && !reaches_controller => {
                     assert_error(outcome, ErrorCode::Unavailable, "confirmed");
                 }
                 _ => assert_pages(outcome, 1, [0]),

@@ -205,12 +205,15 @@ impl Attachment {
         self.manifest.usage.compute_usage(&self.manifest.peek_committed().stored.manifest)
     }
 
-    /// Returns for how long the source of a move, which knows no later revocation, may serve reads. Its
-    /// read period began before this attachment.
+    /// Returns for how long an earlier owner may still serve reads: the source of a move in its read period,
+    /// or one that was replaced without a release and has a lease.
     pub fn compute_earlier_read_period(&self) -> std::time::Duration {
-        match self.get_generation() > Generation::ZERO.next() {
-            true => MAX_READ_PERIOD.saturating_sub(self.get_start_time().elapsed()),
-            false => std::time::Duration::ZERO,
-        }
+        let is_successor = self.get_generation() > Generation::ZERO.next();
+        let read_period_end = self.get_start_time() + MAX_READ_PERIOD * u32::from(is_successor);
+        let committed = self.manifest.peek_committed();
+        (committed.stored.manifest.owner.former_owners.iter())
+            .map(|&log_id| self.services.lease_deadlines.record_seal(log_id))
+            .fold(read_period_end, Ord::max)
+            .saturating_duration_since(tokio::time::Instant::now())
     }
 }

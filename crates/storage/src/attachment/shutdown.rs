@@ -16,6 +16,7 @@
 //! to the limit. Such pages never change, so serving them needs no ownership.
 
 use std::{
+    collections::BTreeSet,
     panic::AssertUnwindSafe,
     pin::pin,
     sync::{Arc, atomic::Ordering},
@@ -27,10 +28,11 @@ use pagestore_commit_log::{Coverage, LogEntry, LogPayload};
 use pagestore_layer_store::{FileMap, OutputOptions, Priority, RunWriter};
 use pagestore_lifecycle::Spawner;
 use pagestore_manifest::{
-    CasOutcome, MAX_READ_PERIOD, Ownership, StoredRefusal, replace_manifest, write_tombstone,
+    CasOutcome, MAX_READ_PERIOD, OwnerEnd, Ownership, StoredRefusal, replace_manifest,
+    write_tombstone,
 };
 use pagestore_scheduler::Permit;
-use pagestore_types::{ApiError, ServerAddress, Timestamp, WriterEpochStart};
+use pagestore_types::{ApiError, LogId, ServerAddress, Timestamp, WriterEpochStart};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
@@ -85,6 +87,8 @@ pub(crate) struct Shutdown {
     view: Arc<DatabaseView>,
     mode: ShutdownMode,
     progress: watch::Sender<Progress>,
+    /// The `former_owners` of the tombstone that a deletion has written.
+    former_owners: OnceLock<BTreeSet<LogId>>,
 }
 
 impl Shutdown {
@@ -124,6 +128,7 @@ impl Attachment {
                 mode,
                 expiry_time: self.services.expiry_clock.get_time(),
                 progress: watch::Sender::new(Progress { serves_reads, ..Progress::default() }),
+                former_owners: OnceLock::new(),
             }
         });
         if is_first {
@@ -142,6 +147,11 @@ impl Attachment {
     /// Does nothing unless shutdown has begun.
     pub(crate) fn end_read_period(&self) {
         self.shutdown.get().inspect(|shutdown| shutdown.end_read_period());
+    }
+
+    /// Follows a successful shutdown in [`ShutdownMode::Delete`].
+    pub(crate) fn list_former_owners_of_tombstone(&self) -> BTreeSet<LogId> {
+        self.get_shutdown().former_owners.get().expect("the tombstone has been written").clone()
     }
 
     pub(crate) fn has_large_final_flush(&self) -> bool {
@@ -388,6 +398,7 @@ impl Attachment {
             manifest.layers.may_have_orphans |= may_have_orphans;
             manifest.handover.erasure_progress = self.create_erasure_record(&current.manifest, map);
             manifest.owner.may_have_followers = self.feed.may_have_followers();
+            self.services.remove_ended_owners(&mut manifest);
             for layer in &layers {
                 layer.set_listed(true);
                 manifest.layers.inline.push(Arc::new(layer.descriptor.clone()));
@@ -423,16 +434,17 @@ impl Attachment {
     }
 
     async fn write_tombstone(&self) -> Result<()> {
-        // The attach has sealed the inherited logs.
+        // The attach has sealed the inherited logs, and recorded their owners.
         let streams = self.manifest.peek_committed().stored.manifest.owner.list_log_streams();
         let ensure_owner_stopped = |owner: ServerAddress, log_id| {
             let refusal = || self.store.create_refusal().with_owner(Some(owner));
             let is_stopped = streams.iter().any(|stream| stream.log_id == log_id);
-            std::future::ready(if is_stopped { Ok(()) } else { Err(refusal()) })
+            std::future::ready(if is_stopped { Ok(OwnerEnd::Confirmed) } else { Err(refusal()) })
         };
         self.store.reach_failpoint("shutdown.before_tombstone").await?;
         let (bucket, _guard) = self.store.enter_bucket(Priority::Foreground, "write tombstone")?;
-        write_tombstone(bucket, self.get_id(), ensure_owner_stopped).await?;
+        let former_owners = write_tombstone(bucket, self.get_id(), ensure_owner_stopped).await?;
+        self.get_shutdown().former_owners.get_or_init(|| former_owners);
         self.services.log.mark_covered(self.get_id(), self.store.generation, Coverage::All);
         self.services.log.request_erasure(self.get_id());
         Ok(())

@@ -347,6 +347,7 @@ impl AttachAttempt<'_, '_> {
                 (durable.commit, durable.writer_epochs.to_vec());
             replay.digests.store_digests(&mut manifest);
         }
+        self.takeover.attachments.remove_ended_owners(&mut manifest);
         let now = self.get_earliest_time();
         if may_have_lost_holds(previous, now) {
             // The suspension replaces these holds, which would otherwise cause one in every attach.
@@ -412,6 +413,9 @@ impl AttachAttempt<'_, '_> {
         takeover.files.counters.attaches.add(1);
         let (database_id, inherits_log) = (store.database_id, replay.unflushed_memory.is_some());
         tracing::debug!(%database_id, inherits_log, followed_bytes, log_bytes, "attach finished");
+        for &log_id in &committed.stored.manifest.owner.former_owners {
+            takeover.attachments.lease_deadlines.record_seal(log_id);
+        }
         if committed.stored.manifest.layers.may_have_orphans {
             store.schedule_orphan_sweep();
         }

@@ -51,8 +51,15 @@ pub(super) fn plan_attach(previous: &Manifest, inputs: &AttachInputs<'_>) -> Att
     let mut manifest = previous.clone();
     manifest.owner = OwnerState {
         may_have_followers: previous.owner.may_have_followers || is_failover,
+        former_owners: previous.owner.former_owners.clone(),
         ..OwnerState::new(inputs.generation, ownership)
     };
+    // An earlier attachment of this process has shut down.
+    if let Ownership::Owned { log_id, .. } = previous.owner.ownership
+        && log_id != inputs.log_id
+    {
+        manifest.owner.add_former_owner(log_id, inputs.format_level.max(previous.format_level));
+    }
     manifest.layers.may_have_orphans |= is_failover;
     manifest.handover.clear_after_attach();
     manifest.limit_suspension(inputs.time.latest.saturating_add(HOLD_RESEND_PERIOD));
@@ -149,6 +156,7 @@ mod tests {
             assert_eq!(claim.owner.inherited_logs, manifest.owner.list_log_streams());
             assert_eq!(claim.owner.inherited_logs.len(), stream_count);
             assert!(claim.owner.may_have_followers && claim.layers.may_have_orphans);
+            assert_eq!(claim.owner.former_owners, [LogId(1)].into());
             manifest = claim;
         }
         assert!(!plan_attach_on_b(&manifest).may_inherit);

@@ -1,14 +1,14 @@
 //! The operations that end an attachment: release, deletion and the shutdown of the server. A
 //! database whose attachment ends without a handover is attached here again.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use pagestore_commit_log::Coverage;
 use pagestore_layer_store::Priority;
 use pagestore_manifest::{
-    CasOutcome, FOLLOWER_LEASE_DURATION, Ownership, TombstoneCache, purge_unreferenced_objects,
-    read_manifest, replace_manifest, write_tombstone,
+    CasOutcome, FOLLOWER_LEASE_DURATION, OwnerEnd, Ownership, TombstoneCache,
+    purge_unreferenced_objects, read_manifest, replace_manifest, write_tombstone,
 };
 use pagestore_platform::Backoff;
 use pagestore_types::{ApiError, DatabaseId, Generation, LogId, ServerAddress};
@@ -96,12 +96,14 @@ impl StorageEngine {
     }
 
     /// Deletes a database. It fails with the owner if that is another server with an open log.
-    pub async fn delete(self: &Arc<Self>, database_id: DatabaseId) -> Result<()> {
+    /// Returns the sealed logs of the former owners that may still serve reads of it.
+    pub async fn delete(self: &Arc<Self>, database_id: DatabaseId) -> Result<BTreeSet<LogId>> {
         self.run_operation(database_id, "delete", |engine, slot| async move {
             let _operation = slot.operation_lock.lock().await;
             match slot.get_settled_attachment().await {
                 Some(attachment) => {
-                    engine.shut_down_attachment(&attachment, ShutdownMode::Delete).await
+                    engine.shut_down_attachment(&attachment, ShutdownMode::Delete).await?;
+                    Ok(attachment.list_former_owners_of_tombstone())
                 }
                 None => engine.delete_unattached(database_id).await,
             }
@@ -109,18 +111,22 @@ impl StorageEngine {
         .await
     }
 
-    async fn delete_unattached(&self, database_id: DatabaseId) -> Result<()> {
+    async fn delete_unattached(&self, database_id: DatabaseId) -> Result<BTreeSet<LogId>> {
         let takeover = &self.takeover;
         let ensure_owner_stopped = |owner, log_id| async move {
             takeover.ensure_owner_stopped(database_id, owner, log_id).await?;
             sleep(FOLLOWER_LEASE_DURATION).await;
-            Result::<_>::Ok(())
+            Result::<_>::Ok(if log_id == self.get_log_id() {
+                OwnerEnd::Confirmed
+            } else {
+                OwnerEnd::Sealed
+            })
         };
         let bucket = self.files.get_bucket(Priority::Foreground);
-        write_tombstone(bucket, database_id, ensure_owner_stopped).await?;
+        let former_owners = write_tombstone(bucket, database_id, ensure_owner_stopped).await?;
         self.attachments.log.mark_covered(database_id, Generation(u64::MAX), Coverage::All);
         self.files.remove_spare_directory(database_id).await;
-        Ok(())
+        Ok(former_owners)
     }
 
     pub fn get_log_id(&self) -> LogId {

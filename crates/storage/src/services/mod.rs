@@ -12,8 +12,9 @@ use std::{
 };
 
 use arc_swap::ArcSwap;
-use pagestore_commit_log::CommitLog;
+use pagestore_commit_log::{CommitLog, LeaseDeadlines};
 use pagestore_layer_store::Priority;
+use pagestore_manifest::Manifest;
 use pagestore_platform::Environment;
 use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
@@ -50,6 +51,7 @@ pub type SigningKeyCheck = Arc<dyn Fn(u32, bool) -> bool + Send + Sync>;
 
 pub(crate) struct AttachmentServices {
     pub log: CommitLog,
+    pub lease_deadlines: LeaseDeadlines,
     /// Those of other servers' databases.
     pub followers: Arc<FollowerRegistry>,
     pub open_layers: Arc<OpenLayers>,
@@ -87,6 +89,7 @@ impl AttachmentServices {
         scheduler: &Scheduler,
         environment: Environment,
         log: CommitLog,
+        lease_deadlines: LeaseDeadlines,
         followers: Arc<FollowerRegistry>,
         is_signing_key_accepted: SigningKeyCheck,
     ) -> Self {
@@ -95,6 +98,7 @@ impl AttachmentServices {
             manifest_writes: Resource::new("manifest_writes", operation_count),
             cleanups: Resource::new("cleanups", operation_count / 2),
             log,
+            lease_deadlines,
             default_limits: followers.default_limits.clone(),
             followers,
             is_signing_key_accepted,
@@ -120,6 +124,14 @@ impl AttachmentServices {
                 MAX_FOREGROUND_HANDOVER_COUNT,
             ),
         }
+    }
+
+    /// Precedes a write of `manifest`. It removes the former owners whose lease is known to have ended.
+    pub fn remove_ended_owners(&self, manifest: &mut Manifest) {
+        manifest
+            .owner
+            .former_owners
+            .retain(|&log_id| !self.lease_deadlines.has_lease_ended(log_id));
     }
 
     /// Selects the runtime of an attach or a release, which holds the permit until it ends. The

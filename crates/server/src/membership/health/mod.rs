@@ -35,9 +35,8 @@ use self::{
     reachability::StoreReachability,
     refusals::WriteRefusals,
 };
-use super::OwnershipLease;
+use super::{OwnershipLease, lease::MAX_CHECK_INTERVAL};
 
-const OWNERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const STORED_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// A slower request is repeated, so that one slow request does not count as a stall.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(750);
@@ -135,12 +134,12 @@ impl HealthMonitor {
 
     /// Confirms the log's owner at an interval, which renews `lease`. It never returns.
     async fn run_ownership_checks(&self, lease: &OwnershipLease) {
-        let mut start_time = Instant::now();
+        let mut start_time = self.log.get_creation_time();
         loop {
-            sleep_until(start_time + OWNERSHIP_CHECK_INTERVAL).await;
+            sleep_until(start_time + lease.get_check_interval()).await;
             start_time = Instant::now();
             self.progress.lock().read_stall_start.get_or_insert(start_time);
-            if lease.renew_from_log().await && start_time.elapsed() <= OWNERSHIP_CHECK_INTERVAL {
+            if lease.renew_from_log().await && start_time.elapsed() <= MAX_CHECK_INTERVAL {
                 self.progress.lock().read_stall_start = None;
             }
         }

@@ -1,0 +1,61 @@
+# Deletions and revocations wait for the lease of a former owner
+
+## Problem
+
+A server that was cut off from the store, its log servers and the controller served purged data and revoked tokens for 30 s after those calls had returned. The manual called this a limit, and
+[the journal](limit-revocation-without-communication.md) argued that such a server cannot tell a revocation from an outage. That is true, but the call can wait instead, as it already did for followers.
+
+The simulation hid it: the `partition` profile read from the servers only 30 s after a deletion, and no profile with faults read with a revoked token.
+RESULT_BEFORE
+
+## Design
+
+1. A lease counts from the start of a check that has found the log unsealed. So every lease ends at most one lease duration after the seal.
+2. An attach or a purge that replaces an owner without its release adds that owner's log to the manifest's `former_owners`. Moves, releases and the tombstone keep the set.
+3. The controller waits for those leases between the tombstone and the change of the catalog. A revocation gets the remaining time from the owner, and the client sleeps for it.
+4. Each process counts from the time at which it has first seen the seal. A controller skips the logs that the catalog lists as trimmed, which it does 45 s after the seal at the earliest.
+
+## Options
+
+Only the chosen ones were built. The others were rejected by the history given here.
+
+| Question | Option | Result |
+|---|---|---|
+| What the manifest records | A flag, like `may_have_followers`, and a wait that counts from the attach | A database that is released within 30 s of a failover keeps the flag. Its deletion waits 30 s a month later. |
+| | The end of the lease as a time | It compares the clocks of two machines, so a step of either shortens the wait. |
+| | Nothing; every deletion waits for every recent seal | It delays the deletions on all healthy servers. The catalog also lacks a log that its successor has sealed. |
+| | Only the last former owner | A server whose log is already sealed can still store a claim, so a later owner's seal can precede an earlier one's. |
+| | The logs | Chosen |
+| Who waits in a deletion | The server, before the tombstone | It holds one of the server's administrative permits, exceeds the controller's call timeout of 35 s, and cannot use the catalog's record of trimmed logs. |
+| | The request, after the catalog has changed | A second deletion gets `database_not_found` meanwhile, which callers take for success. |
+| | The controller's operation | Chosen. The server's reply carries the set, so a healthy deletion needs no further store request. |
+| Heartbeats | They renew the lease, as before | A later process of the server seals the log before it registers. Until then every controller accepts the old process, which renews a sealed log's lease without limit. |
+| | They never renew it | A lone server that reaches its controller but not the store would stop serving its cache, which a test forbids. |
+| | The controller reads the header for each heartbeat | Four more store requests per second and server, and heartbeats would depend on the store's latency. |
+| | The controller reads the header if the server's own checks are overdue | Chosen. It is a separate request, `confirm_log`, which a healthy server never sends. |
+| The duration | 30 s for every log | A purge in a failover takes over 30 s. |
+| | 6 s if log servers are configured | After a fallback to the store, an outage would end reads after 6 s. The sealer would also need a new header field. |
+| | By the destination that the header names | Chosen: 6 s with an ensemble, and 32 s without. The owner shortens its lease before it sends the CAS that names an ensemble. |
+
+## Cost
+
+- The lease without log servers rose from 30 to 32 s. Heartbeats had renewed it every 250 ms, and checks do so every 2 s, so 30 s would have ended reads after 28 s of an outage.
+- With log servers, reads now end after 6 s instead of 30 s if the store and two log servers are unreachable together. Checks run every second there.
+- A crashed server has no lease, but nothing proves its crash: a refused connection can come from a firewall, and a new process with its address can be on another machine. So the calls also wait after a crash.
+- A process that has not witnessed a failover counts from its first attach of a database that records it, and assumes 32 s. That affects revocations only, since a controller has the catalog.
+- An idle database that is never released or written gains one log id per failover.
+
+## What else had to change
+
+- **The revocation of a prefix token** skipped the databases that answered `database_not_found`. One whose deletion is waiting for a lease gives that answer while its former owner still serves the token. The call now waits until such a database has left the catalog.
+- **The first lease** counted from the start of the server, which follows the creation of its log by the scan of the cache directory. It now counts from before that creation.
+- **Deletions** use the client's `operation_timeout`, like moves, because 32 s exceed the default `request_timeout`. A client of 0.5.0 gets a timeout then, and repeats the call.
+
+## Measured
+
+RESULT_AFTER
+
+## Remains
+
+A manifest has the set only at format level 5, and a server of 0.5.0 has a lease of 30 s with log servers too. The promise therefore starts 32 s after the finalization of an upgrade.
+A pause of a virtual machine that stops both its clocks lengthens this lease like every other.
