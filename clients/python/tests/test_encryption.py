@@ -4,12 +4,8 @@ import ctypes
 import itertools
 import math
 import random
-import socket
-import socketserver
 import subprocess
 from contextlib import closing, suppress
-from threading import Thread
-from urllib.parse import urlsplit
 
 import apsw
 import pytest
@@ -388,45 +384,9 @@ def test_an_integrity_check_reads_the_latest_version_without_its_padding(
     assert len(fetch_rows(connection, "PRAGMA cipher_integrity_check")) == 1
 
 
-@pytest.fixture
-def url_without_name_locks(cluster):
-    """Yield the URL of a proxy whose controller does not know `lock_name`, like that of 0.3.0."""
-    controller = urlsplit(cluster["controller_url"])
-
-    def forward_bytes(source, destination):
-        with suppress(OSError):
-            while content := source.recv(65536):
-                destination.sendall(content.replace(b'"lock_name"', b'"lock_none"'))
-
-    class Handler(socketserver.BaseRequestHandler):
-        def handle(self):
-            with socket.create_connection((controller.hostname, controller.port)) as upstream:
-                Thread(target=forward_bytes, args=(upstream, self.request), daemon=True).start()
-                forward_bytes(self.request, upstream)
-
-    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as proxy:
-        proxy.daemon_threads = True
-        Thread(target=proxy.serve_forever, daemon=True).start()
-        yield f"http://127.0.0.1:{proxy.server_address[1]}"
-        proxy.shutdown()
-
-
-class UnreadableDatabaseError(Exception):
-    pass
-
-
-@pytest.mark.parametrize(
-    "has_name_locks",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(raises=UnreadableDatabaseError, strict=True)),
-    ],
-)
-def test_both_connections_that_race_to_create_a_database_can_read_it(
-    cluster, name, url_without_name_locks, has_name_locks
-):
-    """A known issue: without the lock on the name, each connection chooses its own salt."""
-    url = cluster["controller_url"] if has_name_locks else url_without_name_locks
+def test_both_connections_that_race_to_create_a_database_can_read_it(cluster, name):
+    """Without the lock on the name, each connection would choose its own salt."""
+    url = cluster["controller_url"]
     parameters = f"vfs=pagestore&url={url}&token={cluster['admin_token']}"
     first, second = (
         open_sqlcipher(name, "PRAGMA busy_timeout = 0", "'passphrase'", parameters) for _ in "ab"
@@ -439,12 +399,7 @@ def test_both_connections_that_race_to_create_a_database_can_read_it(
     except sqlcipher3.OperationalError:
         first.rollback()
     for connection in first, second:
-        try:
-            assert fetch_rows(connection) == []
-        except sqlcipher3.DatabaseError as error:
-            if "not a database" in str(error):
-                raise UnreadableDatabaseError from error
-            raise
+        assert fetch_rows(connection) == []
 
 
 @pytest.mark.xfail(

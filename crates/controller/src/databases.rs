@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use pagestore_manifest::{Manifest, Ownership, read_existing_manifest, replace_manifest};
+use pagestore_manifest::Ownership;
 use pagestore_protocol::{
     Fence, Principal, Tenant,
     control::{
         CreateOptions, DatabaseInfo, DatabaseSelector, DatabaseState, DatabaseUpdate,
-        NameLockOutcome, RestoredSettings, UpdatedDatabase,
+        NameLockOutcome, UpdatedDatabase,
     },
 };
 use pagestore_types::{ApiError, DatabaseId, DatabaseName, ErrorCode, ServerId};
@@ -58,13 +58,6 @@ impl Leader {
             let state = self.catalog.wait_for_operation(id, Operation::affects_name).await;
             // Without a record, the previous holder of the name has just been deleted.
             let Some(record) = state.databases.get(&id) else { continue };
-            // At format level 3, a controller that has taken over the creation does not know them.
-            if let Some(settings) = options.restored_settings
-                && record.is_importing
-                && record.import_key == options.import_key
-            {
-                self.store_restored_settings(id, settings).await?;
-            }
             if is_new {
                 return Ok(describe_database(&state, record));
             }
@@ -93,22 +86,6 @@ impl Leader {
         let is_granted = self.advisory_locks.lock_name(&name, holder, duration)?;
         let has_database = self.catalog.get_state().select_database(&name.into()).is_ok();
         Ok(NameLockOutcome { is_granted, has_database })
-    }
-
-    /// Does nothing if another call has already changed the manifest.
-    async fn store_restored_settings(
-        &self,
-        id: DatabaseId,
-        settings: RestoredSettings,
-    ) -> Result<(), ApiError> {
-        let stored = read_existing_manifest(&self.term.bucket, id).await?;
-        let Manifest { version, settings: stored_settings, owner, .. } = &stored.manifest;
-        if *version == 0 && !stored_settings.is_restored && owner.ownership != Ownership::Deleted {
-            let mut manifest = stored.manifest.clone();
-            manifest.set_restored_settings(settings.retention_s, settings.limits);
-            replace_manifest(&self.term.bucket, &stored, manifest).await?;
-        }
-        Ok(())
     }
 
     fn begin_create(

@@ -101,7 +101,6 @@ impl Finalization<'_> {
             )));
         }
         transaction.push(Change::RequireFormatLevel(level));
-        transaction.push(Change::SetDefaultRetentionVersion(transaction.default_retention_version));
         Ok(())
     }
 

@@ -276,16 +276,16 @@ fn create_unknown_token_error(id: u64) -> ApiError {
 }
 
 fn check_issuance(state: &CatalogState, rights: PrefixRights) -> Result<(), ApiError> {
-    Err(ApiError::invalid_argument(if !state.required_level.is_finalized() {
-        "prefix tokens require `pagestore cluster finalize`".to_owned()
-    } else if rights.access.is_none() && (rights.can_issue || !rights.can_create) {
-        "a token needs read or write access, unless its only right is to create databases"
-            .to_owned()
-    } else if state.prefix_tokens.len() >= MAX_TOKEN_COUNT {
-        format!("the cluster has {MAX_TOKEN_COUNT} prefix tokens, which is the limit")
-    } else {
-        return Ok(());
-    }))
+    Err(ApiError::invalid_argument(
+        if rights.access.is_none() && (rights.can_issue || !rights.can_create) {
+            "a token needs read or write access, unless its only right is to create databases"
+                .to_owned()
+        } else if state.prefix_tokens.len() >= MAX_TOKEN_COUNT {
+            format!("the cluster has {MAX_TOKEN_COUNT} prefix tokens, which is the limit")
+        } else {
+            return Ok(());
+        },
+    ))
 }
 
 fn require_right(is_granted: bool, requirement: &str) -> Result<(), ApiError> {

@@ -37,7 +37,6 @@ impl Leader {
             .map(|request_id| NamingRequest { request_id, name: new_name.clone() });
         let settings = update.owner_settings.unwrap_or_default();
         settings.limits.validate_values()?;
-        settings.limits.validate_format_level(self.term.bucket.get_format_level())?;
         let (renames, has_reservation) = (&self.routes.renames, settings != Default::default());
         // A refusal would leave the order of the attempts that reserve `new_name` to the callers'
         // backoff, in which one can starve.

@@ -201,7 +201,6 @@ impl ServerAdministration {
         fence: &Fence,
     ) -> Result<ClusterInfo, ApiError> {
         update.limits.validate_values()?;
-        update.limits.validate_format_level(self.term.bucket.get_format_level())?;
         let set_defaults = self.term.catalog.transact(|transaction| {
             let (mut defaults, version) =
                 (transaction.defaults, transaction.default_retention_version);

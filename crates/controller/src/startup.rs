@@ -69,7 +69,7 @@ impl Startup {
             result = wait_for_cluster(bucket, environment) => result?,
         };
         _ = self.cluster_id.set(cluster_id);
-        // A controller of release 0.3.0 lists its servers only in the catalog.
+        // The witness record may be lost, or lack the servers that have registered last.
         let peers = async {
             loop {
                 sleep(CATALOG_READ_DELAY).await;

@@ -41,7 +41,7 @@ impl LayerSet {
 /// An immutable object that lists layers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LayerList {
-    /// That of the manifest for which it was made. It selects the encoder.
+    /// The level of the manifest for which it was made.
     pub format_level: FormatLevel,
     /// No other object in the cluster has this name, so it proves the identity of the content.
     pub name: ObjectName,

@@ -44,7 +44,7 @@ pub struct DurabilityMark {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredFields", into = "StoredFields")]
 pub struct Manifest {
-    /// Selects the encoder. No write lowers it, so it fences every release that lacks this level.
+    /// No write lowers it, so it fences every release that lacks this level.
     pub format_level: FormatLevel,
     pub database_id: DatabaseId,
     /// Increases with every write, so that no two versions have the same ETag.
@@ -139,20 +139,18 @@ impl Manifest {
         self.settings.is_restored = true;
     }
 
-    /// Precedes every write. From level 4 on, it makes `max_rewind_lsn` known.
+    /// Precedes every write. It also makes `max_rewind_lsn` known.
     pub fn raise_format_level(&mut self, level: FormatLevel) {
-        if self.format_level.max(level) >= FormatLevel::V4 {
-            self.max_rewind_lsn = self.get_max_rewind_lsn();
-        }
+        self.max_rewind_lsn = self.get_max_rewind_lsn();
         self.format_level = self.format_level.max(level);
     }
 
     /// Returns a nonzero LSN above which there is no rewind. A rewind is a streamed commit, and therefore
     /// flushed, so the flushed LSN stands in for a value that no earlier version has stored.
     pub fn get_max_rewind_lsn(&self) -> Lsn {
-        match self.format_level >= FormatLevel::V4 && self.max_rewind_lsn > Lsn::ZERO {
-            true => self.max_rewind_lsn,
-            false => self.max_rewind_lsn.max(self.flushed.lsn).max(Lsn(1)),
+        match self.max_rewind_lsn {
+            Lsn::ZERO => self.flushed.lsn.max(Lsn(1)),
+            lsn => lsn,
         }
     }
 

@@ -98,9 +98,9 @@ fn decode_outcome(manifest: Manifest, outcome: WriteOutcome) -> Result<CasOutcom
         WriteOutcome::Conflict(Some(object)) => {
             let stored = decode_manifest(manifest.database_id, object)?;
             // An earlier attempt of this write has other bytes if the level has risen since.
-            let Manifest { format_level, max_rewind_lsn, .. } = stored.manifest;
+            let format_level = stored.manifest.format_level;
             let is_own_write = format_level < manifest.format_level
-                && stored.manifest == Manifest { format_level, max_rewind_lsn, ..manifest.clone() };
+                && stored.manifest == Manifest { format_level, ..manifest.clone() };
             Ok(if is_own_write {
                 let manifest = Manifest { format_level, ..manifest };
                 CasOutcome::Written(StoredManifest { manifest, ..stored })

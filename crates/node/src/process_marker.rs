@@ -21,7 +21,7 @@ use tokio::runtime::Handle;
 
 use crate::has_process;
 
-/// The objects of single servers. Followed by a server id alone, it is a record of release 0.3.0.
+/// The objects of single servers. The controller removes all others, such as the records of release 0.3.0.
 pub const SERVER_LOCATION_PREFIX: &str = "servers/";
 
 /// The cluster's default limits, for a server that starts while no controller answers. A controller of release

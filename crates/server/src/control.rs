@@ -12,7 +12,6 @@ use pagestore_protocol::{
 };
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_storage::{AttachMode, Attachment, ChangeQuery, TokenValidity, WriterCondition};
-use pagestore_store_identity::read_cluster_marker;
 use pagestore_types::{
     ApiError, ChangeSet, DatabaseDiagnostics, DatabaseId, ErrorCode, VersionQuery,
 };
@@ -241,13 +240,6 @@ async fn execute_request(
         }
         ServerRequest::UpdateLimits { update } => {
             update.validate_values()?;
-            if update.validate_format_level(engine.get_format_level()).is_err() {
-                // A finalization does not wait for a server that is not registered.
-                read_cluster_marker(&server.bucket, &server.environment)
-                    .await
-                    .map_err(|error| ApiError::unavailable(error.to_string()))?;
-                update.validate_format_level(engine.get_format_level())?;
-            }
             let attachment = &get_attachment().await?;
             let change = |fence: Fence| async move {
                 let result = attachment.settings.change_settings(move |settings| {

@@ -2,7 +2,6 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use pagestore_bucket::Bucket;
 use pagestore_platform::{Environment, Executor};
 use pagestore_protocol::{
     Authenticator, ChangeSequencer, CompletedCalls, ConnectionLimits, Permission, Principal,
@@ -33,7 +32,6 @@ pub(crate) struct ServerState {
     pub completed_calls: CompletedCalls,
     pub change_sequencer: Arc<ChangeSequencer>,
     pub engine: Arc<StorageEngine>,
-    pub bucket: Bucket,
     pub controller_link: pagestore_protocol::ControllerLink,
     pub foreground: Executor,
     pub load_reports: watch::Receiver<LoadReport>,

@@ -330,7 +330,7 @@ impl Confirmation<'_> {
         )))
     }
 
-    /// A node of release 0.3.0 completes a handshake without a confirmation, so that overrules no veto.
+    /// The confirmation of a peer overrules no veto.
     fn is_accepted_by_peer(&self, record: &WitnessRecord, verdict: Verdict) -> bool {
         self.is_confirmed_by_peer.load(SeqCst)
             && record.veto.is_none()
@@ -397,12 +397,7 @@ impl Confirmation<'_> {
         let (_, record) = try_join!(rejoin, async { Ok(WitnessRecord::read(bucket).await?) })?;
         // A salt is stored before its acceptance, so it is read after the record.
         let acceptances = Acceptances::read(bucket, &record.lineage).await?;
-        let mut salts = acceptances.list_salts();
-        // The upgrade of a stopped cluster needs an acceptance, and release 0.3.0 knows only the first salt.
-        if !bucket.get_format_level().is_finalized() {
-            salts.reverse();
-        }
-        *self.salts.lock() = salts;
+        *self.salts.lock() = acceptances.list_salts();
         Ok(record)
     }
 

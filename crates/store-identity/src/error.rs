@@ -43,8 +43,9 @@ pub enum VerificationError {
     )]
     UnsupportedLevel { required: FormatLevel },
     #[error(
-        "the cluster is running at format level {}, and a rolling upgrade needs level {}; stop all \
-         its nodes and start them with this release, which migrates the cluster",
+        "the cluster is running at format level {}, and a rolling upgrade needs level {}; either stop \
+         all its nodes and start them with this release, which migrates the cluster, or first upgrade it to \
+         release 0.5.0 and finalize that",
         format_level.0,
         FormatLevel::MIN_WRITABLE.0
     )]

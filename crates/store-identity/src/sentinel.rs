@@ -74,7 +74,7 @@ impl SentinelSweeper {
 }
 
 impl CheckedStore {
-    /// The layout is that of release 0.3.0, since an upgrade can replace the executable of a process.
+    /// The layout never changes, since an upgrade can replace the executable of a process.
     pub fn export_evidence(&self) -> [u64; 4] {
         let sentinels = &self.sentinels;
         sentinels.is_exported.store(true, SeqCst);

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{ApiError, DEFAULT_FOLLOWER_COUNT, MAX_FOLLOWER_COUNT, envelope::FormatLevel};
+use crate::{ApiError, DEFAULT_FOLLOWER_COUNT, MAX_FOLLOWER_COUNT};
 
 /// What the owner of a database enforces, besides the retention.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,16 +87,6 @@ impl LimitsUpdate {
             }
             None => Ok(()),
         }
-    }
-
-    /// Refuses what the formats of `level` cannot store.
-    pub fn validate_format_level(&self, level: FormatLevel) -> Result<(), ApiError> {
-        if self.follower_count.flatten().is_some() && !level.is_finalized() {
-            return Err(ApiError::invalid_argument(
-                "follower_count needs a finalized cluster; run `pagestore cluster finalize` first",
-            ));
-        }
-        Ok(())
     }
 
     pub fn apply_to(&self, limits: &mut DatabaseLimits) {

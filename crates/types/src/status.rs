@@ -149,7 +149,7 @@ pub struct ChangeSet {
     /// The current epoch. With `lsn` it identifies this version, even if the bucket is later
     /// restored and the LSN reused.
     pub writer_epoch: WriterEpoch,
-    /// No rewind has a higher LSN. A rewind that has begun counts, and one before `cluster finalize` does not.
+    /// No rewind has a higher LSN. A rewind that has begun counts.
     #[serde(default)]
     pub max_rewind_lsn: Lsn,
 }

@@ -176,7 +176,8 @@ impl Scenario {
                 Self { has_disaster: true, finalization_delay, ..Self::generate(base, random) }
             }
             Profile::Tokens => {
-                let base = [Profile::Small, Profile::Replicated, Profile::Streaming];
+                let base =
+                    [Profile::Small, Profile::Replicated, Profile::Streaming, Profile::Partition];
                 Self { has_prefix_tokens: true, ..Self::generate(random.choose_one(&base), random) }
             }
             Profile::Damage => {

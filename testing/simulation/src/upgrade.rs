@@ -7,7 +7,7 @@ use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::envelope::FormatLevel;
 use tokio::{
     task::{JoinHandle, spawn_local},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use crate::{context::Context, report::Violation, workload::create_client};
@@ -38,6 +38,6 @@ async fn finalize_cluster(context: Rc<Context>, delay: Duration) {
         }
         sleep(RETRY_DELAY).await;
     }
-    context.is_finalized.set(true);
+    context.finalization_time.set(Some(Instant::now()));
     context.recorder.record_event("cluster finalized", format_args!("{:?}", FormatLevel::LATEST));
 }

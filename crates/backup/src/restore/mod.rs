@@ -45,7 +45,7 @@ impl BackupStore {
         let cluster_info = cluster.client.get_cluster().await?;
         if cluster_info.format_level < FormatLevel::MIN_WRITABLE {
             let message =
-                "a restore needs format level 3 or above; run `pagestore cluster finalize`";
+                "a restore needs format level 4 or above; run `pagestore cluster finalize`";
             return Err(ApiError::invalid_argument(message));
         }
         cluster.verify_identity(&cluster_info, &self.environment).await?;

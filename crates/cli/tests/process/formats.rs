@@ -281,7 +281,6 @@ async fn verify_fixture(directory: &Path) {
     assert_answers().await;
     // Only a cluster of the previous release waits for the command, since it can be rolled back.
     let expected_level = match directory.file_name().and_then(|name| name.to_str()) {
-        Some("0.3.0") => 3,
         Some("0.4.0" | "0.5.0") => 4,
         _ => 5,
     };

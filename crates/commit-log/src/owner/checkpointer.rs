@@ -25,11 +25,10 @@ use super::{
     replication::{Destination, ReplicatorCommand},
     rewrite::rewrite_runs,
     shared::SharedState,
-    watermark::store_watermark,
 };
 use crate::{
     LogClosed, LogError, LogHeader,
-    format::{HeaderCas, ObjectName, Run, StoredHeader},
+    format::{HeaderCas, ObjectName, Run, StoredHeader, Watermark},
     garbage::delete_garbage,
     packing::{encode_checkpoint, plan_packs},
     run_table::{Relocation, RunTable},
@@ -125,7 +124,8 @@ impl Checkpointer {
         // A prepared destination is required until the CAS. While the store refuses reads or
         // writes, that would only add a condition to commits.
         let position = *self.shared.durable_position.borrow();
-        let write = store_watermark(&self.shared.bucket, self.shared.log_id, position);
+        let write =
+            Watermark { log_id: self.shared.log_id, position }.store_object(&self.shared.bucket);
         if !matches!(
             tokio::join!(biased; self.shared.ensure_header_open(), write),
             (Ok(()), Ok(()))

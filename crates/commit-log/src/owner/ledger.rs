@@ -28,9 +28,6 @@ pub struct LogStatistics {
     /// The part of `segment_count` that went only to log servers.
     pub replicated_segment_count: u64,
     pub segment_bytes: u64,
-    /// How often the oldest segment that is not durable has been stored, and has begun to wait for
-    /// a watermark.
-    pub watermark_wait_count: u64,
     pub bulk_pack_count: u64,
     pub bulk_pack_bytes: u64,
     pub hedged_request_count: u64,

@@ -24,7 +24,6 @@ mod senders;
 mod shared;
 mod store_check;
 mod ticket;
-mod watermark;
 mod writer;
 
 use std::{

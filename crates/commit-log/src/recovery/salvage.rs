@@ -391,7 +391,6 @@ impl LogRecovery {
         // entry before a stored one. A run with content is from a log server, which a lost bucket leaves too.
         if header.checkpoint == Some(LOST_CHECKPOINT)
             && damage.0.keys().all(|key| ObjectName::parse(key) == Some(ObjectName::Header))
-            && self.bucket.get_format_level().is_finalized()
         {
             let first_runs = candidates.iter_streams().map(|(_, runs)| runs[0].run.clone());
             leading_runs.append_runs(first_runs.filter(|run| run.content.is_none()).collect());

@@ -183,10 +183,11 @@ async fn lost_pack_or_checkpoint_is_reported() {
 
 #[tokio::test(start_paused = true)]
 async fn every_object_can_be_described() {
-    let fixture = Fixture::at_level_3().await;
+    let fixture = Fixture::new().await;
     fixture.write_commits(FIRST, 1..=1).await;
     advance_until_idle().await;
     fixture.append(FIRST, LogPayload::WriterEpoch(create_epoch_start(1))).await.unwrap();
+    fixture.replace_copies_by_watermark(2);
     fixture.recover(FIRST, 0).await.unwrap();
     let describe = |key: &String| {
         let content = fixture.store.get_object(key).unwrap();
@@ -249,52 +250,14 @@ async fn merge_reports_a_missing_pack_only_while_the_log_is_open() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn lost_last_segments_are_reported() {
+async fn lost_last_segments_of_format_level_3_are_reported() {
     for first_lost_position in [0, 2] {
-        let fixture = Fixture::at_level_3().await;
-        let failure = fixture.intercept_owner_puts(".watermark", Interception::Fail);
-        tokio::join!(fixture.write_commits(FIRST, 1..=3), async {
-            sleep(Duration::from_secs(1)).await;
-            drop(failure);
-        });
+        let fixture = Fixture::new().await;
+        fixture.write_commits(FIRST, 1..=3).await;
+        fixture.replace_copies_by_watermark(3);
         let keys: Vec<_> = (first_lost_position..3).map(|it| fixture.get_segment_key(it)).collect();
         keys.iter().for_each(|key| fixture.store.remove_object(key));
         let result = fixture.recover(FIRST, 0).await;
         assert!(matches!(&result, Err(LogError::Corrupt { key, .. }) if keys.contains(key)));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn watermarks_precede_acknowledgements_and_are_trimmed() {
-    let fixture = Fixture::at_level_3().await;
-    fixture.write_commits(FIRST, 1..=10).await;
-    assert_eq!(fixture.list_keys(".watermark").len(), 10);
-    advance_until_idle().await;
-    assert_eq!(fixture.list_keys(".watermark"), [""; 0]);
-    assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), create_small_commits(1..=10));
-}
-
-#[tokio::test(start_paused = true)]
-async fn owner_that_ends_before_a_segment_or_its_watermark_leaves_an_intact_log() {
-    for (extension, expected_lsn) in [(".segment", 1), (".watermark", 2)] {
-        let fixture = Fixture::at_level_3().await;
-        fixture.write_commits(FIRST, 1..=1).await;
-        let _stall = fixture.intercept_owner_puts(extension, Interception::Stall);
-        let ticket = fixture.append(FIRST, create_small_commit(2));
-        sleep(Duration::from_secs(1)).await;
-        assert!(!ticket.is_durable());
-        let expected = create_small_commits(1..=expected_lsn);
-        assert_eq!(fixture.recover(FIRST, 0).await.unwrap(), expected);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn lost_segment_of_the_last_moment_is_reported() {
-    let fixture = Fixture::at_level_3().await;
-    let _stall = fixture.intercept_owner_puts(".watermark", Interception::Stall);
-    let ticket = fixture.append(FIRST, create_small_commit(1));
-    sleep(Duration::from_secs(1)).await;
-    fixture.store.remove_object(&fixture.get_segment_key(0));
-    let result = fixture.recover(FIRST, 0).await;
-    assert!(result.is_err() || !ticket.is_durable(), "the loss is not reported");
 }

@@ -12,7 +12,7 @@ use pagestore_commit_log::{
 };
 use pagestore_manifest::{Manifest, Ownership, get_manifest_key};
 use pagestore_platform::{Environment, SimulatedNetwork};
-use pagestore_store_identity::create_cluster_at_level;
+use pagestore_store_identity::create_cluster;
 use pagestore_types::{
     Commit, DatabaseId, Generation, LogId, Lsn, PageSize, RecordBatch, ServerAddress, Timestamp,
     WriterEpoch, WriterEpochStart, WriterToken,
@@ -106,24 +106,25 @@ impl Fixture {
         Self::with_config(LogConfig::default(), 0).await
     }
 
+    /// Gives the log the form of format level 3, whose segments below `position` have a watermark and no copies.
+    pub fn replace_copies_by_watermark(&self, position: u64) {
+        self.list_keys(".copy").iter().for_each(|key| self.store.remove_object(key));
+        let key = self.get_segment_key(position).replace(".segment", ".watermark");
+        self.store.set_object(
+            &key,
+            pagestore_types::envelope::encode_envelope(*b"PSLW", 1, &(self.log.get_id(), position)),
+        );
+    }
+
     pub async fn with_config(config: LogConfig, seed: u64) -> Self {
-        Self::at_level(config, seed, FormatLevel::LATEST).await
-    }
-
-    /// Returns a log that writes watermarks instead of copies, as during a rolling upgrade.
-    pub async fn at_level_3() -> Self {
-        Self::at_level(LogConfig::default(), 0, FormatLevel::MIN_WRITABLE).await
-    }
-
-    async fn at_level(config: LogConfig, seed: u64, level: FormatLevel) -> Self {
         let store = MemoryStore::with_seed(seed);
         store.set_faults(MemoryFaults::with_latency(LATENCY));
         let network = SimulatedNetwork::new(seed);
         let environment = Environment::simulated(&network, "owner");
-        create_cluster_at_level(&store.connect(), &environment, level).await.unwrap();
+        create_cluster(&store.connect(), &environment).await.unwrap();
         let server_id = "server".parse().unwrap();
         let bucket = store.connect_as("owner");
-        bucket.raise_format_level(level);
+        bucket.raise_format_level(FormatLevel::LATEST);
         let log = CommitLog::create(bucket.clone(), environment.clone(), server_id, config)
             .await
             .unwrap();

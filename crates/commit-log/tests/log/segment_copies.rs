@@ -5,7 +5,6 @@ use std::time::Duration;
 use pagestore_bucket::{Interception, RequestFilter, RequestKind};
 use pagestore_commit_log::{LogClosed, LogError, LogRecovery, has_log_position};
 use pagestore_manifest::Ownership;
-use pagestore_types::envelope::FormatLevel;
 use tokio::time::sleep;
 
 use crate::fixture::*;
@@ -89,23 +88,6 @@ async fn copies_are_trimmed_and_erased() {
     assert!(fixture.store.get_object(&fixture.get_copy_key(3)).unwrap().ends_with(&[0; 100]));
     recovery.trim_sealed_log(log_id).await.unwrap();
     fixture.assert_only_fences_remain().await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn segment_from_before_the_finalization_still_waits_for_its_watermark() {
-    let fixture = Fixture::at_level_3().await;
-    let stall = fixture.intercept_owner_puts(".watermark", Interception::Stall);
-    let first_ticket = fixture.append(FIRST, create_small_commit(1));
-    sleep(4 * LATENCY).await;
-    fixture.owner_bucket.raise_format_level(FormatLevel::LATEST);
-    let second_ticket = fixture.append(FIRST, create_small_commit(2));
-    sleep(4 * LATENCY).await;
-    assert_eq!(fixture.list_keys(".copy"), [fixture.get_copy_key(1)]);
-    assert!(!first_ticket.is_durable() && !second_ticket.is_durable());
-    drop(stall);
-    second_ticket.await.unwrap();
-    fixture.write_commits(FIRST, 3..=5).await;
-    assert_eq!(fixture.list_keys(".watermark").len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -154,7 +154,7 @@ impl Candidate {
         }
         let mut changes = Vec::new();
         // Below level 3, each term counted the versions of the default retention in memory.
-        if state.required_level < FormatLevel::MIN_WRITABLE {
+        if state.required_level < FormatLevel::V3 {
             let version = RetentionCondition::compute_version_after(stored.head.term);
             changes.push(Change::SetDefaultRetentionVersion(version));
         }

@@ -365,7 +365,7 @@ impl CatalogRecovery {
         }
         self.state.apply(Change::RequireFormatLevel(self.reader.bucket.get_format_level()));
         // The last version is lost, or was counted in memory.
-        if !is_complete || old_state.required_level < FormatLevel::MIN_WRITABLE {
+        if !is_complete || old_state.required_level < FormatLevel::V3 {
             self.state.default_retention_version =
                 old_state.default_retention_version.max(floors.retention_version);
         }

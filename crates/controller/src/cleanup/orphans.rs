@@ -155,7 +155,6 @@ impl OrphanScanner {
         let mut keys: BTreeSet<_> = objects.into_iter().map(|object| object.key).collect();
         keys.remove(DEFAULT_LIMITS_KEY);
         for id in catalog.get_state().servers.keys() {
-            keys.remove(&format!("{SERVER_LOCATION_PREFIX}{id}"));
             keys.remove(&get_default_limits_key(id));
         }
         Ok(bucket.delete(&Vec::from_iter(keys)).await?)

@@ -50,9 +50,8 @@ impl Fleet {
         self.term.check_lease().await?;
         let write_sizes = self.health.lock().get_cluster_write_sizes(&id);
         let sharing_changes = self.health.lock().sharing_changes.list_changed_ids();
-        let is_finalized = self.term.bucket.get_format_level().is_finalized();
-        let follower_candidate_checksum = is_finalized
-            .then(|| FollowerCandidates::compute_checksum(&catalog.get_state(), &self.get_view()));
+        let follower_candidate_checksum =
+            Some(FollowerCandidates::compute_checksum(&catalog.get_state(), &self.get_view()));
         Ok(HeartbeatReply {
             interval_ms: HEARTBEAT_INTERVAL.as_millis() as u64,
             is_fenced,

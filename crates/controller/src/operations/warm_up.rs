@@ -86,8 +86,7 @@ impl Attempt {
         let request =
             ServerRequest::WarmFollower { destination, timeout_ms: max_wait.as_millis() as u32 };
         let call = self.fleet.call_server(source, self.record.id, request);
-        self.term.bucket.get_format_level().is_finalized()
-            && timeout(max_wait + SHORT_PREFETCH_ROUND, call).await == Ok(Ok(true))
+        timeout(max_wait + SHORT_PREFETCH_ROUND, call).await == Ok(Ok(true))
     }
 
     /// Has the attached `destination` load the layers that were written since `hot_set` was made.

@@ -189,7 +189,8 @@ async fn the_revocation_of_a_prefix_token_waits_for_a_deletion_in_progress() {
     let (cluster, _) = start_cluster(false).await;
     let id = cluster.create_counter("orders", 0).await.id;
     let rights = PrefixRights { access: Some(Access::Read), ..PrefixRights::default() };
-    let prefix_token = cluster.client.issue_prefix_token(parse_name("ord"), rights, TOKEN_TTL).await.unwrap();
+    let prefix_token =
+        cluster.client.issue_prefix_token(parse_name("ord"), rights, TOKEN_TTL).await.unwrap();
     let reader = DirectReader::connect(&cluster, id).await;
     cut_off_owner(&cluster);
     let revocation = async {

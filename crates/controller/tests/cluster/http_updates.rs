@@ -386,19 +386,19 @@ async fn check_update_after_failure(level: FormatLevel, is_leader_failure: bool)
 
 #[tokio::test(start_paused = true)]
 async fn an_update_keeps_its_new_name_across_a_crash_of_the_owner() {
-    for level in [FormatLevel::V3, FormatLevel::V4] {
+    for level in [FormatLevel::MIN_WRITABLE, FormatLevel::LATEST] {
         check_update_after_failure(level, false).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_update_keeps_its_new_name_across_a_crash_of_the_leader() {
-    check_update_after_failure(FormatLevel::V4, true).await;
+    check_update_after_failure(FormatLevel::LATEST, true).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_update_keeps_its_new_name_across_a_crash_of_the_leader_before_the_finalization() {
-    check_update_after_failure(FormatLevel::V3, true).await;
+    check_update_after_failure(FormatLevel::MIN_WRITABLE, true).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -422,11 +422,11 @@ async fn concurrent_updates_with_request_ids_wait_only_for_each_other() {
 
 #[tokio::test(start_paused = true)]
 async fn an_update_that_is_refused_for_one_field_changes_no_other() {
-    let (cluster, _) = crate::finalization::start_unfinalized_cluster().await;
+    let cluster = Cluster::start(2).await;
     cluster.create_counter("orders", 0).await;
     let expected = call_orders(&cluster, "GET", "").await;
     for body in [
-        r#"{"retention_s": 1, "follower_count": 0, "is_pinned": true}"#,
+        r#"{"retention_s": 1, "follower_count": 1000, "is_pinned": true}"#,
         r#"{"retention_s": 1, "expected_retention_version": 7, "max_size_bytes": 4096}"#,
     ] {
         assert_eq!(call_orders(&cluster, "PATCH", body).await["error"]["code"], "invalid_argument");

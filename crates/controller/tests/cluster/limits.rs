@@ -106,17 +106,6 @@ async fn an_allowance_admits_one_commit_and_its_bound_survives_a_failover() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn before_the_finalization_an_allowance_is_bounded_by_four_times_the_limit() {
-    let (cluster, _) = crate::finalization::start_unfinalized_cluster().await;
-    let database = cluster.create_counter("a", 0).await.database;
-    resize_database(&database, 6).await.unwrap();
-    let update = LimitsUpdate { max_size_bytes: Some(Some(4 * 512)), ..Default::default() };
-    database.update_limits(update).await.unwrap();
-    assert_eq!(grow_database(&database, 17).await, Some(ErrorCode::TooLarge));
-    assert_eq!(grow_database(&database, 16).await, None);
-}
-
-#[tokio::test(start_paused = true)]
 async fn rate_limits_hold_a_database_to_its_rates_and_delay_no_other() {
     let cluster = Cluster::start(1).await;
     let (database, mut other) =

@@ -35,7 +35,7 @@ async fn store_and_move(level: FormatLevel) -> (Cluster, Database, Writer) {
 
 #[tokio::test(start_paused = true)]
 async fn stored_commit_is_acknowledged_by_an_owner_with_a_lower_size_limit() {
-    for level in [FormatLevel::V3, FormatLevel::LATEST] {
+    for level in [FormatLevel::MIN_WRITABLE, FormatLevel::LATEST] {
         let (_cluster, database, writer) = store_and_move(level).await;
         let commit = |lsn, value| database.commit(writer.get_epoch(), create_commit(lsn, value));
         assert_eq!(commit(2, 7).await, Ok(Lsn(2)));

@@ -71,7 +71,7 @@ async fn check_later_retention_stays(
 #[tokio::test(start_paused = true)]
 async fn a_delayed_http_call_shortens_no_later_retention() {
     for retention_s in [None, Some(3600)] {
-        for level in [FormatLevel::V3, FormatLevel::V4] {
+        for level in [FormatLevel::MIN_WRITABLE, FormatLevel::LATEST] {
             check_later_retention_stays(level, retention_s, false).await;
             check_later_retention_stays(level, retention_s, true).await;
         }
@@ -80,7 +80,7 @@ async fn a_delayed_http_call_shortens_no_later_retention() {
 
 #[tokio::test(start_paused = true)]
 async fn a_current_http_call_and_its_retry_set_the_retention() {
-    for level in [FormatLevel::V3, FormatLevel::V4] {
+    for level in [FormatLevel::MIN_WRITABLE, FormatLevel::LATEST] {
         let cluster = start_cluster_at_level(level).await;
         cluster.create_counter("orders", 0).await;
         for uri in [DATABASE_URI, DEFAULTS_URI] {
@@ -107,7 +107,7 @@ async fn a_current_http_call_and_its_retry_set_the_retention() {
 
 #[tokio::test(start_paused = true)]
 async fn a_retention_version_from_before_the_finalization_outlasts_the_next_owner_and_leader() {
-    let mut cluster = start_cluster_at_level(FormatLevel::V3).await;
+    let mut cluster = start_cluster_at_level(FormatLevel::MIN_WRITABLE).await;
     let id = cluster.create_counter("orders", 0).await.id;
     for uri in [DATABASE_URI, DEFAULTS_URI] {
         send_update(&cluster, uri, &json!({"retention_s": null})).await;
@@ -148,7 +148,7 @@ async fn an_update_that_a_concurrent_retention_refuses_changes_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_retention_version_outlasts_the_finalization_and_a_restart() {
     for is_crash in [true, false] {
-        let mut cluster = start_cluster_at_level(FormatLevel::V3).await;
+        let mut cluster = start_cluster_at_level(FormatLevel::MIN_WRITABLE).await;
         let database = cluster.create_counter("orders", 0).await.database;
         database.set_retention(None).await.unwrap();
         if !is_crash {

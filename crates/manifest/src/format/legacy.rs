@@ -1,4 +1,4 @@
-//! The positional versions of manifests and layer lists: a decoder for each, and the encoder of level 3.
+//! The positional versions of manifests and layer lists: a decoder for each.
 //!
 //! Postcard concatenates fields without names, so a manifest of version `n` is the first `n` of the structs
 //! below. Before a type that they share with [`Manifest`] gains a field, give it a definition here, like
@@ -9,16 +9,13 @@ use std::{
     sync::Arc,
 };
 
-use bytes::Bytes;
 use pagestore_types::{
     BranchPoint, CommitDigest, CommitInfo, DatabaseId, DatabaseLimits, DatabaseSettings,
     Generation, Lsn, PageSize, RetentionCondition, Timestamp, UsageCounters, WriterEpoch,
     WriterEpochStart, WriterToken,
-    envelope::{
-        FormatError, FormatLevel, LegacyFormat, StoredFormat, decode_body, encode_envelope,
-    },
+    envelope::{FormatError, FormatLevel, LegacyFormat, decode_body},
 };
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::{
     CommitRange, DurabilityMark, Extent, LayerDescriptor, LayerKind, LayerList, LayerSet, Manifest,
@@ -32,7 +29,7 @@ const MARK_EXPIRATION_TIME: Timestamp = Timestamp(0);
 type Layers = Vec<Arc<LayerDescriptor>>;
 
 /// The layers follow these fields.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 struct FieldsV1 {
     database_id: DatabaseId,
     version: u64,
@@ -48,7 +45,7 @@ struct FieldsV1 {
     layer_lists: Vec<ObjectName>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 struct FieldsV2 {
     branch_point: Option<BranchPoint>,
     branch_ids: BTreeSet<DatabaseId>,
@@ -60,7 +57,7 @@ struct FieldsV2 {
     usage: UsageCounters,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(remote = "DatabaseSettings")]
 struct SettingsV2 {
     token_generation: u64,
@@ -68,7 +65,7 @@ struct SettingsV2 {
     limits: DatabaseLimits,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 struct FieldsV3 {
     commit_digests: Vec<CommitDigest>,
     /// An entry without a hold was stored only to select this version.
@@ -79,12 +76,12 @@ struct FieldsV3 {
     schema_rewind_lsn: Lsn,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 struct FieldsV4 {
     earlier_ids: BTreeSet<DatabaseId>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 struct FieldsV5 {
     retention_version: u64,
     hold_signing_key_ids: BTreeMap<u64, u32>,
@@ -97,79 +94,6 @@ fn create_restore_marker(database_id: DatabaseId) -> WriterEpochStart {
 }
 
 impl LegacyFormat for Manifest {
-    fn encode_level_3(&self) -> Bytes {
-        let Self {
-            database_id,
-            version,
-            page_size,
-            flushed,
-            oldest_lsn,
-            mut writer_epochs,
-            version_holds,
-            branch_point,
-            branch_ids,
-            origin_id,
-            deletion,
-            usage,
-            commit_digests,
-            hold_token_generations,
-            durability_marks,
-            earlier_ids,
-            hold_signing_key_ids,
-            owner: OwnerState { generation, ownership, .. },
-            layers: LayerSet { lists: layer_lists, inline: layers, may_have_orphans, .. },
-            settings:
-                ManifestSettings {
-                    retention_s,
-                    retention_version,
-                    name_version,
-                    is_restored: has_restored_settings,
-                    ..
-                },
-            ..
-        } = self.clone();
-        let settings = self.settings.get_enforced();
-        if has_restored_settings && flushed.lsn == Lsn::ZERO {
-            writer_epochs.insert(0, create_restore_marker(database_id));
-        }
-        let schema_rewind_lsn = Lsn::MAX;
-        let fields = (
-            FieldsV1 {
-                database_id,
-                version,
-                generation,
-                ownership,
-                page_size,
-                retention_s,
-                flushed,
-                oldest_lsn,
-                writer_epochs,
-                version_holds,
-                may_have_orphans,
-                layer_lists,
-            },
-            layers,
-            FieldsV2 {
-                branch_point,
-                branch_ids,
-                origin_id,
-                deletion,
-                name_version,
-                settings,
-                usage,
-            },
-            FieldsV3 {
-                commit_digests,
-                hold_token_generations,
-                durability_marks,
-                schema_rewind_lsn,
-            },
-            FieldsV4 { earlier_ids },
-            FieldsV5 { retention_version, hold_signing_key_ids },
-        );
-        encode_envelope(Self::MAGIC, 5, &fields)
-    }
-
     fn decode_legacy_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
         let (v2, v3, v4, v5) = Default::default();
         let fields = match version {
@@ -204,6 +128,7 @@ fn convert_manifest(
         v5.retention_version = v5.retention_version.max(min_version);
     }
     Manifest {
+        format_level: FormatLevel::V3,
         version: v1.version,
         owner: OwnerState::new(v1.generation, v1.ownership),
         layers: LayerSet {
@@ -240,10 +165,6 @@ fn convert_manifest(
 }
 
 impl LegacyFormat for LayerList {
-    fn encode_level_3(&self) -> Bytes {
-        encode_envelope(Self::MAGIC, 2, &(self.name, &self.layers))
-    }
-
     fn decode_legacy_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
         let fields = match version {
             1 => decode_body(body).map(|(name, layers)| (name, convert_layers(layers))),

@@ -61,6 +61,7 @@ fn create_layer_list(has_origin: bool) -> LayerList {
 fn create_manifest(format_version: u32) -> Manifest {
     let server = ServerAddress { id: "server".parse().unwrap(), address: "host:1".into() };
     let mut manifest = Manifest {
+        format_level: FormatLevel::V3,
         version: 30,
         owner: OwnerState::new(Generation(3), Ownership::Owned { server, log_id: LogId(31) }),
         flushed: CommitInfo { lsn: Lsn(32), time: Timestamp(33), page_count: 34 },
@@ -115,7 +116,8 @@ const LIMITS: DatabaseLimits = DatabaseLimits {
 
 fn create_empty_manifest() -> Manifest {
     let successor = ServerAddress { id: "successor".parse().unwrap(), address: "host:2".into() };
-    Manifest::new(DatabaseId(1), PageSize::DEFAULT, None, Some(successor))
+    let manifest = Manifest::new(DatabaseId(1), PageSize::DEFAULT, None, Some(successor));
+    Manifest { format_level: FormatLevel::V3, ..manifest }
 }
 
 fn create_import_manifest() -> Manifest {
@@ -134,6 +136,7 @@ fn every_field_of_every_version_is_decoded() {
         }
         assert_eq!(Manifest::decode(&read_fixture(&format!("manifest-v{version}"))), Ok(expected));
     }
+    assert_eq!(Manifest::decode(&read_fixture("unknown-rewind-v5")), Ok(create_manifest(5)));
     assert_eq!(LayerList::decode(&read_fixture("list-v1")), Ok(create_layer_list(false)));
     assert_eq!(LayerList::decode(&read_fixture("list-v2")), Ok(create_layer_list(true)));
 }
@@ -144,13 +147,6 @@ fn the_markers_of_a_restore_and_of_a_fence_are_no_epoch_and_no_token_generation(
         assert_eq!(Manifest::decode(&read_fixture(name)), Ok(create_import_manifest()));
     }
     assert_eq!(Manifest::decode(&read_fixture("fenced-v3")), Ok(create_empty_manifest()));
-}
-
-#[test]
-fn level_3_has_the_bytes_of_release_0_3_0() {
-    assert_eq!(create_manifest(5).encode(), read_fixture("unknown-rewind-v5"));
-    assert_eq!(create_import_manifest().encode(), read_fixture("import-v5"));
-    assert_eq!(create_layer_list(true).encode(), read_fixture("list-v2"));
 }
 
 #[test]
@@ -218,16 +214,26 @@ fn level_4_has_the_bytes_of_release_0_5_0() {
     assert_eq!(Manifest::decode(&content), Ok(manifest));
 }
 
+/// A backup and a manifest copy encode a manifest that no write has converted.
+#[test]
+fn a_manifest_of_an_earlier_version_keeps_every_field_in_the_current_version() {
+    for version in 1..=5 {
+        let manifest = Manifest::decode(&read_fixture(&format!("manifest-v{version}"))).unwrap();
+        let content = manifest.encode();
+        assert_eq!((content[4], Manifest::decode(&content)), (6, Ok(manifest)));
+    }
+}
+
 #[tokio::test]
 async fn a_writer_that_has_not_learned_of_the_finalization_keeps_the_level_of_a_manifest() {
     let (store, manifest) = (MemoryStore::new(), create_empty_manifest());
     let (finalized_bucket, bucket, id) = (store.connect(), store.connect(), manifest.database_id);
-    finalized_bucket.raise_format_level(FormatLevel::V4);
+    finalized_bucket.raise_format_level(FormatLevel::V5);
     crate::create_manifest(&finalized_bucket, manifest.clone()).await.unwrap();
     let current = read_existing_manifest(&bucket, id).await.unwrap();
     replace_manifest(&bucket, &current, manifest).await.unwrap();
     let stored = read_existing_manifest(&bucket, id).await.unwrap().manifest;
-    assert_eq!((stored.version, stored.format_level), (1, FormatLevel::V4));
+    assert_eq!((stored.version, stored.format_level), (1, FormatLevel::V5));
 }
 
 #[tokio::test]
@@ -235,7 +241,7 @@ async fn a_write_that_is_repeated_after_the_finalization_does_not_conflict_with_
     let (bucket, manifest) = (MemoryStore::new().connect(), create_empty_manifest());
     crate::create_manifest(&bucket, manifest.clone()).await.unwrap();
     let current = read_existing_manifest(&bucket, manifest.database_id).await.unwrap();
-    for level in [FormatLevel::V3, FormatLevel::V4] {
+    for level in [FormatLevel::V4, FormatLevel::V5] {
         bucket.raise_format_level(level);
         let outcome = replace_manifest(&bucket, &current, manifest.clone()).await.unwrap();
         assert!(matches!(outcome, CasOutcome::Written(_)), "{outcome:?}");

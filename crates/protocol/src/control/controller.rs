@@ -604,7 +604,7 @@ pub struct HeartbeatReply {
     pub takeover_memory_bytes: u64,
     #[serde(default)]
     pub default_limits: DatabaseLimits,
-    /// Changes with the result of `ListFollowerCandidates`. `None` until the cluster is finalized.
+    /// Changes with the result of `ListFollowerCandidates`.
     #[serde(default)]
     pub follower_candidate_checksum: Option<u64>,
     /// The catalog's head has at least this version.

@@ -59,16 +59,12 @@ impl DatabaseRecovery<'_> {
             // The owner that has written the newest layer may have started without refused commits.
             streams.retain(|stream| stream.generation.skip_refused_commits() >= layer_generation);
         }
-        let mut streams = Vec::from_iter(streams);
+        let streams = Vec::from_iter(streams);
         if let Some(pair) = streams.windows(2).find(|it| it[0].generation == it[1].generation) {
             return Err(create_ambiguity_failure(format!(
                 "logs {} and {} both have generation {}",
                 pair[0].log_id, pair[1].log_id, pair[0].generation
             )));
-        }
-        // No log is inherited before the finalization.
-        if !self.cluster.bucket.get_format_level().is_finalized() {
-            streams.drain(..streams.len().saturating_sub(1));
         }
         let mut chain = self.read_log_chain(&streams, Lsn::ZERO).await?;
         // A release that refuses commits logs its final LSN in the generation that it skips to.

@@ -372,7 +372,7 @@ impl Reservations {
     }
 
     /// Releases a database, whose transaction in progress keeps its write lock. That also goes to `successor`
-    /// first, which may not find it in the manifest. Waiting requests are refused, and wait there again.
+    /// first, because release 0.4.0 does not find it in the manifest. Waiting requests are refused, and wait there again.
     pub async fn release_database(
         &self,
         engine: &Arc<StorageEngine>,
@@ -393,27 +393,17 @@ impl Reservations {
         let _release = self.update_on_drop(database_id, |queue| queue.release_count -= 1);
         if let (Some(holder), Some(successor)) = (holder, &successor) {
             let remaining_duration = holder.get_remaining_duration();
-            let is_in_manifest = engine.get_format_level().is_finalized();
             let hand_over = || {
-                let handover = self.hand_over(
-                    database_id,
-                    holder,
-                    remaining_duration,
-                    is_in_manifest,
-                    &successor.address,
-                );
+                let handover =
+                    self.hand_over(database_id, holder, remaining_duration, &successor.address);
                 timeout(HANDOVER_TIMEOUT, handover)
             };
             let suspended_duration = self.lease.measure_suspended_duration();
-            let mut result = hand_over().await;
             // A timeout during a suspension of this process is no failure of the destination.
-            if !matches!(result, Ok(Ok(())))
+            if !matches!(hand_over().await, Ok(Ok(())))
                 && self.lease.measure_suspended_duration() > suspended_duration
             {
-                result = hand_over().await;
-            }
-            if !matches!(result, Ok(Ok(()))) && !is_in_manifest {
-                tracing::warn!(%database_id, ?result, "moving without the commit reservation");
+                _ = hand_over().await;
             }
         }
         match successor {
@@ -431,7 +421,6 @@ impl Reservations {
         database_id: DatabaseId,
         holder: Holder,
         remaining_duration: Duration,
-        is_in_manifest: bool,
         address: &str,
     ) -> Result<(), ApiError> {
         let request = ServerRequest::AdoptReservation {
@@ -440,7 +429,7 @@ impl Reservations {
             duration_ms: remaining_duration.as_millis() as u32,
             grant: holder.token.map(|(grant, _)| grant),
             admin_key_id: holder.admin_key_id,
-            is_in_manifest,
+            is_in_manifest: true,
         };
         let connection =
             Connection::connect_as_node(&self.environment, address, &self.authenticator).await?;

@@ -131,7 +131,7 @@ impl Attachment {
     ) -> Option<ErasureProgress> {
         // A cancelled update of the retention may have landed without having been published.
         let is_current = manifest.version == self.manifest.peek_committed().stored.manifest.version;
-        if !manifest.format_level.is_finalized() || !is_current || self.maintenance.has_job() {
+        if !is_current || self.maintenance.has_job() {
             return None;
         }
         let mut progress = self.compute_erasure_progress(map.branch_lsn > Lsn::ZERO);

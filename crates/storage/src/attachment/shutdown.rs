@@ -19,7 +19,7 @@ use std::{
     collections::BTreeSet,
     panic::AssertUnwindSafe,
     pin::pin,
-    sync::{Arc, atomic::Ordering},
+    sync::{Arc, OnceLock, atomic::Ordering},
     time::Duration,
 };
 
@@ -363,7 +363,6 @@ impl Attachment {
                 manifest.owner.generation = store.generation.skip_refused_commits();
                 let lsn = frozen.commit.lsn.max(start_lsn);
                 manifest.handover.refusal = (current.manifest.owner.list_log_streams().pop())
-                    .filter(|_| store.get_format_level().is_finalized())
                     .map(|stream| Box::new(StoredRefusal { stream, lsn }));
             }
             self.manifest.usage.record_usage(&mut manifest);
@@ -380,11 +379,7 @@ impl Attachment {
                 .then_some(self.get_shutdown().expiry_time);
             manifest.handover.rate_debts = self.limits.export_debts();
             manifest.handover.reservation = successor.as_ref().and_then(|_| {
-                let keeper = self
-                    .services
-                    .reservations
-                    .get()
-                    .filter(|_| store.get_format_level().is_finalized())?;
+                let keeper = self.services.reservations.get()?;
                 let attachment = ReleasedAttachment {
                     database_id: self.get_id(),
                     start_time: self.get_start_time(),

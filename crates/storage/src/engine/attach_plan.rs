@@ -71,8 +71,7 @@ pub(super) fn plan_attach(previous: &Manifest, inputs: &AttachInputs<'_>) -> Att
         manifest.suspend_expiry(inputs.time.earliest.saturating_add(resend_duration));
     }
     let streams = previous.owner.list_log_streams();
-    let may_inherit =
-        inputs.format_level.is_finalized() && streams.len() <= MAX_INHERITED_LOG_COUNT;
+    let may_inherit = streams.len() <= MAX_INHERITED_LOG_COUNT;
     AttachPlan { manifest, streams, may_inherit }
 }
 
@@ -106,7 +105,7 @@ pub(super) fn select_reservation_action(
     own_log_id: LogId,
 ) -> ReservationAction {
     match previous.owner.ownership {
-        Ownership::Released { .. } if previous.format_level.is_finalized() => {
+        Ownership::Released { .. } => {
             ReservationAction::Replace(previous.handover.reservation.as_deref().copied())
         }
         // A failover drops it.

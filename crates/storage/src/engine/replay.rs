@@ -1,7 +1,7 @@
 //! Applies the log entries that a manifest lacks, for an attach.
 //!
 //! They normally stay in the open memory layer, and the new manifest inherits their logs. If the memory for
-//! unflushed commits is short, or the format level has no inherited logs, they become runs of layers,
+//! unflushed commits is short, or the inherited logs would be too many, they become runs of layers,
 //! which are uploaded while later entries are downloaded. The memory then depends only on this server's
 //! layer size, and not on the size of the log or of any commit in it (I10).
 

@@ -8,7 +8,6 @@ use std::{sync::Arc, time::Duration};
 use pagestore_layer_store::LayerStore;
 use pagestore_types::{
     ApiError, ChangeSet, CommitInfo, DatabaseStatus, Lsn, VersionQuery, WriterEpoch,
-    envelope::FormatLevel,
 };
 
 use crate::{
@@ -187,12 +186,7 @@ impl VersionQueries {
         }
     }
 
-    /// Returns zero only if it is unknown: earlier format levels do not store it.
     fn get_max_rewind_lsn(&self) -> Lsn {
-        let committed = self.manifest.peek_committed();
-        match committed.stored.manifest.format_level >= FormatLevel::V4 {
-            true => committed.stored.manifest.get_max_rewind_lsn(),
-            false => Lsn::ZERO,
-        }
+        self.manifest.peek_committed().stored.manifest.get_max_rewind_lsn()
     }
 }

@@ -80,7 +80,9 @@ impl LimitEnforcer {
     /// Returns what a release stores, so that the next attachment does not start with unused rates.
     pub(crate) fn export_debts(&self) -> Option<Box<StoredRateDebts>> {
         let (reads, ingest) = (self.view.read_limit.export_debt(), self.ingest_limit.export_debt());
-        (reads.or(ingest).is_some() && self.store.get_format_level().is_finalized())
+        reads
+            .or(ingest)
+            .is_some()
             .then(|| Box::new(StoredRateDebts { time: self.get_time(), reads, ingest }))
     }
 
@@ -178,11 +180,8 @@ impl LimitEnforcer {
         if page_count <= allowed_page_count {
             return Ok(current);
         }
-        // Unless the bound is stored, each attach would multiply it.
-        let is_stored = self.store.get_format_level().is_finalized();
-        let base_page_count = if is_stored { allowed_page_count } else { limit_page_count };
         let earlier_bound = self.select_bound(current);
-        let max_page_count = base_page_count
+        let max_page_count = allowed_page_count
             .saturating_mul(MAX_GROWTH_FACTOR)
             .min(earlier_bound.unwrap_or(u64::MAX));
         if page_count > max_page_count {

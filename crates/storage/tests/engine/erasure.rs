@@ -139,7 +139,7 @@ async fn an_earlier_downtime_neither_delays_erasure_nor_shortens_the_retention()
 #[tokio::test(start_paused = true)]
 async fn an_earlier_downtime_delays_no_erasure_before_the_finalization() {
     for move_count in [0, 1, 3] {
-        check_erasure_after_downtime(FormatLevel::V3, move_count).await;
+        check_erasure_after_downtime(FormatLevel::MIN_WRITABLE, move_count).await;
     }
 }
 

@@ -8,16 +8,16 @@ use crate::support::*;
 #[tokio::test(start_paused = true)]
 async fn a_retention_version_is_stored_if_only_the_previous_owner_knows_of_the_finalization() {
     let mut cluster = Cluster::new(create_manual_config());
-    cluster.format_level = FormatLevel::V3;
+    cluster.format_level = FormatLevel::MIN_WRITABLE;
     let a = cluster.start_server("a", MemoryDisk::new()).await;
     let b = cluster.start_server("b", MemoryDisk::new()).await;
-    a.bucket.raise_format_level(FormatLevel::V4);
+    a.bucket.raise_format_level(FormatLevel::LATEST);
     let mut database = cluster.create_database(&a).await;
     database.commit_additions(4).await;
     database.move_between(&a, &b).await;
     database.attachment.retention.set_retention(None).await.unwrap();
 
-    cluster.format_level = FormatLevel::V4;
+    cluster.format_level = FormatLevel::LATEST;
     let restarted = cluster.crash_and_restart(&b, false).await;
     database.attach(&restarted).await;
     let check_condition = |current_s, version| {

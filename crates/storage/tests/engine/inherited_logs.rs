@@ -7,7 +7,7 @@ use pagestore_commit_log::LogRecovery;
 use pagestore_platform::MemoryDisk;
 use pagestore_reference as reference;
 use pagestore_storage::StorageConfig;
-use pagestore_types::{LogId, WriterToken, envelope::FormatLevel};
+use pagestore_types::{LogId, WriterToken};
 use tokio::time::sleep;
 
 use crate::support::*;
@@ -129,24 +129,19 @@ async fn a_branch_and_a_release_flush_the_inherited_commits() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn commits_are_uploaded_at_format_level_3_and_if_unflushed_memory_is_short() {
-    for (format_level, max_unflushed_bytes) in
-        [(FormatLevel::V3, 1 << 20), (FormatLevel::LATEST, 12 << 10)]
-    {
-        let mut cluster =
-            Cluster::new(StorageConfig { max_unflushed_bytes, ..create_manual_config() });
-        cluster.format_level = format_level;
-        let a = cluster.start_server("a", MemoryDisk::new()).await;
-        let b = cluster.start_server("b", MemoryDisk::new()).await;
-        let mut database = cluster.create_database(&a).await;
-        database.commit_additions(4).await;
-        claim_database(&b, &database, &a).await;
-        assert_eq!(cluster.list_layer_keys(&database).len(), 0);
-        cluster.fail_over(&mut database, &a, &b).await;
-        assert_eq!(list_inherited_logs(&cluster, &database).await, []);
-        assert!(trim_log(&cluster, &a).await);
-        cluster.verify_after_crash(&b, &mut database).await;
-    }
+async fn commits_are_uploaded_if_unflushed_memory_is_short() {
+    let mut cluster =
+        Cluster::new(StorageConfig { max_unflushed_bytes: 12 << 10, ..create_manual_config() });
+    let a = cluster.start_server("a", MemoryDisk::new()).await;
+    let b = cluster.start_server("b", MemoryDisk::new()).await;
+    let mut database = cluster.create_database(&a).await;
+    database.commit_additions(4).await;
+    claim_database(&b, &database, &a).await;
+    assert_eq!(cluster.list_layer_keys(&database).len(), 0);
+    cluster.fail_over(&mut database, &a, &b).await;
+    assert_eq!(list_inherited_logs(&cluster, &database).await, []);
+    assert!(trim_log(&cluster, &a).await);
+    cluster.verify_after_crash(&b, &mut database).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -154,7 +154,7 @@ async fn start_seeded_cluster(seed: u64) -> (Cluster, Server, Database, SmallRng
     config.compaction.target_layer_bytes = [2048, 8192, 1 << 20][seed as usize % 3];
     let mut cluster = Cluster::new(config);
     cluster.format_level =
-        if seed.is_multiple_of(5) { FormatLevel::V3 } else { FormatLevel::LATEST };
+        if seed.is_multiple_of(5) { FormatLevel::MIN_WRITABLE } else { FormatLevel::LATEST };
     let server = cluster.start_server("a", MemoryDisk::new()).await;
     let database = cluster.create_database(&server).await;
     (cluster, server, database, SmallRng::seed_from_u64(seed))
@@ -619,10 +619,4 @@ async fn the_merge_of_a_pruned_delta_is_marked_incomplete() {
     let mut keys = cluster.list_layer_keys(&database);
     keys.retain(|key| !earlier_keys.contains(key));
     assert!(!keys.is_empty() && keys.iter().all(|key| is_marked_incomplete(&cluster, key)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn damage_keeps_no_expired_data_of_other_pages_before_the_finalization() {
-    let (cluster, _server, database) = compact_above_damage(FormatLevel::V3).await;
-    assert!(!has_secret(&cluster, &database), "the expired data is still stored");
 }

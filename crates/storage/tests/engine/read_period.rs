@@ -59,7 +59,7 @@ async fn a_deletion_or_a_move_back_first_ends_the_read_period() {
     for is_deletion in [true, false] {
         let (_cluster, a, _b, database) = start_read_period().await;
         match is_deletion {
-            true => expect_prompt(a.engine.delete(database.id)).await.unwrap(),
+            true => drop(expect_prompt(a.engine.delete(database.id)).await.unwrap()),
             false => drop(
                 expect_prompt(a.engine.attach(database.id, AttachMode::Ordered)).await.unwrap(),
             ),

@@ -44,7 +44,7 @@ fn create_commit(lsn: u64, value: u64) -> Commit {
 
 #[tokio::test(start_paused = true)]
 async fn only_the_stored_records_are_acknowledged_after_flushes_moves_and_crashes() {
-    let levels = [FormatLevel::V1, FormatLevel::V2, FormatLevel::V3, FormatLevel::V4];
+    let levels = [FormatLevel::V1, FormatLevel::V2, FormatLevel::V4, FormatLevel::V5];
     for (level, is_streamed) in levels.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let (mut cluster, mut a, mut b, mut database) = start_at_level(level).await;
         database.commit_additions(4).await;
@@ -91,15 +91,12 @@ async fn only_the_stored_records_are_acknowledged_after_flushes_moves_and_crashe
             }
         }
         database.verify(&[1, 3, 5]).await;
-        // Release 0.3.0 reads no later manifest than version 5.
-        let key = pagestore_manifest::get_manifest_key(database.id);
-        assert_eq!(cluster.store.get_object(&key).unwrap()[4] > 5, level.is_finalized());
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_latest_commit_can_be_resent_after_the_version_before_it_has_expired() {
-    let (mut cluster, a, mut b, mut database) = start_at_level(FormatLevel::V3).await;
+    let (mut cluster, a, mut b, mut database) = start_at_level(FormatLevel::LATEST).await;
     database.commit(create_commit(10, 1)).await;
     database.commit(create_commit(20, 1)).await;
     database.attachment.retention.expire_versions(Lsn(20)).await.unwrap();

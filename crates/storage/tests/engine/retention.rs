@@ -207,7 +207,7 @@ async fn a_hold_protects_its_version_from_its_arrival_in_an_outage() {
 #[tokio::test(start_paused = true)]
 async fn an_attach_that_overlaps_the_finalization_does_not_lower_the_retention_version() {
     let mut cluster = Cluster::new(create_manual_config());
-    cluster.format_level = FormatLevel::V3;
+    cluster.format_level = FormatLevel::MIN_WRITABLE;
     let server = cluster.start_server("a", MemoryDisk::new()).await;
     let mut database = cluster.create_database(&server).await;
     let (sender, receiver) = std::sync::mpsc::channel();
@@ -220,7 +220,7 @@ async fn an_attach_that_overlaps_the_finalization_does_not_lower_the_retention_v
     let pause = server.pause_at("attach.before_manifest", &database);
     tokio::join!(database.attach(&server), async {
         pause.wait_until_reached().await;
-        server.bucket.raise_format_level(FormatLevel::V4);
+        server.bucket.raise_format_level(FormatLevel::LATEST);
         pause.release();
     });
     database.attachment.retention.set_retention_if(None, report_version).await.unwrap();

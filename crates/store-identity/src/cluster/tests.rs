@@ -83,14 +83,14 @@ async fn refuses_a_store_that_ignores_a_condition() {
 
 #[tokio::test]
 async fn every_handle_learns_the_level_at_which_the_cluster_was_created() {
-    for level in [FormatLevel::V3, FormatLevel::V4] {
+    for level in [FormatLevel::V4, FormatLevel::V5] {
         let (store, environment) = (MemoryStore::new(), Environment::system());
         create_cluster_at_level(&store.connect(), &environment, level).await.unwrap();
         let bucket = store.connect();
         let other_bucket = store.connect().with_format_level_of(&bucket);
         create_cluster(&bucket, &environment).await.unwrap();
         assert_eq!(other_bucket.get_format_level(), level);
-        // Release 0.3.0 reads the level only if the envelope has version 2.
+        // An earlier release names the level in its refusal only if the envelope has version 2.
         let content = bucket.get(CLUSTER_KEY).await.unwrap().unwrap().content;
         assert_eq!(content[4..8], 2_u32.to_le_bytes());
     }

@@ -26,14 +26,9 @@ impl FormatLevel {
     /// The formats of release 0.6.0. `docs/internals/format-versions.md` lists them, and says how to add one.
     pub const V5: Self = Self(5);
     /// The lowest level that this build writes. A cluster below it is migrated when it starts.
-    pub const MIN_WRITABLE: Self = Self::V3;
+    pub const MIN_WRITABLE: Self = Self::V4;
     /// The highest level that this build reads and writes.
     pub const LATEST: Self = Self::V5;
-
-    /// Returns whether an upgrade from release 0.3.0 is finalized.
-    pub fn is_finalized(self) -> bool {
-        self >= Self::V4
-    }
 }
 
 impl Default for FormatLevel {

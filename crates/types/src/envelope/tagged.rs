@@ -15,17 +15,14 @@ const MAX_COMPRESSION_RATIO: usize = 255;
 /// Bounds the stack that skipping an unknown field uses.
 const MAX_NESTING_DEPTH: usize = 32;
 
-/// The positional versions of a tagged format, which levels 1 to 3 have.
+/// The positional versions of a tagged format, which levels 1 to 3 have. They are only read.
 pub trait LegacyFormat: Sized {
-    /// Returns the envelope that release 0.3.0 reads. It omits the fields of later levels.
-    fn encode_level_3(&self) -> Bytes;
-
     /// Converts the `body` of a released `version`. Returns `None` if there is no such version.
     fn decode_legacy_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>>;
 }
 
 /// Implements [`StoredFormat`](super::StoredFormat) for a type with a [`LegacyFormat`]. The field `level`
-/// of each value selects its encoder.
+/// of each value is stored in its envelope.
 ///
 /// Names are stored, so a new field needs `#[serde(default)]`, and a renamed one `#[serde(rename)]`.
 #[macro_export]
@@ -39,10 +36,7 @@ macro_rules! implement_tagged_format {
                 const FORMAT_VERSION: u32 = $version;
 
                 fn encode(&self) -> bytes::Bytes {
-                    match self.$level.is_finalized() {
-                        true => encode_tagged_envelope(Self::MAGIC, $version, self.$level, self),
-                        false => self.encode_level_3(),
-                    }
+                    encode_tagged_envelope(Self::MAGIC, $version, self.$level, self)
                 }
 
                 fn decode_current_version(body: &[u8]) -> Result<Self, FormatError> {

@@ -27,10 +27,7 @@ pub(super) async fn run_replica_reader(database: &TrackedDatabase) -> Result<(),
         if random.generate_bool(0.005) {
             let follower_count = Some(random.choose_one(&[None, Some(0), Some(2), Some(4)]));
             let update = LimitsUpdate { follower_count, ..Default::default() };
-            let is_finalized = context.is_finalized.get();
-            if let Err(error) = handle.update_limits(update).await
-                && (is_finalized || !error.message.contains("cluster finalize"))
-            {
+            if let Err(error) = handle.update_limits(update).await {
                 database.check_error("update_limits", &error)?;
             }
         }

@@ -65,7 +65,6 @@ pub(super) async fn run_reservation_holder(database: &TrackedDatabase) -> Result
         let (holder_id, other_id) = (random.generate_u64(), random.generate_u64());
         let lsn = Lsn(database.get_knowledge().durable_lsn);
         let end_time = Instant::now() + RESERVATION_DURATION - CLOCK_ERROR;
-        let was_finalized = context.is_finalized.get();
         if !reserve_commit(database, &handle, holder_id, lsn, RESERVATION_DURATION).await? {
             continue;
         }
@@ -73,8 +72,8 @@ pub(super) async fn run_reservation_holder(database: &TrackedDatabase) -> Result
         let is_granted_twice =
             reserve_commit(database, &other_handle, other_id, lsn, Duration::from_millis(1))
                 .await?;
-        // A failover drops the reservation, and so does an eviction below format level 4.
-        if Instant::now() < end_time && was_finalized && !context.may_have_failed_over.get() {
+        // A failover drops the reservation.
+        if Instant::now() < end_time && !context.may_have_failed_over.get() {
             ensure!(!is_granted_twice, "two holders have reserved the commit after LSN {lsn}");
             database.record_event("reservation verified", format_args!("after {lsn}"));
         }

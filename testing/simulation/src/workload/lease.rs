@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use pagestore_commit_log::MAX_LEASE_DURATION;
 use pagestore_platform::Environment;
 use pagestore_protocol::{Connection, ReadRequest, Request};
 use pagestore_types::{ErrorCode, Lsn, ReadTarget, Secret};
@@ -17,9 +18,10 @@ use crate::{
 
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Below format level 5, no manifest records its former owners.
+/// Below format level 5, no manifest records its former owners, so their leases can outlast the finalization.
 pub(super) fn are_former_owners_recorded(context: &Context) -> bool {
     context.scenario.finalization_delay.is_none()
+        || context.finalization_time.get().is_some_and(|time| time.elapsed() >= MAX_LEASE_DURATION)
 }
 
 /// Reads `database` from every server with `token`. Call it as soon as `call`, which must end those reads,

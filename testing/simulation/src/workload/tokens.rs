@@ -61,7 +61,7 @@ async fn use_and_revoke_token(
     let handle = tenant.open_database(id).await?;
     handle.get_status().await?;
     client.revoke_tokens(id).await?;
-    spawn_lease_check(database, issued.token.into(), "revocation");
+    spawn_lease_check(database, issued.token, "revocation");
     let mut generations = database.context.ended_token_generations.borrow_mut();
     let generation = generations.entry(id).or_default();
     *generation = issued.grant.token_generation.max(*generation);

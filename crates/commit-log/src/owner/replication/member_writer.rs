@@ -36,7 +36,7 @@ impl MemberWriter {
         tail: &Tail,
     ) {
         loop {
-            let is_queue_full = self.queue_segments(shared, link, tail);
+            let is_queue_full = self.queue_segments(link, tail);
             match link.poll_event(context, shared) {
                 Poll::Ready(event) => self.handle_event(event, shared, link, tail),
                 Poll::Pending => {
@@ -55,7 +55,7 @@ impl MemberWriter {
     }
 
     /// Returns whether segments remain because the queue is full.
-    fn queue_segments(&mut self, shared: &SharedState, link: &mut MemberLink, tail: &Tail) -> bool {
+    fn queue_segments(&mut self, link: &mut MemberLink, tail: &Tail) -> bool {
         if let Some(position) = self.next_position.take_if(|next| *next < tail.get_first_position())
         {
             link.close_connection(format!("position {position} was trimmed before it was sent"));
@@ -64,7 +64,7 @@ impl MemberWriter {
         else {
             return false;
         };
-        if !self.is_watching_space && shared.bucket.get_format_level().is_finalized() {
+        if !self.is_watching_space {
             self.is_watching_space = true;
             connection.push_request(&MemberRequest::WatchSpace);
         }

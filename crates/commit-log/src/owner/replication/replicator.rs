@@ -156,7 +156,7 @@ impl Replicator {
     /// Returns the position below which `destination` has every segment, if it has opened the log.
     fn get_end(&self, destination: &Destination) -> Option<u64> {
         match destination {
-            Destination::Store => self.store.as_ref().map(StoreWriter::get_proven_end),
+            Destination::Store => self.store.as_ref().map(StoreWriter::get_stored_end),
             Destination::Ensemble(members) => {
                 compute_quorum_value(members, |member| self.members.get_state(member)?.synced_end)
             }

@@ -12,53 +12,35 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{
-    FutureExt, StreamExt,
-    future::{BoxFuture, OptionFuture},
-    stream::FuturesOrdered,
-};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use pagestore_bucket::{Bucket, WriteOutcome};
 
 use super::tail::Tail;
 use crate::{
     LogClosed,
     format::ObjectName,
-    owner::{shared::SharedState, watermark::WatermarkWriter},
+    owner::shared::SharedState,
     retry::{AdaptiveHedge, Hedge, HedgedResult},
 };
 
 type SegmentWrite = BoxFuture<'static, HedgedResult<Result<WriteOutcome, LogClosed>>>;
 
 pub(super) struct StoreWriter {
-    /// Every segment from this writer's first position up to here is stored.
+    /// Every segment from this writer's first position up to here is stored, with its copy.
     stored_end: u64,
     /// The writes of the positions from `stored_end`.
     writes: FuturesOrdered<SegmentWrite>,
     hedge: AdaptiveHedge,
-    /// The positions from here have copies. Those below it need a watermark.
-    first_copied_position: u64,
-    watermarks: WatermarkWriter,
 }
 
 impl StoreWriter {
     pub fn new(shared: &SharedState, first_position: u64) -> Self {
         let hedge = AdaptiveHedge::new(shared.config.segment_policy.hedge_factor);
-        let watermarks = WatermarkWriter::new(shared, first_position);
-        Self {
-            stored_end: first_position,
-            writes: FuturesOrdered::new(),
-            hedge,
-            first_copied_position: first_position,
-            watermarks,
-        }
+        Self { stored_end: first_position, writes: FuturesOrdered::new(), hedge }
     }
 
-    /// Returns the position below which the store has the segments, and the evidence of each.
-    pub fn get_proven_end(&self) -> u64 {
-        match self.watermarks.stored_position {
-            position if position < self.first_copied_position => position,
-            _ => self.stored_end,
-        }
+    pub fn get_stored_end(&self) -> u64 {
+        self.stored_end
     }
 
     pub fn estimate_queueing_delay(&self) -> Duration {
@@ -74,12 +56,8 @@ impl StoreWriter {
     ) {
         for position in self.stored_end + self.writes.len() as u64..tail.get_end() {
             let content = tail.get_segment(position).expect("only durable segments are trimmed");
-            let has_copy = shared.bucket.get_format_level().is_finalized();
-            if !has_copy {
-                self.first_copied_position = position + 1;
-            }
             let hedge = self.hedge.hedge.clone();
-            let write = write_segment(shared.clone(), hedge, position, content, has_copy);
+            let write = write_segment(shared.clone(), hedge, position, content);
             self.writes.push_back(write.boxed());
         }
         while let Poll::Ready(Some(result)) = self.writes.poll_next_unpin(context) {
@@ -88,22 +66,12 @@ impl StoreWriter {
                 self.writes.push_front(std::future::pending().boxed());
                 return shared.fence("a seal occupies the position of the next segment");
             }
-            if self.stored_end == self.get_proven_end()
-                && self.stored_end < self.first_copied_position
-            {
-                shared.ledger.lock().statistics.watermark_wait_count += 1;
-            }
             self.stored_end += 1;
             self.hedge.record_latency(&result);
             if result.was_hedged {
                 shared.ledger.lock().statistics.hedged_request_count += 1;
             }
         }
-        self.watermarks.poll_writes(
-            context,
-            shared,
-            self.stored_end.min(self.first_copied_position),
-        );
     }
 }
 
@@ -113,7 +81,6 @@ async fn write_segment(
     hedge: Hedge,
     position: u64,
     content: Bytes,
-    has_copy: bool,
 ) -> HedgedResult<Result<WriteOutcome, LogClosed>> {
     let (bucket, content) = (&shared.runtimes.segments.bucket, &content);
     let [key, copy_key] = &[ObjectName::Segment(position), ObjectName::SegmentCopy(position)]
@@ -126,15 +93,14 @@ async fn write_segment(
     };
     let put_copy = async {
         let put = |bucket: Bucket| async move { bucket.put(copy_key, content.clone()).await };
-        let write = has_copy.then(|| hedge.run_request(|| shared.write_checked(bucket, put)));
-        Ok(OptionFuture::from(write).await)
+        Ok(hedge.run_request(|| shared.write_checked(bucket, put)).await)
     };
     match tokio::try_join!(biased; create_segment, put_copy) {
-        Ok((segment, Some(copy))) => HedgedResult {
+        Ok((segment, copy)) => HedgedResult {
             value: copy.value.and(segment.value),
             latency: segment.latency,
             was_hedged: segment.was_hedged || copy.was_hedged,
         },
-        Ok((segment, None)) | Err(segment) => segment,
+        Err(segment) => segment,
     }
 }

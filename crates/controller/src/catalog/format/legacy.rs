@@ -1,18 +1,15 @@
-//! The positional versions of the catalog's objects: a decoder for each, and the encoder of level 3.
+//! The positional versions of the catalog's objects: a decoder for each.
 //!
 //! Postcard stores neither the names of fields nor those of variants. Before a type that is shared with
 //! [`Change`] gains a field, give it a definition here, like [`DatabaseV1`]. The fixtures detect an omission.
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use pagestore_protocol::control::RestoredSettings;
 use pagestore_types::{
     DatabaseDefaults, DatabaseId, DatabaseLimits, DatabaseName, ErrorCode, LogId, PageSize,
     ServerId, Timestamp, Zone,
-    envelope::{
-        FormatError, FormatLevel, LegacyFormat, StoredFormat, decode_body, encode_envelope,
-    },
+    envelope::{FormatError, FormatLevel, LegacyFormat, decode_body},
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,20 +22,6 @@ use super::{
 const RESERVATION_ID: DatabaseId = DatabaseId(0);
 
 impl LegacyFormat for Head {
-    fn encode_level_3(&self) -> Bytes {
-        let Self { cluster_id, version, term, leader, chunks, tail, required_level } = self;
-        let fields = (
-            cluster_id,
-            version,
-            term,
-            leader,
-            chunks,
-            convert_changes::<_, LegacyChange>(tail.clone()),
-            required_level,
-        );
-        encode_envelope(Self::MAGIC, 3, &fields)
-    }
-
     fn decode_legacy_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
         let omit_checksums = |names: Vec<ChunkName>| {
             Vec::from_iter(names.into_iter().map(|name| ChunkReference { name, checksum: None }))
@@ -52,18 +35,13 @@ impl LegacyFormat for Head {
             _ => return None,
         };
         Some(fields.map(|((cluster_id, version, term, leader, chunks, tail), required_level)| {
-            let tail = convert_changes::<LegacyChange, _>(tail);
+            let tail = convert_changes(tail);
             Self { cluster_id, version, term, leader, chunks, tail, required_level }
         }))
     }
 }
 
 impl LegacyFormat for Chunk {
-    fn encode_level_3(&self) -> Bytes {
-        let changes = convert_changes::<_, LegacyChange>(self.changes.clone());
-        encode_envelope(Self::MAGIC, 2, &(self.identity, changes))
-    }
-
     fn decode_legacy_version(version: u32, body: &[u8]) -> Option<Result<Self, FormatError>> {
         let fields = match version {
             1 => decode_body(body).map(|changes| (None, changes)),
@@ -71,14 +49,14 @@ impl LegacyFormat for Chunk {
             _ => return None,
         };
         Some(fields.map(|(identity, changes)| {
-            let changes = convert_changes::<LegacyChange, _>(changes);
+            let changes = convert_changes(changes);
             Self { format_level: FormatLevel::V3, identity, changes }
         }))
     }
 }
 
-fn convert_changes<Source, Target: From<Source>>(changes: Vec<Source>) -> Vec<Target> {
-    changes.into_iter().map(Target::from).collect()
+fn convert_changes(changes: Vec<LegacyChange>) -> Vec<Change> {
+    changes.into_iter().map(Change::from).collect()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,27 +113,9 @@ struct DefaultsV2 {
     limits: DatabaseLimits,
 }
 
-/// Implements both conversions. The listed variants have the same fields in both types.
-macro_rules! implement_conversions {
+/// Implements the conversion. The listed variants have the same fields in both types.
+macro_rules! implement_conversion {
     ($($variant:ident($($field:ident),*),)*) => {
-        impl From<Change> for LegacyChange {
-            fn from(change: Change) -> Self {
-                match change {
-                    Change::PutDatabase(record) => {
-                        let (counters, record) = (record.counters, Arc::unwrap_or_clone(record));
-                        match counters == DatabaseCounters::default() {
-                            true => Self::PutDatabase(record),
-                            false => Self::PutDatabaseWithCounters(record, counters),
-                        }
-                    }
-                    Change::PutPrefixToken(_) | Change::RemovePrefixToken(_) => {
-                        unreachable!("prefix tokens are issued only from level 4 on")
-                    }
-                    $(Change::$variant($($field),*) => Self::$variant($($field),*),)*
-                }
-            }
-        }
-
         impl From<LegacyChange> for Change {
             fn from(change: LegacyChange) -> Self {
                 if let LegacyChange::AbandonCreation(RESERVATION_ID, _, message) = &change
@@ -176,7 +136,7 @@ macro_rules! implement_conversions {
     };
 }
 
-implement_conversions! {
+implement_conversion! {
     RemoveDatabase(id),
     FinishPurge(id),
     PutServer(record),
@@ -200,10 +160,16 @@ implement_conversions! {
 
 /// Returns a head or a chunk as release 0.1.0 would have written it.
 #[cfg(test)]
-pub(crate) fn convert_to_version_1(content: &[u8]) -> Bytes {
-    let select_changes = |mut changes: Vec<Change>| {
-        changes.retain(|change| matches!(change, Change::PutDatabase(_)));
-        convert_changes::<_, LegacyChange>(changes)
+pub(crate) fn convert_to_version_1(content: &[u8]) -> bytes::Bytes {
+    use pagestore_types::envelope::{StoredFormat, encode_envelope};
+
+    let select_changes = |changes: Vec<Change>| {
+        Vec::from_iter(changes.into_iter().filter_map(|change| match change {
+            Change::PutDatabase(record) => {
+                Some(LegacyChange::PutDatabase(Arc::unwrap_or_clone(record)))
+            }
+            _ => None,
+        }))
     };
     match Head::decode(content) {
         Ok(Head { version, term, leader, chunks, tail, .. }) => {

@@ -38,7 +38,7 @@ pub(crate) struct Head {
     pub leader: Option<LeaderIdentity>,
     pub chunks: Vec<ChunkReference>,
     pub tail: Vec<Change>,
-    /// That of the catalog. It selects the encoder, so an older controller cannot read it.
+    /// The level of the catalog. The envelope states it, so an older controller cannot read it.
     pub required_level: FormatLevel,
 }
 
@@ -203,7 +203,7 @@ pub(crate) struct DatabaseRecord {
     /// Identifies the import, or the request, that has created the database.
     pub import_key: Option<String>,
     pub counters: DatabaseCounters,
-    /// The settings that a pending `Create` puts into the first manifest. Level 3 does not store them.
+    /// The settings that a pending `Create` puts into the first manifest. Level 3 did not store them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restored_settings: Option<Box<RestoredSettings>>,
 }

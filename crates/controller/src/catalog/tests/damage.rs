@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::{format::convert_to_version_1, *};
 
-const LEVELS: [FormatLevel; 3] = [FormatLevel::V1, FormatLevel::V3, FormatLevel::V4];
+const LEVELS: [FormatLevel; 3] = [FormatLevel::V1, FormatLevel::V4, FormatLevel::V5];
 
 fn copy_objects(store: &MemoryStore) -> Vec<(String, Option<Bytes>)> {
     store.list_keys("").into_iter().map(|key| (key.clone(), store.get_object(&key))).collect()
@@ -17,9 +17,13 @@ fn copy_objects(store: &MemoryStore) -> Vec<(String, Option<Bytes>)> {
 /// Returns a store whose catalog has two chunks and a tail, and the head before the last change.
 async fn create_store(level: FormatLevel) -> (MemoryStore, Bytes) {
     let store = MemoryStore::new();
-    create_cluster_at_level(&store.connect(), &Environment::system(), level.max(FormatLevel::V3))
-        .await
-        .unwrap();
+    create_cluster_at_level(
+        &store.connect(),
+        &Environment::system(),
+        level.max(FormatLevel::MIN_WRITABLE),
+    )
+    .await
+    .unwrap();
     let (catalog, commits) = open_catalog(&store, "first").await;
     let mut older_head = None;
     for indexes in [0..600, 600..1200, 1200..1201] {

@@ -125,13 +125,11 @@ fn levels_1_and_2_are_decoded() {
 }
 
 #[test]
-fn level_3_has_the_bytes_of_release_0_3_0() {
+fn level_3_is_decoded() {
     let head = create_head(FormatLevel::V3, list_level_3_changes());
-    assert_eq!(head.encode(), read_fixture("head-v3"));
-    assert_eq!(Head::decode(&head.encode()), Ok(head));
+    assert_eq!(Head::decode(&read_fixture("head-v3")), Ok(head));
     let chunk = create_chunk(FormatLevel::V3, list_level_3_changes());
-    assert_eq!(chunk.encode(), read_fixture("chunk-v2"));
-    assert_eq!(Chunk::decode(&chunk.encode()), Ok(chunk));
+    assert_eq!(Chunk::decode(&read_fixture("chunk-v2")), Ok(chunk));
 }
 
 #[test]

@@ -77,7 +77,7 @@ async fn a_recovery_that_publishes_an_interrupted_restore_stores_its_manifest_co
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_keeps_the_revocations_limits_holds_and_epoch_order_of_its_import() {
-    for level in [FormatLevel::V3, FormatLevel::LATEST] {
+    for level in [FormatLevel::MIN_WRITABLE, FormatLevel::LATEST] {
         let (backups, cluster, import) = interrupt_restore(level, ".delta").await;
         let (id, limit) = (import.get_id(), Some(1 << 30));
         cluster.client.revoke_tokens(id).await.unwrap();
@@ -115,17 +115,12 @@ async fn check_restored_retention(level: FormatLevel, new_retention_s: Option<Op
 
 #[tokio::test(start_paused = true)]
 async fn a_restore_keeps_a_retention_that_was_set_on_its_import() {
-    for level in [FormatLevel::V3, FormatLevel::LATEST] {
+    for level in [FormatLevel::MIN_WRITABLE, FormatLevel::LATEST] {
         for new_retention_s in [None, Some(None), Some(Some(1_000_000))] {
             check_restored_retention(level, new_retention_s).await;
         }
     }
     check_restored_retention(FormatLevel::LATEST, Some(Some(60))).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_restore_at_format_level_3_keeps_a_shorter_retention_of_its_import() {
-    check_restored_retention(FormatLevel::V3, Some(Some(60))).await;
 }
 
 /// Gives `import` the manifest with which release 0.2.0 creates it: the cluster defaults.
@@ -140,7 +135,8 @@ async fn remove_restored_settings(cluster: &Cluster, import: &Database) {
 async fn a_restore_refuses_an_import_that_did_not_start_with_the_settings_of_the_backup() {
     // The import has the cluster default, or a retention that a call has set.
     for retention_s in [None, Some(60), BACKUP_RETENTION_S] {
-        let (backups, cluster, import) = interrupt_restore(FormatLevel::V3, ".delta").await;
+        let (backups, cluster, import) =
+            interrupt_restore(FormatLevel::MIN_WRITABLE, ".delta").await;
         remove_restored_settings(&cluster, &import).await;
         if retention_s.is_some() {
             import.set_retention(retention_s).await.unwrap();
@@ -292,9 +288,11 @@ async fn a_restored_manifest_that_is_rebuilt_without_a_copy_repeats_no_retention
 #[tokio::test(start_paused = true)]
 async fn an_import_that_is_attached_before_its_creation_is_repeated_has_the_settings_of_the_backup()
 {
-    for (level, has_takeover) in
-        [(FormatLevel::V3, false), (FormatLevel::LATEST, false), (FormatLevel::LATEST, true)]
-    {
+    for (level, has_takeover) in [
+        (FormatLevel::MIN_WRITABLE, false),
+        (FormatLevel::LATEST, false),
+        (FormatLevel::LATEST, true),
+    ] {
         let (backups, mut cluster, import) = interrupt_restore(level, ".delta").await;
         cluster.client.delete_database(import.get_id()).await.unwrap();
         let failpoint = cluster.pause_at("create.before_manifest", None);

@@ -207,7 +207,7 @@ async fn a_layer_of_an_earlier_generation_does_not_replace_a_logged_commit() {
 async fn check_recovery_with_refused_commit(level: FormatLevel) {
     let cluster = Cluster::new();
     let environment = Environment::simulated(&cluster.network, "creator");
-    create_cluster_at_level(&cluster.bucket, &environment, level.max(FormatLevel::V3))
+    create_cluster_at_level(&cluster.bucket, &environment, level.max(FormatLevel::MIN_WRITABLE))
         .await
         .unwrap();
     let cluster = cluster.start_nodes(2).await;

@@ -12,7 +12,7 @@ fn decode_marker(snapshot: &Snapshot) -> ClusterMarker {
 
 #[test]
 fn recovery_keeps_the_cluster_id_and_the_format_level() {
-    for level in [FormatLevel::V3, FormatLevel::LATEST] {
+    for level in [FormatLevel::MIN_WRITABLE, FormatLevel::LATEST] {
         let (mut snapshot, _) = run_paused(Snapshot::create(level));
         let expected = decode_marker(&snapshot);
         snapshot.objects.retain(|key, _| key != "cluster" && key != "catalog/head");

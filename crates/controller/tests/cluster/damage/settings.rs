@@ -151,7 +151,9 @@ async fn a_catalog_that_lacks_a_default_retention_does_not_repeat_its_version() 
 async fn check_lost_retention_versions(recovery_count: usize) {
     let cluster = Cluster::with_parts(SimulatedNetwork::new(20), MemoryStore::new());
     let environment = Environment::simulated(&cluster.network, "creator");
-    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V3).await.unwrap();
+    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::MIN_WRITABLE)
+        .await
+        .unwrap();
     let mut cluster = cluster.start_nodes(1).await;
     let Counter { id, database, .. } = cluster.create_counter("orders", 0).await;
     database.detach().await.unwrap();

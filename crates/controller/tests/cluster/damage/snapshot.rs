@@ -88,9 +88,13 @@ impl Snapshot {
         let mut snapshot = Self::default();
         let mut cluster = snapshot.create_cluster();
         let environment = Environment::simulated(&cluster.network, "creator");
-        create_cluster_at_level(&cluster.bucket, &environment, level.max(FormatLevel::V3))
-            .await
-            .unwrap();
+        create_cluster_at_level(
+            &cluster.bucket,
+            &environment,
+            level.max(FormatLevel::MIN_WRITABLE),
+        )
+        .await
+        .unwrap();
         snapshot.start_nodes(&mut cluster).await.unwrap();
         let mut history = vec![copy_objects(&cluster.store)];
         let mut databases = Vec::new();
@@ -137,9 +141,13 @@ impl Snapshot {
         let mut snapshot = Self::default();
         let mut cluster = snapshot.create_cluster();
         let environment = Environment::simulated(&cluster.network, "creator");
-        create_cluster_at_level(&cluster.bucket, &environment, level.max(FormatLevel::V3))
-            .await
-            .unwrap();
+        create_cluster_at_level(
+            &cluster.bucket,
+            &environment,
+            level.max(FormatLevel::MIN_WRITABLE),
+        )
+        .await
+        .unwrap();
         cluster.start_controller(CONTROLLER).await;
         cluster.start_server_with(0, |options| {
             options.settings.storage.compaction.target_layer_bytes = 4096;

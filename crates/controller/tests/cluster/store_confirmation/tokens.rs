@@ -2,7 +2,7 @@
 
 use pagestore_client::Access;
 use pagestore_protocol::{Authenticator, Connection};
-use pagestore_store_identity::{create_cluster_at_level, restore_markers};
+use pagestore_store_identity::restore_markers;
 use pagestore_types::{ClusterId, ErrorCode, Secret, envelope::FormatLevel};
 
 use super::*;
@@ -170,19 +170,4 @@ async fn only_an_acceptance_that_ends_tokens_makes_earlier_releases_refuse_the_s
             Ok(Authenticator::parse(ADMIN_TOKEN).unwrap().get_signing_key_id())
         );
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_acceptance_in_an_unfinished_upgrade_gives_tokens_that_outlast_a_rollback() {
-    let mut cluster = Cluster::new();
-    let environment = Environment::simulated(&cluster.network, "creator");
-    create_cluster_at_level(&cluster.bucket, &environment, FormatLevel::V3).await.unwrap();
-    cluster.requires_witnesses = true;
-    cluster.start_controller(CONTROLLER).await;
-    cluster.client.accept_store(&cluster.client.describe_store().await.unwrap()).await.unwrap();
-    cluster.start_server(0);
-    sleep(SETTLING_TIME).await;
-    let id = cluster.create_counter("orders", 0).await.id;
-    let token = cluster.client.issue_token(id, Access::Read, SETTLING_TIME).await.unwrap().token;
-    Authenticator::parse(ADMIN_TOKEN).unwrap().authenticate(token.expose(), &environment).unwrap();
 }

@@ -17,7 +17,7 @@ pub(super) struct LogHealth {
 }
 
 pub(super) struct LogProgress {
-    /// Segments, waits for watermarks, and bulk packs. The segments may be on log servers.
+    /// Segments and bulk packs. The segments may be on log servers.
     batch_count: u64,
     stored_object_count: u64,
     write_stall_start: Option<Instant>,
@@ -58,9 +58,7 @@ impl LogProgress {
     }
 
     pub fn measure_health(&mut self, statistics: LogStatistics) -> LogHealth {
-        // A segment and its watermark count separately, so a stall is the duration of one request.
-        let batch_count =
-            statistics.segment_count + statistics.bulk_pack_count + statistics.watermark_wait_count;
+        let batch_count = statistics.segment_count + statistics.bulk_pack_count;
         if std::mem::replace(&mut self.batch_count, batch_count) != batch_count {
             self.backlog_stall_start = None;
         }

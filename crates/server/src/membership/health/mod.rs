@@ -258,15 +258,15 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn segment_and_watermark_have_separate_stalls_that_later_segments_do_not_end() {
+    async fn a_refused_copy_is_a_stall_that_later_segments_do_not_end() {
         let latency = Duration::from_secs(2);
-        for (is_watermark_refused, expected_stall_s) in [(false, 1..=2), (true, 7..=8)] {
+        for (is_copy_refused, expected_stall_s) in [(false, 1..=2), (true, 9..=10)] {
             let stores = [MemoryStore::new()];
             let (monitor, _) = create_monitor(&stores, Instant::now()).await;
             stores[0].set_faults(MemoryFaults::with_latency(latency));
-            let filter = RequestFilter::new(RequestKind::Put, ".watermark");
-            let _refusal = is_watermark_refused
-                .then(|| stores[0].intercept_requests(filter, Interception::Fail));
+            let filter = RequestFilter::new(RequestKind::Put, ".copy");
+            let _refusal =
+                is_copy_refused.then(|| stores[0].intercept_requests(filter, Interception::Fail));
             let mut max_stall = Duration::ZERO;
             for epoch in (1..=20).map(WriterEpoch) {
                 let start = WriterEpochStart { epoch, start_lsn: Lsn(0), token: WriterToken(1) };
