@@ -2,8 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
-use pagestore_bucket::Bucket;
+use futures::future::{BoxFuture, Shared, join_all};
+use pagestore_bucket::{Bucket, ListedObject};
 use pagestore_commit_log::EntryReader;
 use pagestore_layer_store::{FileMap, Layer, LayerStore, Priority};
 use pagestore_layers::validate_descriptors;
@@ -22,7 +22,7 @@ use super::{
     attempt_error::AttemptError,
     manifest_check::check_manifest_is_current,
     replay::Replay,
-    takeover::{Claim, Listing, Takeover},
+    takeover::{Claim, Takeover},
 };
 use crate::{
     AttachMode, Attachment,
@@ -38,6 +38,9 @@ const MAX_PRELOAD_WAIT: Duration = Duration::from_secs(2);
 const MAX_FOREGROUND_REPLAY_BYTES: u64 = 1 << 20;
 /// The log replay of a promotion runs in the foreground up to this size.
 const MAX_PROMOTION_REPLAY_BYTES: u64 = 16 << 20;
+
+/// The layer objects of a database.
+pub(super) type Listing<'a> = Shared<BoxFuture<'a, crate::Result<Vec<ListedObject>>>>;
 
 type Result<T> = std::result::Result<T, AttemptError>;
 
