@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use stateright::{Model, Property};
 
-use crate::{CheckReport, check_model};
+use crate::{CheckReport, check_model, require_condition};
 
 const LEASE_TICK_COUNT: u8 = 1;
 const MAX_TIME: u8 = 2;
@@ -139,10 +139,6 @@ pub struct FollowerModel {
     pub mutation: Option<Mutation>,
 }
 
-fn require(condition: bool) -> Option<()> {
-    condition.then_some(())
-}
-
 impl FollowerModel {
     /// Explores every state within the bounds, or until the first violation.
     pub fn check(self, thread_count: usize) -> CheckReport<Action> {
@@ -161,16 +157,16 @@ impl FollowerModel {
         match action {
             Action::AdvanceClock => *time = (*time + 1).min(MAX_TIME),
             Action::SealLog => {
-                require(owners[0].phase == Phase::Active)?;
+                require_condition(owners[0].phase == Phase::Active)?;
                 owners[0].phase = Phase::Fenced;
             }
             Action::Release => {
-                require(owners[0].phase == Phase::Active)?;
+                require_condition(owners[0].phase == Phase::Active)?;
                 owners[0].phase = Phase::Released;
                 send(&mut owners[0], Message::Release);
             }
             Action::Attach => {
-                require(owners[1].phase == Phase::Unattached)?;
+                require_condition(owners[1].phase == Phase::Unattached)?;
                 let may_have_followers = match owners[0].phase {
                     Phase::Fenced => !self.has_mutation(Mutation::IgnoreLeasesAfterFailover),
                     Phase::Released => {
@@ -184,34 +180,38 @@ impl FollowerModel {
             }
             Action::StartFeed(index) => {
                 let owner = &mut owners[index];
-                require(is_running(owner) && !std::mem::replace(&mut owner.has_feed, true))?;
+                require_condition(
+                    is_running(owner) && !std::mem::replace(&mut owner.has_feed, true),
+                )?;
                 send(owner, Message::Start { is_revoked: state.is_revocation_stored });
             }
             Action::AdmitCommit(index) => {
                 let owner = &mut owners[index];
-                require(is_running(owner) && (index == 0 || durable_commit.is_none()))?;
-                require(!std::mem::replace(&mut owner.has_commit, true))?;
+                require_condition(is_running(owner) && (index == 0 || durable_commit.is_none()))?;
+                require_condition(!std::mem::replace(&mut owner.has_commit, true))?;
                 send(owner, Message::Commit);
             }
             Action::MakeDurable(index) => {
                 let owner = &mut owners[index];
-                require(owner.phase == Phase::Active && owner.has_commit)?;
-                require(durable_commit.replace(index).is_none())?;
+                require_condition(owner.phase == Phase::Active && owner.has_commit)?;
+                require_condition(durable_commit.replace(index).is_none())?;
                 send(owner, Message::Notice);
             }
             Action::PresentReceipt(index) => {
-                require(*durable_commit == Some(index))?;
+                require_condition(*durable_commit == Some(index))?;
                 follower.is_confirmed |= follower.generation? == index
                     || self.has_mutation(Mutation::AcceptReceiptOfOtherGeneration);
             }
             Action::RequestLease(index) => {
-                require(owners[index].renewal == Renewal::Unrequested)?;
+                require_condition(owners[index].renewal == Renewal::Unrequested)?;
                 owners[index].renewal = Renewal::Requested(*time);
             }
             Action::ConfirmOwnership(index) => {
                 let Renewal::Requested(request_time) = owners[index].renewal else { return None };
                 let is_sealed = owners[index].phase == Phase::Fenced;
-                require(!is_sealed || self.has_mutation(Mutation::GrantWithoutConfirmation))?;
+                require_condition(
+                    !is_sealed || self.has_mutation(Mutation::GrantWithoutConfirmation),
+                )?;
                 owners[index].renewal = Renewal::Confirmed(request_time);
             }
             Action::GrantLease(index) => {
@@ -223,7 +223,9 @@ impl FollowerModel {
             }
             Action::BeginRevocation(index) => {
                 let owner = &mut owners[index];
-                require(owner.phase == Phase::Active && owner.revocation_deadline.is_none())?;
+                require_condition(
+                    owner.phase == Phase::Active && owner.revocation_deadline.is_none(),
+                )?;
                 state.is_revocation_stored = true;
                 owner.revocation_deadline = Some(owner.lease_deadline);
                 send(owner, Message::Revocation);
@@ -233,7 +235,7 @@ impl FollowerModel {
                 let is_settled = *time >= owner.revocation_deadline?
                     || !owner.link.contains(&Message::Revocation)
                     || self.has_mutation(Mutation::ReturnWithoutAcknowledgement);
-                require(is_settled && *time >= owner.earlier_lease_deadline)?;
+                require_condition(is_settled && *time >= owner.earlier_lease_deadline)?;
                 state.has_revocation_returned = true;
             }
             Action::Deliver(index) => {

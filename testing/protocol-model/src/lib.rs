@@ -5,6 +5,7 @@
 //! pause needs no action, because the checker also explores every schedule in which a process stops
 //! acting. A [`Mutation`] removes one rule, and the checker must then find a violation.
 
+pub mod direct_seal;
 pub mod followers;
 mod log_owner;
 mod manifest_owner;
@@ -12,6 +13,7 @@ mod mutation;
 mod properties;
 pub mod replication;
 pub mod segment_copies;
+pub mod standby;
 mod state;
 mod store;
 mod takeover;
@@ -48,6 +50,11 @@ pub struct CheckReport<Action> {
     pub counterexample: Option<(&'static str, Vec<Action>)>,
     /// The situations that the bounds should allow and that no explored state contains.
     pub unreached_situations: Vec<&'static str>,
+}
+
+/// Rejects an action unless `condition` holds.
+fn require_condition(condition: bool) -> Option<()> {
+    condition.then_some(())
 }
 
 fn check_model<M>(model: M, thread_count: usize) -> CheckReport<M::Action>

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use stateright::{Model, Property};
 
-use crate::{CheckReport, check_model};
+use crate::{CheckReport, check_model, require_condition};
 
 const LEASE_TICKS: u8 = 1;
 /// The lease and its margin. Ages saturate at this value.
@@ -145,10 +145,6 @@ pub struct VolumeLeaseModel {
     /// Only this many instances, in the order of their starts, stall, are killed and renew their lease.
     pub faulty_instance_count: usize,
     pub mutation: Option<Mutation>,
-}
-
-fn require_condition(condition: bool) -> Option<()> {
-    condition.then_some(())
 }
 
 impl State {

@@ -15,7 +15,7 @@ use stateright::{Model, Property};
 
 use self::{member::MemberAction, owner::OwnerAction, sealer::SealerAction, state::State};
 pub use self::{mutation::Mutation, state::Bounds};
-use crate::{CheckReport, check_model};
+use crate::{CheckReport, check_model, require_condition};
 
 /// A step, with the index of the log server or sealer that takes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,11 +40,6 @@ impl ReplicationModel {
     fn has_mutation(&self, mutation: Mutation) -> bool {
         self.mutation == Some(mutation)
     }
-}
-
-/// Disables an action unless `condition` holds.
-fn require_condition(condition: bool) -> Option<()> {
-    condition.then_some(())
 }
 
 impl Model for ReplicationModel {

@@ -7,16 +7,7 @@ use pagestore_protocol_model::followers::{
 };
 
 fn check_scenario(scenario: Scenario, mutations: &[Mutation]) {
-    let check_model = |mutation| FollowerModel { scenario, mutation }.check(2);
-    let report = check_model(None);
-    println!("{} states", report.unique_state_count);
-    assert_eq!((report.counterexample, report.unreached_situations), (None, Vec::new()));
-    for &mutation in mutations {
-        let (property, actions) = check_model(Some(mutation))
-            .counterexample
-            .unwrap_or_else(|| panic!("{mutation:?} was not detected"));
-        println!("{mutation:?} violates \"{property}\" in {} steps", actions.len());
-    }
+    crate::check_mutations(mutations, |mutation| FollowerModel { scenario, mutation }.check(2));
 }
 
 #[test]
