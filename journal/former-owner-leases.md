@@ -6,7 +6,8 @@ A server that was cut off from the store, its log servers and the controller ser
 [the journal](limit-revocation-without-communication.md) argued that such a server cannot tell a revocation from an outage. That is true, but the call can wait instead, as it already did for followers.
 
 The simulation hid it: the `partition` profile read from the servers only 30 s after a deletion, and no profile with faults read with a revoked token.
-RESULT_BEFORE
+With the check made strict, seed 2 of `partition` failed: a server answered a read 9.2 s into the run, after the deletion had returned. The 24 seeds of `tokens` passed, because
+none had a long partition, so that profile now also builds on `partition`.
 
 ## Design
 
@@ -42,7 +43,8 @@ Only the chosen ones were built. The others were rejected by the history given h
 - The lease without log servers rose from 30 to 32 s. Heartbeats had renewed it every 250 ms, and checks do so every 2 s, so 30 s would have ended reads after 28 s of an outage.
 - With log servers, reads now end after 6 s instead of 30 s if the store and two log servers are unreachable together. Checks run every second there.
 - A crashed server has no lease, but nothing proves its crash: a refused connection can come from a firewall, and a new process with its address can be on another machine. So the calls also wait after a crash.
-- A process that has not witnessed a failover counts from its first attach of a database that records it, and assumes 32 s. That affects revocations only, since a controller has the catalog.
+- A process that has not witnessed a failover counts from its first attach of a database that records it. The first version did not read the header then, so a revocation
+  after a further move took 32.3 s with log servers. A test of every call after every history found that.
 - An idle database that is never released or written gains one log id per failover.
 
 ## What else had to change

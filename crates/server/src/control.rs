@@ -280,7 +280,7 @@ async fn execute_request(
             attachment.revocations.finish_revocation(token_generation).await?;
             server.reservations.end_revoked_reservation(database_id, token_generation);
             attachment.feed.wait_for_followers().await;
-            let delay = attachment.compute_earlier_read_period();
+            let delay = Box::pin(attachment.compute_earlier_read_period()).await;
             if defers_wait {
                 return encode_result(Ok(delay.as_micros().div_ceil(1000) as u64));
             } else if !delay.is_zero() {

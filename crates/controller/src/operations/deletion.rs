@@ -166,19 +166,11 @@ impl Attempt {
     /// Returns once the owners of the sealed logs `log_ids` have no lease, and so serve no read.
     async fn wait_for_former_owners(&self, log_ids: &BTreeSet<LogId>) {
         const _: () = assert!(SECOND_TRIM_DELAY.as_secs() > MAX_LEASE_DURATION.as_secs() + 1);
-        let (recovery, mut deadline) = (&self.term.recovery, None);
-        let deadlines = recovery.get_lease_deadlines();
-        for &log_id in log_ids {
-            // A log counts as trimmed only `SECOND_TRIM_DELAY` after its seal, which an earlier term has timed.
-            if !self.term.catalog.get_state().trimmed_logs.contains(&log_id)
-                && !deadlines.has_lease_ended(log_id)
-            {
-                // Without the header, the longest lease applies.
-                _ = recovery.get_header(log_id).await;
-                deadline = deadline.max(Some(deadlines.record_seal(log_id)));
-            }
-        }
-        if let Some(deadline) = deadline {
+        let (state, mut log_ids) = (self.term.catalog.get_state(), log_ids.clone());
+        // A log counts as trimmed only `SECOND_TRIM_DELAY` after its seal, which an earlier term may have timed.
+        log_ids.retain(|log_id| !state.trimmed_logs.contains(log_id));
+        drop(state);
+        if let Some(deadline) = self.term.recovery.find_lease_deadline(log_ids).await {
             self.awaits_leases.store(true, Relaxed);
             sleep_until(deadline).await;
             self.awaits_leases.store(false, Relaxed);

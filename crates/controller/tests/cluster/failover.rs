@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use pagestore_bucket::{MemoryFaults, RequestKind};
-use pagestore_commit_log::LogRecovery;
+use pagestore_commit_log::{LogRecovery, MAX_LEASE_DURATION};
 use pagestore_manifest::Ownership;
 use pagestore_platform::Environment;
 use pagestore_protocol::control::{
@@ -153,15 +153,17 @@ async fn every_request_that_needs_a_busy_partitioned_owner_finishes_on_a_slow_st
             }
         };
         let start_time = Instant::now();
+        let awaits_lease = ["delete", "purge", "revoke"].contains(&request);
+        let max_duration = Duration::from_secs(30) + MAX_LEASE_DURATION * u32::from(awaits_lease);
         let keep_owner_busy = async {
-            while start_time.elapsed() < Duration::from_secs(30) {
+            while start_time.elapsed() < max_duration {
                 busy_counter.verify().await;
                 busy_counter.database.flush().await.unwrap();
             }
         };
         tokio::select! {
             result = send_request => result.expect(request),
-            () = keep_owner_busy => panic!("{request} has not finished within 30 s"),
+            () = keep_owner_busy => panic!("{request} has not finished within {max_duration:?}"),
         }
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::{body::Body, http::Request as HttpRequest};
 use pagestore_bucket::{Interception, MemoryFaults, RequestFilter, RequestKind};
 use pagestore_client::{Access, Database, FollowerState, LimitsUpdate};
+use pagestore_commit_log::MAX_LEASE_DURATION;
 use pagestore_manifest::FOLLOWER_LEASE_DURATION;
 use pagestore_platform::{DiskOperationKind, Environment, MemoryDisk};
 use pagestore_protocol::{
@@ -366,8 +367,8 @@ async fn a_purge_waits_for_the_leases_of_all_inherited_logs_at_once() {
         .await;
     let start_time = Instant::now();
     cluster.client.purge_database(counter.id).await.unwrap();
-    // The controller fences the last server only after 5 s.
-    let max_duration = Duration::from_secs(5) + 2 * FOLLOWER_LEASE_DURATION;
+    // The controller fences the last server only after 5 s. The followers' leases end within its own.
+    let max_duration = Duration::from_secs(5) + FOLLOWER_LEASE_DURATION + MAX_LEASE_DURATION;
     assert!(start_time.elapsed() < max_duration, "{:?}", start_time.elapsed());
 }
 

@@ -136,6 +136,7 @@ async fn check_call_after_partition(call: Call) {
             reader.read_page().await.expect(&context);
             let duration = run_call(&cluster, call, id).await;
             reader.assert_lease_ended(&context).await;
+            println!("{context}: {duration:?}");
             let lease = if has_log_servers { MIN_LEASE_DURATION } else { MAX_LEASE_DURATION };
             assert!(duration < lease + MAX_FAILOVER_DURATION, "{context}: {duration:?}");
         }

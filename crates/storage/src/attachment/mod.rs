@@ -207,13 +207,12 @@ impl Attachment {
 
     /// Returns for how long an earlier owner may still serve reads: the source of a move in its read period,
     /// or one that was replaced without a release and has a lease.
-    pub fn compute_earlier_read_period(&self) -> std::time::Duration {
+    pub async fn compute_earlier_read_period(&self) -> std::time::Duration {
         let is_successor = self.get_generation() > Generation::ZERO.next();
         let read_period_end = self.get_start_time() + MAX_READ_PERIOD * u32::from(is_successor);
-        let committed = self.manifest.peek_committed();
-        (committed.stored.manifest.owner.former_owners.iter())
-            .map(|&log_id| self.services.lease_deadlines.record_seal(log_id))
-            .fold(read_period_end, Ord::max)
-            .saturating_duration_since(tokio::time::Instant::now())
+        let log_ids = self.manifest.peek_committed().stored.manifest.owner.former_owners.clone();
+        let lease_deadline = self.services.recovery.find_lease_deadline(log_ids).await;
+        let end_time = lease_deadline.map_or(read_period_end, |it| it.max(read_period_end));
+        end_time.saturating_duration_since(tokio::time::Instant::now())
     }
 }

@@ -417,7 +417,7 @@ impl AttachAttempt<'_, '_> {
         let (database_id, inherits_log) = (store.database_id, replay.unflushed_memory.is_some());
         tracing::debug!(%database_id, inherits_log, followed_bytes, log_bytes, "attach finished");
         for &log_id in &committed.stored.manifest.owner.former_owners {
-            takeover.attachments.lease_deadlines.record_seal(log_id);
+            takeover.attachments.recovery.get_lease_deadlines().record_seal(log_id);
         }
         if committed.stored.manifest.layers.may_have_orphans {
             store.schedule_orphan_sweep();

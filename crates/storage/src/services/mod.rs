@@ -12,7 +12,7 @@ use std::{
 };
 
 use arc_swap::ArcSwap;
-use pagestore_commit_log::{CommitLog, LeaseDeadlines};
+use pagestore_commit_log::{CommitLog, LogRecovery};
 use pagestore_layer_store::Priority;
 use pagestore_manifest::Manifest;
 use pagestore_platform::Environment;
@@ -51,7 +51,7 @@ pub type SigningKeyCheck = Arc<dyn Fn(u32, bool) -> bool + Send + Sync>;
 
 pub(crate) struct AttachmentServices {
     pub log: CommitLog,
-    pub lease_deadlines: LeaseDeadlines,
+    pub recovery: LogRecovery,
     /// Those of other servers' databases.
     pub followers: Arc<FollowerRegistry>,
     pub open_layers: Arc<OpenLayers>,
@@ -89,7 +89,7 @@ impl AttachmentServices {
         scheduler: &Scheduler,
         environment: Environment,
         log: CommitLog,
-        lease_deadlines: LeaseDeadlines,
+        recovery: LogRecovery,
         followers: Arc<FollowerRegistry>,
         is_signing_key_accepted: SigningKeyCheck,
     ) -> Self {
@@ -98,7 +98,7 @@ impl AttachmentServices {
             manifest_writes: Resource::new("manifest_writes", operation_count),
             cleanups: Resource::new("cleanups", operation_count / 2),
             log,
-            lease_deadlines,
+            recovery,
             default_limits: followers.default_limits.clone(),
             followers,
             is_signing_key_accepted,
@@ -131,7 +131,7 @@ impl AttachmentServices {
         manifest
             .owner
             .former_owners
-            .retain(|&log_id| !self.lease_deadlines.has_lease_ended(log_id));
+            .retain(|&log_id| !self.recovery.get_lease_deadlines().has_lease_ended(log_id));
     }
 
     /// Selects the runtime of an attach or a release, which holds the permit until it ends. The
