@@ -53,10 +53,6 @@ Only the chosen ones were built. The others were rejected by the history given h
 - **The first lease** counted from the start of the server, which follows the creation of its log by the scan of the cache directory. It now counts from before that creation.
 - **Deletions** use the client's `operation_timeout`, like moves, because 32 s exceed the default `request_timeout`. A client of 0.5.0 gets a timeout then, and repeats the call.
 
-## Measured
-
-RESULT_AFTER
-
 ## Remains
 
 A manifest has the set only at format level 5, and a server of 0.5.0 has a lease of 30 s with log servers too. The promise therefore starts 32 s after the finalization of an upgrade.

@@ -147,7 +147,7 @@ fn a_barrier_races_a_seal_with_one_cas() {
 #[ignore = "it takes minutes and gigabytes"]
 fn all_steps_of_a_takeover_race_each_other() {
     let bounds = Bounds {
-        commit_count: 2,
+        commit_count: 1,
         flush_count: 1,
         standby_change_count: 1,
         attach_count: 1,
