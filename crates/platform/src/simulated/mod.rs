@@ -3,6 +3,7 @@
 //! On a single-threaded runtime with a paused clock, the seed and the order of calls determine
 //! every random value, latency and read boundary.
 
+mod link;
 mod process;
 mod state;
 mod stream;
@@ -11,7 +12,8 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 
-use self::{process::SimulatedProcess, state::NetworkState};
+pub use self::link::LinkCapacity;
+use self::{link::LinkQueue, process::SimulatedProcess, state::NetworkState};
 use crate::Environment;
 
 /// A network of named hosts, and the faults that can be injected into it.
@@ -46,6 +48,26 @@ impl SimulatedNetwork {
     /// Sets how many unread bytes one direction of a stream holds before writes wait.
     pub fn set_buffer_bytes(&self, buffer_bytes: usize) {
         self.change_state(|state| state.buffer_bytes = buffer_bytes);
+    }
+
+    /// Limits what `host` sends to and receives from other hosts. `None` removes the limit.
+    pub fn set_link_capacity(&self, host: &str, capacity: Option<LinkCapacity>) {
+        self.state.lock().get_host_mut(host).link_queue = capacity.map(LinkQueue::new);
+    }
+
+    /// Returns how long a packet to or from `host` would wait for its link now.
+    pub fn measure_queueing_delay(&self, host: &str) -> Duration {
+        let mut state = self.state.lock();
+        state
+            .get_host_mut(host)
+            .link_queue
+            .as_ref()
+            .map_or(Duration::ZERO, LinkQueue::measure_delay)
+    }
+
+    /// Returns how many bytes `host` has written to streams so far.
+    pub fn count_sent_bytes(&self, host: &str) -> u64 {
+        self.state.lock().get_host_mut(host).sent_bytes
     }
 
     /// Adds `delay` to everything that host `from` sends to host `to`.

@@ -67,6 +67,17 @@ impl Network for SimulatedProcess {
         let (remote_host, _) = parse_address(address)?;
         let round_trip_time = self.network.state.lock().generate_latency() * 2;
         tokio::time::sleep(round_trip_time).await;
+        // Both the `SYN` and its answer wait for the links.
+        for _ in 0..2 {
+            let queueing_delay = {
+                let mut state = self.network.state.lock();
+                let remote = state.register_host(remote_host);
+                state.enqueue_packet(self.id.host_index, remote, 0)
+            };
+            if !queueing_delay.is_zero() {
+                tokio::time::sleep(queueing_delay).await;
+            }
+        }
         let endpoint = poll_fn(|context| {
             let mut state = self.network.state.lock();
             let (local, remote) = (self.id.host_index, state.register_host(remote_host));

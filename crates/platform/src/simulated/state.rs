@@ -16,6 +16,8 @@ use bytes::Bytes;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use tokio::time::Instant;
 
+use super::link::LinkQueue;
+
 pub(super) type HostIndex = usize;
 
 /// A process is alive while its `incarnation` equals that of its host.
@@ -32,6 +34,8 @@ pub(super) struct HostState {
     pub is_isolated: bool,
     pub is_paused: bool,
     pub clock_offset_us: i64,
+    pub link_queue: Option<LinkQueue>,
+    pub sent_bytes: u64,
 }
 
 pub(super) enum Payload {
@@ -144,6 +148,24 @@ impl NetworkState {
         Duration::from_millis(self.random.random_range(self.latency_ms.clone()))
     }
 
+    /// Charges a packet to the links of both hosts, and returns how long it waits for the slower one.
+    pub fn enqueue_packet(
+        &mut self,
+        from: HostIndex,
+        to: HostIndex,
+        byte_count: usize,
+    ) -> Duration {
+        self.hosts[from].sent_bytes += byte_count as u64;
+        if from == to || !self.is_link_open(from, to) {
+            return Duration::ZERO;
+        }
+        let [first_delay, second_delay] = [from, to].map(|host_index| {
+            let queue = self.hosts[host_index].link_queue.as_mut();
+            queue.map_or(Duration::ZERO, |queue| queue.enqueue_packet(byte_count))
+        });
+        first_delay.max(second_delay)
+    }
+
     /// Suspends the calling task until the next injected fault or repair.
     pub fn wait_for_change<T>(&mut self, context: &Context<'_>) -> Poll<T> {
         if !self.fault_waiters.iter().any(|waiter| waiter.will_wake(context.waker())) {
@@ -171,7 +193,9 @@ impl NetworkState {
         let response_delay = self.response_delays.get(&sender).filter(|_| endpoint.side == 1);
         let delay: Duration =
             self.link_delays.get(&(sender, receiver)).into_iter().chain(response_delay).sum();
-        let arrival_time = Instant::now() + self.generate_latency() + delay;
+        let byte_count = if let Payload::Data(data) = &payload { data.len() } else { 0 };
+        let queueing_delay = self.enqueue_packet(sender, receiver, byte_count);
+        let arrival_time = Instant::now() + self.generate_latency() + delay + queueing_delay;
         let pipe = &mut self.get_connection_mut(endpoint).pipes[endpoint.side];
         if pipe.is_write_closed {
             return;

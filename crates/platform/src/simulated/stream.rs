@@ -16,6 +16,7 @@ use tokio::{
 
 use super::{
     SimulatedNetwork,
+    link::MAX_PACKET_BYTES,
     state::{Endpoint, NetworkState, Payload, ProcessId, wake_task},
 };
 use crate::{AcceptedConnection, Stream};
@@ -104,6 +105,10 @@ impl AsyncWrite for SimulatedStream {
         }
         let (is_peer_visible, buffer_bytes) =
             (self.is_inbound_link_open(&mut state), state.buffer_bytes);
+        let processes = state.get_connection_mut(self.endpoint).processes;
+        let has_link_queue =
+            processes.iter().any(|it| state.hosts[it.host_index].link_queue.is_some());
+        let max_bytes = if has_link_queue { MAX_PACKET_BYTES } else { usize::MAX };
         let connection = state.get_connection_mut(self.endpoint);
         let pipe = &mut connection.pipes[self.endpoint.side];
         if is_peer_visible && connection.is_reset {
@@ -112,7 +117,7 @@ impl AsyncWrite for SimulatedStream {
         if pipe.is_write_closed || (is_peer_visible && pipe.is_read_closed) {
             return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
         }
-        let free_bytes = buffer_bytes.saturating_sub(pipe.buffered_bytes);
+        let free_bytes = buffer_bytes.saturating_sub(pipe.buffered_bytes).min(max_bytes);
         if free_bytes == 0 {
             pipe.writer = Some(context.waker().clone());
             return Poll::Pending;
