@@ -11,7 +11,7 @@ use std::{
 
 use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{
-    CallHeader, ClusterIdentity, CommitRequest, Request, Response, WriterState,
+    CallHeader, ClusterIdentity, CommitRequest, Request, RequestClass, Response, WriterState,
     control::{ReservationReply, ReservationRequest, ServerRequest, WithNameVersion},
 };
 use pagestore_types::{
@@ -29,9 +29,9 @@ use crate::{
     config::MAX_TIMEOUT,
     followers::directory::FollowerDirectory,
     read::MAX_SERVER_WAIT_COUNT,
-    read_window::ReadWindow,
     retry::Retry,
     route::Route,
+    servers::congestion_window::Demand,
 };
 
 /// A cancelled query keeps its credit until the server answers, so a longer wait takes several requests.
@@ -84,7 +84,6 @@ struct Shared {
     feed_version: Mutex<Option<(Lsn, WriterEpoch)>>,
     /// One permit for each read that may wait in the server.
     wait_permits: Semaphore,
-    read_window: ReadWindow,
 }
 
 /// An open database. It is bound to an id, so it never reaches a later database of the same name.
@@ -112,7 +111,6 @@ impl Database {
             config,
             durable_lsn: 0.into(),
             feed_version: Mutex::default(),
-            read_window: ReadWindow::default(),
             wait_permits,
         };
         Self { shared: Arc::new(shared), uses_retry_budget: true, uses_followers: true }
@@ -205,10 +203,6 @@ impl Database {
 
     pub(crate) fn get_route(&self) -> &Arc<Route> {
         &self.shared.route
-    }
-
-    pub(crate) fn get_read_window(&self) -> &ReadWindow {
-        &self.shared.read_window
     }
 
     pub(crate) fn get_wait_permits(&self) -> &Semaphore {
@@ -548,6 +542,9 @@ impl Database {
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ApiError> {
         let timeout = self.shared.config.request_timeout;
         let mut retry = Retry::new(timeout, timeout);
+        if request.get_class() == RequestClass::Commit {
+            retry.demand = Some(Demand::new(request.get_record_bytes(), 0, false));
+        }
         self.shared.route.call(&mut retry, Duration::ZERO, |_| request.clone()).await
     }
 

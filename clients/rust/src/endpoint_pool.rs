@@ -12,7 +12,7 @@ use pagestore_platform::sync::Mutex;
 use pagestore_protocol::Endpoint;
 use pagestore_types::DatabaseId;
 
-use crate::ClientConfig;
+use crate::{ClientConfig, servers::ServerState};
 
 /// Bounds the connections that a client keeps for databases without a handle.
 const MAX_OPEN_POOL_COUNT: usize = 64;
@@ -126,9 +126,10 @@ impl EndpointPool {
         self.bulk_pool.get_or_init(Arc::default).clone()
     }
 
-    pub fn get_endpoint(&self, address: &str) -> Arc<Endpoint> {
-        let create_endpoint = || Arc::new(Endpoint::new(address.to_owned()));
-        self.endpoints.lock().entry(address.to_owned()).or_insert_with(create_endpoint).clone()
+    pub fn get_endpoint(&self, server: &ServerState) -> Arc<Endpoint> {
+        let ServerState { address, peer, .. } = server;
+        let create_endpoint = || Arc::new(Endpoint::new(address.clone(), peer.clone()));
+        self.endpoints.lock().entry(address.clone()).or_insert_with(create_endpoint).clone()
     }
 
     /// Releases one reference, and closes the connection if no other database uses it.

@@ -9,7 +9,7 @@ use pagestore_platform::sync::Mutex;
 use pagestore_protocol::control::{DatabaseInfo, DatabaseSelector, DatabaseState};
 use pagestore_types::{DatabaseId, DatabaseName, ServerAddress};
 
-use crate::followers::{directory::FollowerDirectory, server_activity::ServerActivities};
+use crate::{followers::directory::FollowerDirectory, servers::ServerStates};
 
 /// About 30 MB.
 const MAX_ENTRY_COUNT: usize = 1 << 16;
@@ -20,7 +20,7 @@ pub(crate) struct KnownDatabases {
     ids: BTreeMap<DatabaseName, DatabaseId>,
     /// Sibling clients share it.
     followers: Arc<Mutex<BTreeMap<DatabaseId, Arc<FollowerDirectory>>>>,
-    pub server_activities: ServerActivities,
+    pub servers: Arc<ServerStates>,
 }
 
 impl KnownDatabases {

@@ -11,6 +11,7 @@
 
 mod backlog_limit;
 mod client;
+mod commit_credit;
 mod commit_queue;
 mod commit_sender;
 mod commit_stream;
@@ -25,10 +26,11 @@ mod known_databases;
 mod limits;
 mod overflow;
 mod read;
-mod read_window;
+mod read_pacer;
 mod retry;
 mod rewind;
 mod route;
+mod servers;
 mod tokens;
 mod version;
 #[doc(hidden)]

@@ -30,16 +30,23 @@ pub(crate) struct ReadBacklog(AtomicUsize);
 pub(crate) struct BacklogEntry<'a> {
     backlog: &'a ReadBacklog,
     byte_count: usize,
-    /// Whether the earlier reads fill the database's part of a shared connection.
-    pub is_overflow: bool,
+    pub earlier_bytes: usize,
+}
+
+impl BacklogEntry<'_> {
+    /// Returns whether the earlier reads fill the database's part of a shared connection.
+    #[inline]
+    pub fn is_overflow(&self) -> bool {
+        self.earlier_bytes >= MAX_SHARED_READ_BYTES
+    }
 }
 
 impl ReadBacklog {
     #[inline]
     pub fn add_read(&self, response_bytes: usize) -> BacklogEntry<'_> {
         let byte_count = response_bytes.max(MIN_READ_BYTES);
-        let is_overflow = self.0.fetch_add(byte_count, Relaxed) >= MAX_SHARED_READ_BYTES;
-        BacklogEntry { backlog: self, byte_count, is_overflow }
+        let earlier_bytes = self.0.fetch_add(byte_count, Relaxed);
+        BacklogEntry { backlog: self, byte_count, earlier_bytes }
     }
 }
 

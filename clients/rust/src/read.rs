@@ -10,9 +10,9 @@ use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt, stream};
 use pagestore_protocol::{MAX_PAGES_PER_READ, PageNumbers, Pages, ReadRequest, Request, Response};
 use pagestore_types::{ApiError, ErrorCode, Lsn, ReadTarget};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
-use crate::{Database, retry::Retry};
+use crate::{Database, retry::Retry, route::LookupCause, servers::congestion_window::Demand};
 
 /// How many requests of one long `read_pages` call are in flight.
 const MAX_CONCURRENT_READS: usize = 8;
@@ -22,8 +22,6 @@ pub(crate) const MAX_SERVER_WAIT_COUNT: usize = 8;
 /// A cancelled read keeps its credit until the server answers, so a longer wait takes several requests.
 const MAX_SERVER_WAIT: Duration = Duration::from_secs(2);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// Keeps a caller that retries at once from starving the reads in flight.
-const LOCAL_REFUSAL_DELAY: Duration = Duration::from_millis(1);
 
 /// Optional parameters of a read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -41,7 +39,8 @@ impl Database {
     ///
     /// The result can share a receive buffer of up to 256 KiB. Copy pages that enter a cache.
     pub async fn read_page(&self, page: u64, lsn: Lsn) -> Result<Bytes, ApiError> {
-        self.read_batch(&[page], lsn, ReadOptions::default()).await.map(|pages| pages.content)
+        let pages = self.read_batch(&[page], lsn, ReadOptions::default(), false).await?;
+        Ok(pages.content)
     }
 
     /// Returns one or more pages as of `lsn`, in the order of `pages`.
@@ -74,7 +73,7 @@ impl Database {
         options: ReadOptions,
     ) -> Result<Pages, ApiError> {
         if pages.len() <= MAX_PAGES_PER_READ {
-            self.read_batch(pages, lsn, options).await
+            self.read_batch(pages, lsn, options, false).await
         } else {
             Box::pin(self.read_batches(pages, lsn, options)).await
         }
@@ -90,7 +89,7 @@ impl Database {
         let mut batches = stream::iter((0..pages.len()).step_by(MAX_PAGES_PER_READ))
             .map(|start| {
                 let end = pages.len().min(start + MAX_PAGES_PER_READ);
-                self.read_batch(&pages[start..end], lsn, options)
+                self.read_batch(&pages[start..end], lsn, options, true)
             })
             .buffered(MAX_CONCURRENT_READS);
         let mut content = BytesMut::with_capacity(pages.len() * page_size.as_usize());
@@ -102,11 +101,13 @@ impl Database {
         Ok(Pages { lsn: lowest_lsn, page_size, content: content.freeze() })
     }
 
+    /// A congestion window refuses no part of a longer read, which limits its own concurrency.
     async fn read_batch(
         &self,
         pages: &[u64],
         lsn: Lsn,
         options: ReadOptions,
+        is_part: bool,
     ) -> Result<Pages, ApiError> {
         let request_timeout = self.get_config().request_timeout;
         let (lsn_timeout, timeout) = match options.lsn_timeout {
@@ -124,19 +125,12 @@ impl Database {
         };
         let mut retry = Retry::new(timeout, request_timeout);
         (retry.uses_budget, retry.is_read) = (self.uses_retry_budget, true);
-        let slot =
-            match retry.uses_budget.then(|| self.get_read_window().acquire_slot()).transpose() {
-                Ok(slot) => slot,
-                Err(refusal) => {
-                    Box::pin(sleep(LOCAL_REFUSAL_DELAY)).await;
-                    return Err(refusal);
-                }
-            };
-        let result = self.send_read(&read, Duration::ZERO, &mut retry).await;
-        if let Some(slot) = slot {
-            slot.record_outcome(result.as_ref().err());
+        retry.is_refusable = retry.uses_budget && !is_part;
+        let pacer = &self.get_route().read_pacer;
+        if pacer.paces_new_reads() {
+            Box::pin(pacer.admit_new_read(&mut retry)).await?;
         }
-        match result {
+        match self.send_read(&read, Duration::ZERO, &mut retry).await {
             Err(error) if error.code == ErrorCode::LsnNotDurable => {
                 Box::pin(self.wait_and_read(&read, lsn_timeout, &mut retry, error)).await
             }
@@ -178,7 +172,7 @@ impl Database {
             }
         }
         // A former owner that has not noticed its fence answers this way too.
-        self.get_route().start_lookup(retry.start_time);
+        self.get_route().start_lookup(retry.start_time, LookupCause::Failure);
         Err(refusal)
     }
 
@@ -196,11 +190,14 @@ impl Database {
         };
         let expected_bytes = read.pages.len() * self.get_page_size().as_usize();
         let backlog_entry = self.get_route().read_backlog.add_read(expected_bytes);
-        retry.is_overflow = backlog_entry.is_overflow;
+        retry.is_overflow = backlog_entry.is_overflow();
+        let demand = Demand::new(expected_bytes, backlog_entry.earlier_bytes, retry.is_refusable);
+        // A read that waits for its LSN occupies no link meanwhile.
+        retry.demand = lsn_timeout.is_zero().then_some(demand);
         let (route, times) = (self.get_route(), (retry.start_time, retry.deadline));
         let call = pin!(route.call(retry, Duration::ZERO, create_request));
         let response = match lsn_timeout.is_zero() && self.uses_followers {
-            true => route.hedge_read(read, times, call).await,
+            true => route.hedge_read((read, demand), times, call).await,
             false => call.await,
         };
         match response? {

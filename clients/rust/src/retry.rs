@@ -10,14 +10,11 @@ use std::{
 
 use pagestore_platform::Environment;
 use pagestore_types::ApiError;
-use tokio::{
-    sync::{Mutex, Semaphore},
-    time::{Instant, sleep_until, timeout_at},
-};
+use tokio::time::{Instant, timeout_at};
 
-use crate::config::MAX_TIMEOUT;
+use crate::{config::MAX_TIMEOUT, servers::congestion_window::Demand};
 
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+pub(crate) const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(400);
 /// A failure that has lasted this long is not a failover, and may affect every database at once.
 const OUTAGE_THRESHOLD: Duration = Duration::from_secs(5);
@@ -40,7 +37,7 @@ pub(crate) fn generate_retry_delay(
     requested_delay + environment.apply_jitter(delay)
 }
 
-/// Limits the retries after `throttled`, which would otherwise multiply an overload.
+/// Limits the retries after `throttled`, or the hedges, which would otherwise multiply an overload.
 ///
 /// It follows gRPC's retry throttling. A refusal adds to a deficit, a success subtracts a tenth as
 /// much, and retries stop while the deficit is above half its limit. Rare refusals thus stay
@@ -59,89 +56,15 @@ impl RetryBudget {
         let _ = self.deficit.fetch_update(Relaxed, Relaxed, |deficit| deficit.checked_sub(1));
     }
 
-    /// Returns whether the refused request may be retried.
-    pub fn record_refusal(&self) -> bool {
+    pub fn is_exhausted(&self) -> bool {
+        self.deficit.load(Relaxed) >= Self::MAX_DEFICIT / 2
+    }
+
+    /// Records a refusal, and returns whether its request may be retried.
+    pub fn try_spend(&self) -> bool {
         let add_cost = |deficit| Some(Self::MAX_DEFICIT.min(deficit + Self::REFUSAL_COST));
         let previous_deficit = self.deficit.fetch_update(Relaxed, Relaxed, add_cost);
         previous_deficit.is_ok_and(|deficit| deficit < Self::MAX_DEFICIT / 2)
-    }
-}
-
-/// Ties the retries of throttled reads to the database's successes, however many reads are waiting.
-///
-/// A backlog thus costs an overloaded server about one refusal per eight reads that it serves. Once the
-/// server refuses none, the retries double with each round trip.
-///
-/// A read waits behind the backlog only once, so that a second refusal does not double its latency.
-pub(crate) struct RetryPacer {
-    tokens: Semaphore,
-    /// A read needs a permit before its first wait for `tokens`.
-    first_waits: Semaphore,
-    last_refusal_time: pagestore_platform::sync::Mutex<Instant>,
-    /// Locked by the one read that is retried even without a token. A cancelled read leaves the time to
-    /// the next one, because a backlog can time out faster than one read per probe interval.
-    probe_time: Mutex<Option<Instant>>,
-}
-
-impl RetryPacer {
-    /// During congestion a success earns one token, besides those that its own retry has used.
-    const TOKENS_PER_RETRY: usize = 8;
-    const MAX_TOKEN_COUNT: usize = 64 * Self::TOKENS_PER_RETRY;
-    /// Enough to use a burst of tokens at once. Each further one would delay the reads that wait again.
-    const MAX_FIRST_WAIT_COUNT: usize = Self::MAX_TOKEN_COUNT / Self::TOKENS_PER_RETRY;
-    const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(20);
-    /// Two round trips to an overloaded server, whose queue holds 25 ms of reads.
-    const CONGESTION_DURATION: Duration = Duration::from_millis(50);
-
-    pub fn new() -> Self {
-        Self {
-            tokens: Semaphore::new(Self::MAX_TOKEN_COUNT),
-            first_waits: Semaphore::new(Self::MAX_FIRST_WAIT_COUNT),
-            last_refusal_time: Instant::now().into(),
-            probe_time: Mutex::new(None),
-        }
-    }
-
-    #[inline]
-    pub fn record_success(&self, was_retried: bool) {
-        if self.tokens.available_permits() < Self::MAX_TOKEN_COUNT {
-            let is_congested = self.last_refusal_time.lock().elapsed() < Self::CONGESTION_DURATION;
-            let growth = if is_congested { 1 } else { Self::TOKENS_PER_RETRY };
-            self.tokens.add_permits(growth + usize::from(was_retried) * Self::TOKENS_PER_RETRY);
-        }
-    }
-
-    pub fn record_refusal(&self) {
-        *self.last_refusal_time.lock() = Instant::now();
-    }
-
-    /// A read that is close to its deadline moves to the end of the backlog. Otherwise a long backlog
-    /// would spend every token on a read that times out before its response arrives.
-    pub async fn wait_for_token(&self, refusal: &ApiError, retry: &Retry) {
-        let is_first_wait = retry.pacing_duration.is_none();
-        let cutoff_time = retry.get_step_deadline() - retry.failure_timeout / 10;
-        if timeout_at(cutoff_time, self.wait_in_queue(refusal, is_first_wait)).await.is_err() {
-            self.wait_in_queue(refusal, is_first_wait).await;
-        }
-    }
-
-    async fn wait_in_queue(&self, refusal: &ApiError, is_first_wait: bool) {
-        let requested_delay = Duration::from_millis(refusal.retry_after_ms.unwrap_or(0).into());
-        let probe_interval = requested_delay.clamp(MIN_RETRY_DELAY, Self::MAX_PROBE_INTERVAL);
-        let acquire_tokens = async {
-            let _permit = if is_first_wait { Some(self.first_waits.acquire().await) } else { None };
-            self.tokens.acquire_many(Self::TOKENS_PER_RETRY as u32).await
-        };
-        let wait_for_probe = async {
-            let mut probe_time = self.probe_time.lock().await;
-            sleep_until(*probe_time.get_or_insert_with(|| Instant::now() + probe_interval)).await;
-            *probe_time = None;
-        };
-        tokio::select! {
-            biased;
-            Ok(tokens) = acquire_tokens => tokens.forget(),
-            () = wait_for_probe => {}
-        }
     }
 }
 
@@ -150,10 +73,10 @@ pub(crate) struct Retry {
     pub start_time: Instant,
     pub deadline: Instant,
     /// Failures end the call after this long, even if `deadline` is later.
-    failure_timeout: Duration,
+    pub failure_timeout: Duration,
     failure_start: Option<Instant>,
     throttling_start: Option<Instant>,
-    /// The total time that the call has waited in the [`RetryPacer`]. It does not lengthen the delays.
+    /// The total time that the call has waited in the [pacer](crate::read_pacer). It does not lengthen the delays.
     pub pacing_duration: Option<Duration>,
     pub failure_count: u32,
     /// When the current attempt was sent, unless it is the first.
@@ -162,10 +85,14 @@ pub(crate) struct Retry {
     pub failed_connection_count: Option<u64>,
     /// Whether the [`RetryBudget`] can end the call.
     pub uses_budget: bool,
-    /// Whether the [`RetryPacer`] delays the call.
+    /// Whether a congestion window can end the call.
+    pub is_refusable: bool,
+    /// Whether the [pacer](crate::read_pacer) delays the call.
     pub is_read: bool,
     /// Whether the call prefers the [overflow connection](crate::overflow).
     pub is_overflow: bool,
+    /// What each attempt needs from a congestion window, unless its size is negligible.
+    pub demand: Option<Demand>,
 }
 
 impl Retry {
@@ -184,8 +111,10 @@ impl Retry {
             resend_time: None,
             failed_connection_count: None,
             uses_budget: false,
+            is_refusable: false,
             is_read: false,
             is_overflow: false,
+            demand: None,
         }
     }
 
@@ -207,6 +136,10 @@ impl Retry {
         *self.throttling_start.get_or_insert_with(Instant::now)
     }
 
+    pub fn was_throttled(&self) -> bool {
+        self.throttling_start.is_some()
+    }
+
     /// Returns what is left of a server-side wait that started with the call, rounded up.
     #[inline]
     pub fn get_remaining_ms(&self, wait: Duration) -> u32 {
@@ -220,6 +153,11 @@ impl Retry {
     fn get_step_deadline(&self) -> Instant {
         self.failure_start
             .map_or(self.deadline, |start| self.deadline.min(start + self.failure_timeout))
+    }
+
+    /// Returns the time from which a response would probably arrive too late.
+    pub fn get_cutoff_time(&self) -> Instant {
+        self.get_step_deadline() - self.failure_timeout / 10
     }
 
     /// Runs a step that precedes an attempt. If the call's time ends first, the result is `cause`.

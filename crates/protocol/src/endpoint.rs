@@ -9,7 +9,7 @@ use pagestore_platform::sync::Mutex;
 use pagestore_types::{ApiError, ErrorCode, ProcessId, Secret};
 use tokio::{sync::Notify, time::Instant};
 
-use crate::{Authenticator, Connection, SharedSecret};
+use crate::{Authenticator, Connection, Peer, SharedSecret};
 
 /// A prefix token, and the token for one database that it has been exchanged for. Clones share them.
 #[derive(Clone, Default)]
@@ -94,7 +94,7 @@ impl Connector {
 
     async fn connect(
         &self,
-        address: &str,
+        Endpoint { address, peer, .. }: &Endpoint,
         controller_id: Option<ProcessId>,
     ) -> Result<Connection, ApiError> {
         let environment = &self.environment;
@@ -103,13 +103,8 @@ impl Connector {
                 Connection::connect_as_node(environment, address, authenticator).await
             }
             None => {
-                Connection::connect_with_process_id(
-                    environment,
-                    address,
-                    &self.get_token(),
-                    controller_id,
-                )
-                .await
+                let (token, peer) = (&self.get_token(), peer.clone());
+                Connection::connect_to_peer(environment, address, token, controller_id, peer).await
             }
         }
     }
@@ -124,12 +119,13 @@ enum LastAttempt {
 /// One address and at most one current connection to it, which closes with the endpoint.
 pub struct Endpoint {
     pub address: String,
+    peer: Arc<Peer>,
     last_attempt: tokio::sync::Mutex<LastAttempt>,
 }
 
 impl Endpoint {
-    pub fn new(address: String) -> Self {
-        Self { address, last_attempt: LastAttempt::None.into() }
+    pub fn new(address: String, peer: Arc<Peer>) -> Self {
+        Self { address, peer, last_attempt: LastAttempt::None.into() }
     }
 
     /// Connects to a page server. If it uses another store than the controller, the route is wrong
@@ -165,7 +161,7 @@ impl Endpoint {
             }
             _ => {}
         }
-        let result = connector.connect(&self.address, controller_id).await;
+        let result = connector.connect(self, controller_id).await;
         *last_attempt = match &result {
             Ok(connection) => LastAttempt::Connected(connection.clone()),
             Err(error) => {

@@ -29,7 +29,9 @@ pub use access::{Access, DatabaseGrant, MAX_TOKEN_GENERATION, Permission, Princi
 pub use calls::{
     CallHeader, CallKey, CompletedCalls, compute_call_digest, compute_exact_call_digest,
 };
-pub use connection::{CONNECT_TIMEOUT, Connection, PendingResponse, is_silence_error};
+pub use connection::{
+    AtomicTime, CONNECT_TIMEOUT, Connection, Peer, PendingResponse, is_silence_error,
+};
 pub use controller_link::{CallFailure, ClusterIdentity, ControllerLink};
 pub use detection::{DetectedProtocol, detect_protocol};
 pub use endpoint::{Connector, Endpoint, ExchangedToken};

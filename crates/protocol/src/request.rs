@@ -88,7 +88,7 @@ pub struct ReadRequest {
 pub enum RequestClass {
     /// Pages at an LSN that is durable already.
     Read,
-    /// A later commit, or a lock.
+    /// A later commit, a lock, or credit.
     Wait,
     /// The commit log.
     Commit,
@@ -152,14 +152,14 @@ impl Request {
     #[inline]
     pub fn get_class(&self) -> RequestClass {
         match self {
-            // A ping measures the peer, so it must not wait for the credit of slow control messages.
             Self::Ping | Self::ReadPages(ReadRequest { timeout_ms: 0, .. }) => RequestClass::Read,
             Self::ReadPages(_) => RequestClass::Wait,
             Self::CommitPart { .. } | Self::Commit(_) | Self::StreamPart { .. } => {
                 RequestClass::Commit
             }
             Self::Server { request, .. } => match **request {
-                ServerRequest::ReadChanges { timeout_ms: 1.., .. } => RequestClass::Wait,
+                ServerRequest::ReadChanges { timeout_ms: 1.., .. }
+                | ServerRequest::RequestCredit(_) => RequestClass::Wait,
                 ServerRequest::ReserveCommit(reservation)
                     if reservation.transaction.is_some_and(|start| start.wait_ms > 0) =>
                 {
@@ -172,7 +172,7 @@ impl Request {
     }
 
     /// Returns the bytes that this request takes from the connection's credit window.
-    pub(crate) fn get_record_bytes(&self) -> usize {
+    pub fn get_record_bytes(&self) -> usize {
         match self {
             Self::CommitPart { batch, .. } | Self::StreamPart { batch, .. } => batch.0.len(),
             Self::Commit(request) => request.commit.get_byte_count(),

@@ -98,6 +98,7 @@ pub(crate) fn create_query(
         request,
         ServerRequest::ReadChanges { .. }
             | ServerRequest::ReserveCommit(_)
+            | ServerRequest::RequestCredit(_)
             | ServerRequest::ListFollowers
     );
     let response =
@@ -432,6 +433,15 @@ async fn execute_request(
                 result => result?,
             };
             encode_with_name_version(&attachment, reply)
+        }
+        ServerRequest::RequestCredit(request) => {
+            let grant = crate::commit_credit::grant_credit(
+                &server,
+                database_id,
+                get_attachment().await?,
+                request,
+            );
+            encode_result(Box::pin(grant).await)
         }
         // The release may still fail, and the reservation then end on the source.
         ServerRequest::AdoptReservation { is_in_manifest: true, .. } => encode_result(Ok(())),

@@ -6,6 +6,7 @@
 #![recursion_limit = "256"]
 
 mod admission;
+mod commit_credit;
 mod connection;
 mod control;
 mod descriptors;

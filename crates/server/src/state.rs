@@ -29,6 +29,8 @@ pub(crate) struct ServerState {
     pub limits: ConnectionLimits,
     pub environment: Environment,
     pub authenticator: Authenticator,
+    /// See [`crate::commit_credit`].
+    pub commit_credit: pagestore_scheduler::Resource,
     pub completed_calls: CompletedCalls,
     pub change_sequencer: Arc<ChangeSequencer>,
     pub engine: Arc<StorageEngine>,

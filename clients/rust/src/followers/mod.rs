@@ -5,4 +5,3 @@
 
 pub(crate) mod directory;
 pub(crate) mod replicas;
-pub(crate) mod server_activity;

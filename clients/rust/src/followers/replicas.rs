@@ -1,4 +1,4 @@
-//! One route's view of the servers that can answer its reads: their connections, load and liveness.
+//! One route's view of the servers that can answer its reads: their connections and load.
 
 use std::{
     sync::{
@@ -8,21 +8,17 @@ use std::{
     time::Duration,
 };
 
-use futures::FutureExt;
 use pagestore_platform::sync::Mutex;
-use pagestore_protocol::{Connection, ControllerLink, Endpoint, PendingResponse, Request};
+use pagestore_protocol::{Connection, ControllerLink, Endpoint};
 use pagestore_types::{ApiError, FollowerInfo, FollowerState};
 use tokio::time::Instant;
 
-use super::{directory::Listing, server_activity::ServerActivity};
-use crate::endpoint_pool::EndpointPool;
+use super::directory::Listing;
+use crate::{
+    endpoint_pool::EndpointPool,
+    servers::{ServerState, ServerStates},
+};
 
-/// It outlasts the time after which a connection closes itself.
-const PING_TIMEOUT: Duration = Duration::from_secs(5);
-/// An overloaded server answers pings late, so it does not count as silent for this long after `throttled`.
-const OVERLOAD_DURATION: Duration = Duration::from_millis(250);
-/// A connection counts as silent after this long even if its server answers other connections.
-const MAX_CONNECTION_SILENCE: Duration = Duration::from_millis(250);
 /// A longer backlog waits, instead of moving to a follower at once.
 const MAX_SUBSTITUTED_READ_COUNT: u32 = 1024;
 
@@ -47,6 +43,7 @@ impl Drop for CountedRead<'_> {
 
 pub(crate) struct FollowerPeer {
     info: FollowerInfo,
+    pub server: Arc<ServerState>,
     endpoint: Arc<Endpoint>,
     pub reads: ReadCounter,
     connection: Mutex<Option<Connection>>,
@@ -75,17 +72,6 @@ impl FollowerPeer {
     }
 }
 
-/// A ping to the owner.
-struct Probe {
-    /// `None` once the owner has answered.
-    response: Option<PendingResponse>,
-    start_time: Instant,
-    /// The value of [`Replicas::owner_answer_count`] at `start_time`.
-    answer_count: u32,
-    /// When the server was last found to answer any connection, or `start_time`.
-    activity_check_time: Instant,
-}
-
 #[derive(Default)]
 struct Peers {
     listing: Option<Arc<Listing>>,
@@ -93,25 +79,28 @@ struct Peers {
 }
 
 pub(crate) struct Replicas {
-    owner_activity: Mutex<Arc<ServerActivity>>,
+    servers: Arc<ServerStates>,
     peers: Mutex<Peers>,
     pub owner_reads: ReadCounter,
-    owner_answer_count: AtomicU32,
-    probe: Mutex<Option<Box<Probe>>>,
-    throttling_time: Mutex<Option<Instant>>,
 }
 
 impl Peers {
-    fn adopt_listing(&mut self, listing: &Arc<Listing>, pool: &EndpointPool) {
+    fn adopt_listing(
+        &mut self,
+        listing: &Arc<Listing>,
+        pool: &EndpointPool,
+        servers: &ServerStates,
+    ) {
         if self.listing.as_ref().is_some_and(|it| Arc::ptr_eq(it, listing)) {
             return;
         }
         self.listing = Some(listing.clone());
         let get_or_create_peer = |info: &FollowerInfo| {
             self.followers.iter().find(|peer| peer.info == *info).cloned().unwrap_or_else(|| {
-                let (info, endpoint) = (info.clone(), pool.get_endpoint(&info.server.address));
+                let server = servers.get_state(&info.server.address);
+                let (info, endpoint) = (info.clone(), pool.get_endpoint(&server));
                 let (reads, connection, retry_time) = Default::default();
-                Arc::new(FollowerPeer { info, endpoint, reads, connection, retry_time })
+                Arc::new(FollowerPeer { info, server, endpoint, reads, connection, retry_time })
             })
         };
         let followers = listing.list.followers.iter().map(get_or_create_peer).collect();
@@ -121,10 +110,8 @@ impl Peers {
 }
 
 impl Replicas {
-    pub fn new(owner_activity: Arc<ServerActivity>) -> Self {
-        let (peers, owner_reads, owner_answer_count, probe, throttling_time) = Default::default();
-        let owner_activity = Mutex::new(owner_activity);
-        Self { owner_activity, peers, owner_reads, owner_answer_count, probe, throttling_time }
+    pub fn new(servers: Arc<ServerStates>) -> Self {
+        Self { servers, peers: Mutex::default(), owner_reads: ReadCounter::default() }
     }
 
     pub fn list_peers(
@@ -133,7 +120,7 @@ impl Replicas {
         pool: &EndpointPool,
     ) -> Vec<Arc<FollowerPeer>> {
         let mut peers = self.peers.lock();
-        peers.adopt_listing(listing, pool);
+        peers.adopt_listing(listing, pool, &self.servers);
         peers.followers.clone()
     }
 
@@ -144,7 +131,7 @@ impl Replicas {
         pool: &EndpointPool,
     ) -> Option<Arc<FollowerPeer>> {
         let (mut peers, now) = (self.peers.lock(), Some(Instant::now()));
-        peers.adopt_listing(listing, pool);
+        peers.adopt_listing(listing, pool, &self.servers);
         let usable = peers.followers.iter().filter(|peer| {
             *peer.retry_time.lock() <= now
                 && peer.reads.0.load(Relaxed) < MAX_SUBSTITUTED_READ_COUNT
@@ -163,7 +150,7 @@ impl Replicas {
         (read_number, now): (usize, Instant),
     ) -> Option<Arc<FollowerPeer>> {
         let mut peers = self.peers.lock();
-        peers.adopt_listing(listing, pool);
+        peers.adopt_listing(listing, pool, &self.servers);
         let replica_count = peers.followers.len() + 1;
         let is_usable = |peer: &Arc<FollowerPeer>| {
             peer.info.state == FollowerState::Ready && *peer.retry_time.lock() <= Some(now)
@@ -175,56 +162,5 @@ impl Replicas {
             .filter(|peer| peer.is_none_or(is_usable))
             .min_by_key(|peer| peer.map_or(&self.owner_reads, |it| &it.reads).0.load(Relaxed))?
             .cloned()
-    }
-
-    /// `read_start_time` is `None` for an error, which may not have come from the owner.
-    pub fn record_owner_answer(&self, read_start_time: Option<Instant>) {
-        self.owner_answer_count.fetch_add(1, Relaxed);
-        read_start_time.inspect(|&time| self.owner_activity.lock().record_answer(time));
-    }
-
-    pub fn record_throttling(&self) {
-        *self.throttling_time.lock() = Some(Instant::now());
-    }
-
-    /// Returns whether the owner has answered neither a read nor a ping for `timeout`. It starts at most
-    /// one ping per `timeout`, however many reads wait.
-    pub fn is_owner_silent(&self, connection: &Connection, timeout: Duration) -> bool {
-        if self.throttling_time.lock().is_some_and(|time| time.elapsed() < OVERLOAD_DURATION) {
-            return false;
-        }
-        let (mut probe, answer_count) = (self.probe.lock(), self.owner_answer_count.load(Relaxed));
-        if let Some(probe) = &mut *probe {
-            probe.response.take_if(|response| response.now_or_never().is_some());
-            if probe.activity_check_time.elapsed() < timeout {
-                return false;
-            }
-            if probe.response.is_some() {
-                if std::mem::replace(&mut probe.answer_count, answer_count) != answer_count {
-                    probe.start_time = Instant::now();
-                } else if probe.start_time.elapsed() >= MAX_CONNECTION_SILENCE
-                    || !self.owner_activity.lock().has_answered_after(probe.activity_check_time)
-                {
-                    return true;
-                }
-                probe.activity_check_time = Instant::now();
-                return false;
-            }
-        }
-        let start_time = Instant::now();
-        let response = Some(connection.send(&Request::Ping, start_time + PING_TIMEOUT));
-        *probe = Some(Box::new(Probe {
-            response,
-            start_time,
-            answer_count,
-            activity_check_time: start_time,
-        }));
-        false
-    }
-
-    /// Also lets the connection to the former owner close.
-    pub fn replace_owner(&self, owner_activity: Arc<ServerActivity>) {
-        *self.owner_activity.lock() = owner_activity;
-        *self.probe.lock() = None;
     }
 }

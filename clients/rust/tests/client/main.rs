@@ -1,6 +1,7 @@
 //! The client against a scripted cluster, on a simulated network with a paused clock.
 
 mod administration;
+mod congestion;
 mod mock_cluster;
 mod name_resolution;
 mod overload;

@@ -64,6 +64,12 @@ pub struct Model {
     /// Reads are served one at a time, and each takes this long.
     pub read_service_time: Duration,
     pub last_read_end: Option<Instant>,
+    /// The further delay of each read, as of one that waits for the store.
+    pub read_latency: Duration,
+    /// Handshakes are served one at a time, even if their clients have left, and each takes this long.
+    pub handshake_service_time: Duration,
+    pub last_handshake_end: Option<Instant>,
+    pub credit_request_count: usize,
     /// How many of the next reads get `throttled`.
     pub throttled_read_count: usize,
     /// If it is set, only this many further reads are served, and the others get `throttled`.
@@ -163,6 +169,11 @@ impl Model {
                 if matches!(request.get_name(), "list_followers" | "hold_version") =>
             {
                 Ok(Response::encode_json(&()))
+            }
+            // This is the answer of a server that does not know the request.
+            Request::Server { request, .. } if request.get_name() == "request_credit" => {
+                self.credit_request_count += 1;
+                Err(ApiError::invalid_argument("unknown variant `request_credit`"))
             }
             request => panic!("unexpected request {request:?}"),
         }
@@ -344,6 +355,16 @@ impl MockCluster {
         if self.lock_model().refuses_connections {
             return Ok(());
         }
+        let handshake_end = {
+            let mut model = self.lock_model();
+            let start =
+                model.last_handshake_end.map_or(Instant::now(), |end| end.max(Instant::now()));
+            let end = start + model.handshake_service_time;
+            *model.last_handshake_end.insert(end)
+        };
+        if handshake_end > Instant::now() {
+            sleep_until(handshake_end).await;
+        }
         let stream = connection.into_stream().await.unwrap();
         let DetectedProtocol::Binary(mut stream) = detect_protocol(stream).await? else {
             panic!("the client sent no magic bytes");
@@ -430,7 +451,7 @@ impl MockCluster {
             let mut model = self.lock_model();
             let start = model.last_read_end.map_or(Instant::now(), |end| end.max(Instant::now()));
             let end = start + model.read_service_time;
-            *model.last_read_end.insert(end)
+            *model.last_read_end.insert(end) + model.read_latency
         };
         if service_end > Instant::now() {
             sleep_until(service_end).await;

@@ -12,9 +12,9 @@ use tokio::{
 use crate::mock_cluster::{DATABASE_ID, Fault, MockCluster};
 
 /// The error code of a read, if it failed, and its latency in milliseconds.
-type Outcome = (Option<ErrorCode>, u128);
+pub type Outcome = (Option<ErrorCode>, u128);
 
-fn spawn_read(database: &Database, lsn: u64) -> JoinHandle<Outcome> {
+pub fn spawn_read(database: &Database, lsn: u64) -> JoinHandle<Outcome> {
     let (database, start_time) = (database.clone(), Instant::now());
     tokio::spawn(async move {
         let result = database.read_page(0, Lsn(lsn)).await;
@@ -22,7 +22,7 @@ fn spawn_read(database: &Database, lsn: u64) -> JoinHandle<Outcome> {
     })
 }
 
-async fn offer_reads(
+pub async fn offer_reads(
     database: &Database,
     reads_per_ms: usize,
     duration_ms: usize,
@@ -35,7 +35,7 @@ async fn offer_reads(
     reads
 }
 
-async fn expect_successes(reads: Vec<JoinHandle<Outcome>>, max_latency_ms: u128) {
+pub async fn expect_successes(reads: Vec<JoinHandle<Outcome>>, max_latency_ms: u128) {
     for outcome in try_join_all(reads).await.unwrap() {
         assert!(outcome.0.is_none() && outcome.1 <= max_latency_ms, "{outcome:?}");
     }
@@ -208,9 +208,8 @@ async fn repeated_refusals_in_a_slight_overload_cause_no_timeout() {
     assert_eq!(count_timeouts(0.85, 15).await, 0);
 }
 
-/// A known issue: new reads overtake the refused ones. In their order of arrival, none would wait for over 6 s.
+/// In their order of arrival, no read would wait for over 6 s.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "reads have timed out")]
 async fn backlog_that_the_server_can_serve_within_the_timeout_causes_no_timeout() {
     let timeout_count = count_timeouts(0.8, 24).await;
     assert!(timeout_count == 0, "{timeout_count} reads have timed out");

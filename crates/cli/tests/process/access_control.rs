@@ -201,6 +201,10 @@ fn list_server_messages(database_id: DatabaseId, epoch: WriterEpoch) -> Vec<(Pri
             json!({"type": "reserve_commit", "holder_id": 1, "previous_lsn": 0, "duration_ms": 0}),
         ),
         (Privilege::Write, json!({"type": "allow_growth", "previous_lsn": 0, "page_count": 1})),
+        (
+            Privilege::Write,
+            json!({"type": "request_credit", "previous_lsn": 0, "lsn": 1, "byte_count": 1}),
+        ),
         (Privilege::Admin, json!({"type": "attach"})),
         (Privilege::Admin, json!({"type": "prefetch", "hot_set": null})),
         (Privilege::Admin, json!({"type": "prepare_move"})),

@@ -3,12 +3,14 @@
 //! Callers encode requests under a lock, and one task per connection does all I/O, so requests
 //! submitted between two runs of that task share one system call. No request has a timer of its
 //! own: the task ticks while requests are in flight, expires the overdue ones and pings a silent
-//! peer. An idle connection has no timer.
+//! [`Peer`]. An idle connection has no timer.
 //!
 //! Invariants:
 //! - Once `failure` is set, every request has a result and new ones fail at once.
 //! - The task ends when the connection fails, or when the last handle and response are dropped.
 
+mod connect_limiter;
+mod peer;
 mod request_table;
 mod task;
 
@@ -25,7 +27,10 @@ use pagestore_types::{ApiError, DatabaseId, ProcessId, Secret};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 
-pub use self::task::is_silence_error;
+pub use self::{
+    peer::{AtomicTime, Peer},
+    task::is_silence_error,
+};
 use self::{request_table::RequestTable, task::ConnectionTask};
 use crate::{
     Authenticator, CallHeader, ConnectionLimits, Request, Response,
@@ -45,6 +50,7 @@ struct State {
 struct Shared {
     environment: Environment,
     address: String,
+    peer: Arc<Peer>,
     token: Secret,
     limits: ConnectionLimits,
     peer_id: Option<ProcessId>,
@@ -110,19 +116,33 @@ impl Connection {
         token: &Secret,
         process_id: Option<ProcessId>,
     ) -> Result<Self, ApiError> {
+        Self::connect_to_peer(environment, address, token, process_id, Arc::default()).await
+    }
+
+    pub(crate) async fn connect_to_peer(
+        environment: &Environment,
+        address: &str,
+        token: &Secret,
+        process_id: Option<ProcessId>,
+        peer: Arc<Peer>,
+    ) -> Result<Self, ApiError> {
+        let attempt = peer.connect_limiter.begin_attempt().await?;
         let handshake = async {
             let connect_result = environment.network.connect(address).await;
             let mut stream = connect_result.map_err(create_transport_error)?;
-            let welcome = exchange_hello(&mut *stream, token, process_id).await?;
-            Ok((stream, welcome))
+            let welcome = exchange_hello(&mut *stream, token, process_id).await;
+            Ok(welcome.map(|welcome| (stream, welcome)))
         };
+        let duration = CONNECT_TIMEOUT + 2 * peer.estimate_delay();
+        let result = (timeout(duration, handshake).await)
+            .unwrap_or_else(|_| {
+                Err(create_transport_error(format!("no handshake within {duration:.0?}")))
+            })
+            .map_err(|error| prefix_address(address, error));
+        attempt.finish_attempt(result.as_ref().err());
         let (stream, Welcome { limits, process_id: peer_id, store_locations, .. }) =
-            timeout(CONNECT_TIMEOUT, handshake)
-                .await
-                .unwrap_or_else(|_| {
-                    Err(create_transport_error(format!("no handshake within {CONNECT_TIMEOUT:?}")))
-                })
-                .map_err(|error| prefix_address(address, error))?;
+            result?.map_err(|error| prefix_address(address, error))?;
+        peer.record_received_bytes();
         // Such a node ignores request fields that it does not know, such as `is_dry_run`.
         let store_locations = store_locations.ok_or_else(|| {
             ApiError::invalid_argument(format!(
@@ -133,6 +153,7 @@ impl Connection {
         let shared = Arc::new(Shared {
             environment: environment.clone(),
             address: address.into(),
+            peer,
             token: token.clone(),
             limits,
             peer_id,
@@ -196,6 +217,20 @@ impl Connection {
             waker.wake();
         }
         PendingResponse { connection: self.clone(), index: Some(index) }
+    }
+
+    /// Returns for how long the node has sent nothing since a ping. It sends that ping unless one is
+    /// unanswered, or no request is.
+    pub fn probe_silence(&self) -> Duration {
+        let mut state = self.get_shared().state.lock();
+        if let Some(ping_time) = state.requests.ping_time {
+            return ping_time.elapsed();
+        }
+        if state.requests.has_sent_requests() {
+            state.requests.send_liveness_ping();
+            state.task_waker.take().into_iter().for_each(Waker::wake);
+        }
+        Duration::ZERO
     }
 
     /// Sends a control message to a page server and decodes its result.

@@ -1,7 +1,8 @@
 //! The requests of one client connection, from submission to response.
 //!
 //! Invariants:
-//! - Each class has its own credit and its own queue, and is encoded in submission order.
+//! - Each class has its own credit and its own queue, and is encoded in submission order. A ping
+//!   measures the node, which does not count it, so it waits for no credit.
 //! - A sent request holds its credit and its slot until its response arrives, even if the caller
 //!   has stopped waiting, because the server still counts it.
 //! - A request that times out or is dropped while it is blocked is never sent.
@@ -105,6 +106,8 @@ pub(super) struct RequestTable {
     overload_detector: OverloadDetector,
     sent_request_count: usize,
     sent_record_bytes: usize,
+    /// The time of the ping since which nothing has been received.
+    pub ping_time: Option<Instant>,
     /// Encoded frames that the connection's task has not taken yet.
     pub output: FrameWriter,
 }
@@ -118,12 +121,20 @@ impl RequestTable {
             overload_detector: OverloadDetector::new(Instant::now()),
             sent_request_count: 0,
             sent_record_bytes: 0,
+            ping_time: None,
             output: FrameWriter::new(),
         }
     }
 
     pub fn has_sent_requests(&self) -> bool {
         self.sent_request_count > 0
+    }
+
+    pub fn send_liveness_ping(&mut self) {
+        if self.ping_time.is_none() {
+            self.ping_time = Some(Instant::now());
+            self.output.push_request(PING_REQUEST_ID, &Request::Ping);
+        }
     }
 
     /// Submits a request and returns the index of its slot.
@@ -136,7 +147,9 @@ impl RequestTable {
         }
         let (caller, progress) = (Caller::Waiting { deadline, waker: None }, Progress::Blocked);
         let index = self.slots.insert(Slot { class, caller, progress, tick_count: 0 });
-        if queue_length == 0 && self.has_credit_for(class, request) {
+        if (queue_length == 0 && self.has_credit_for(class, request))
+            || matches!(request, Request::Ping)
+        {
             self.encode_request(index, request, deadline);
             return index;
         }

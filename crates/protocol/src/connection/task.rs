@@ -14,14 +14,17 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::{Shared, prefix_address, request_table::PING_REQUEST_ID};
 use crate::{
-    FrameReader, FrameWriter, MAX_RESPONSE_FRAME_BYTES, Request, RequestId, Response,
+    FrameReader, FrameWriter, MAX_RESPONSE_FRAME_BYTES, RequestId, Response,
     frame::create_transport_error,
 };
 
 /// The resolution of request deadlines, and the silence after which the peer is pinged.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Silence is counted in ticks, so that a pause of the client does not count as silence.
-const MAX_SILENT_TICKS: u32 = 6;
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The timeout grows by this many recent round trips. A new connection would wait in the same queue, and
+/// its resends would lengthen that.
+const SILENT_ROUND_TRIP_COUNT: u32 = 4;
 const SILENCE_MESSAGE: &str = "no response for";
 
 /// Returns whether a connection has failed with `error` because it has closed itself on a silent peer.
@@ -37,6 +40,8 @@ pub(super) struct ConnectionTask {
     is_output_blocked: bool,
     tick_timer: Pin<Box<Sleep>>,
     is_ticking: bool,
+    /// Whether bytes have arrived since `ping_time` was last examined.
+    has_received_bytes: bool,
     received_bytes_at_last_tick: u64,
     /// Whether the peer has drained a full socket since the last tick. It shows liveness while a
     /// ping waits behind a large commit. Other writes show nothing: the kernel accepts them.
@@ -54,6 +59,7 @@ impl ConnectionTask {
             is_output_blocked: false,
             tick_timer: Box::pin(sleep(TICK_INTERVAL)),
             is_ticking: false,
+            has_received_bytes: false,
             received_bytes_at_last_tick: 0,
             has_drained_socket: false,
             silent_tick_count: 0,
@@ -71,7 +77,12 @@ impl ConnectionTask {
 
     /// Does all work that is possible now, and registers for a wake-up when there is more.
     fn make_progress(&mut self, context: &mut Context<'_>) -> Result<(), ApiError> {
+        let received_bytes = self.input.get_received_bytes();
         self.read_responses(context)?;
+        if self.input.get_received_bytes() != received_bytes {
+            self.shared.peer.record_received_bytes();
+            self.has_received_bytes = true;
+        }
         while self.is_ticking && self.tick_timer.as_mut().poll(context).is_ready() {
             self.handle_tick()?;
         }
@@ -102,6 +113,11 @@ impl ConnectionTask {
             let mut state = self.shared.state.lock();
             if let Some(error) = self.shared.failure.get() {
                 return Err(error.clone());
+            }
+            if std::mem::take(&mut self.has_received_bytes)
+                && let Some(ping_time) = state.requests.ping_time.take()
+            {
+                self.shared.peer.record_answered_ping(ping_time);
             }
             if self.output.is_empty() {
                 std::mem::swap(&mut self.output, &mut state.requests.output);
@@ -141,13 +157,14 @@ impl ConnectionTask {
         self.is_ticking = requests.has_sent_requests();
         let is_silent = self.is_ticking && !is_peer_alive;
         self.silent_tick_count = if is_silent { self.silent_tick_count + 1 } else { 0 };
-        match self.silent_tick_count {
-            1 => requests.output.push_request(PING_REQUEST_ID, &Request::Ping),
-            MAX_SILENT_TICKS => {
-                let silence = TICK_INTERVAL * MAX_SILENT_TICKS;
+        if is_silent {
+            requests.send_liveness_ping();
+            let (silence, delay) =
+                (TICK_INTERVAL * self.silent_tick_count, self.shared.peer.estimate_delay());
+            // The timeout is rounded down to whole ticks.
+            if silence + TICK_INTERVAL > MIN_SILENCE_TIMEOUT + SILENT_ROUND_TRIP_COUNT * delay {
                 return Err(create_transport_error(format!("{SILENCE_MESSAGE} {silence:?}")));
             }
-            _ => {}
         }
         if self.is_ticking {
             self.tick_timer.as_mut().reset(now + TICK_INTERVAL);

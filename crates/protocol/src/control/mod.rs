@@ -4,6 +4,7 @@
 //! message without a result is answered with `null`.
 
 mod controller;
+mod credit;
 mod deletion;
 mod log_servers;
 mod prefix_tokens;
@@ -12,6 +13,7 @@ mod store;
 mod stored_heartbeat;
 
 pub use controller::*;
+pub use credit::*;
 pub use deletion::*;
 pub use log_servers::*;
 pub use prefix_tokens::*;

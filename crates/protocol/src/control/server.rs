@@ -193,6 +193,8 @@ pub enum ServerRequest {
         previous_lsn: Lsn,
         page_count: u64,
     },
+    /// Waits until the server has room for these commits. Result: [`CommitCredit`](super::CommitCredit).
+    RequestCredit(super::CreditRequest),
     /// Gives this server the reservation of a database that is about to move to it.
     AdoptReservation {
         holder_id: u64,
@@ -360,6 +362,7 @@ impl ServerRequest {
             Self::ListWrittenPages { .. } => "list_written_pages",
             Self::ReserveCommit { .. } => "reserve_commit",
             Self::AllowGrowth { .. } => "allow_growth",
+            Self::RequestCredit(_) => "request_credit",
             Self::AdoptReservation { .. } => "adopt_reservation",
             Self::AnnounceRewind { .. } => "announce_rewind",
             Self::GetSigningKeyId => "get_signing_key_id",
@@ -376,6 +379,7 @@ impl ServerRequest {
             | Self::ListWrittenPages { .. } => Permission::Database(database_id, Access::Read),
             Self::ReserveCommit { .. }
             | Self::AllowGrowth { .. }
+            | Self::RequestCredit(_)
             | Self::OpenWriter { .. }
             | Self::BeginStream { .. }
             | Self::FinishStream { .. } => Permission::Database(database_id, Access::Write),

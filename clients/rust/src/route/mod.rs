@@ -4,9 +4,9 @@
 //! - A request on a healthy route takes one uncontended lock, and starts no task or timer.
 //! - Failed requests retry in rounds. The first one that fails in a round follows the `owner`
 //!   hint or waits out the delay; the others wait for it, so the delay is per database.
-//! - At most one controller lookup runs, in the background and at a limited rate. Retries never
-//!   wait for it, so a database keeps working without a controller.
 //! - A route is only a cache. Servers decide ownership, so a stale route costs only time.
+
+mod lookups;
 
 use std::{
     future::poll_fn,
@@ -20,9 +20,7 @@ use std::{
 use futures::FutureExt;
 use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{
-    Connection, ControllerLink, Endpoint, Request, Response,
-    control::{ControllerRequest, DatabaseInfo},
-    is_silence_error,
+    Connection, ControllerLink, Endpoint, Request, Response, is_silence_error,
 };
 use pagestore_types::{ApiError, DatabaseId, ErrorCode, ProcessId, Secret, ServerAddress};
 use tokio::{
@@ -30,12 +28,17 @@ use tokio::{
     time::{Instant, sleep, sleep_until, timeout_at},
 };
 
+pub(crate) use self::lookups::LookupCause;
+use self::lookups::MAX_LOOKUP_INTERVAL;
 use crate::{
+    commit_credit::wait_for_commit_credit,
     endpoint_pool::EndpointPool,
     followers::{directory::FollowerDirectory, replicas::Replicas},
     known_databases::KnownDatabases,
     overflow::{OverflowLink, ReadBacklog},
-    retry::{Retry, RetryBudget, RetryPacer, generate_retry_delay, measure_outage},
+    read_pacer::{LOCAL_REFUSAL_DELAY, ReadPacer},
+    retry::{Retry, RetryBudget, generate_retry_delay},
+    servers::{ServerState, congestion_window::WindowSlot},
     tokens::DatabaseLink,
 };
 
@@ -43,9 +46,6 @@ use crate::{
 const MAX_IMMEDIATE_REDIRECTS: u32 = 2;
 /// Hints are trusted for this long before the controller is asked as well.
 const HINT_TIMEOUT: Duration = Duration::from_millis(250);
-const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
-const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often a connection attempt that hangs is checked against the controller.
 const CONNECT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -66,6 +66,7 @@ pub(crate) struct Round(u64);
 
 struct State {
     server: ServerAddress,
+    server_state: Arc<ServerState>,
     endpoint: Arc<Endpoint>,
     /// Stays connected, because a request can be sent back during a move.
     previous_endpoint: Option<Arc<Endpoint>>,
@@ -81,6 +82,8 @@ struct State {
     /// The start of the latest `CATCH_UP_PERIOD`.
     last_failure_time: Option<Instant>,
     is_lookup_running: bool,
+    /// Whether the lookup budget of `server_state` lists this route.
+    is_lookup_deferred: bool,
     last_lookup_start: Option<Instant>,
     /// Lower than `MAX_LOOKUP_INTERVAL` if the last refusal said when to ask again.
     max_lookup_interval: Duration,
@@ -105,7 +108,7 @@ pub(crate) struct Route {
     /// Whether a request has failed since the last success.
     is_failing: AtomicBool,
     retry_budget: RetryBudget,
-    retry_pacer: RetryPacer,
+    pub read_pacer: ReadPacer,
     round_leader: tokio::sync::Mutex<()>,
     /// Signals a new server or a `lookup_refusal`.
     change_signal: Notify,
@@ -119,9 +122,12 @@ impl Route {
         pool: Arc<EndpointPool>,
         known_databases: Arc<Mutex<KnownDatabases>>,
     ) -> Self {
+        let servers = known_databases.lock().servers.clone();
+        let server_state = servers.get_state(&server.address);
         let state = State {
-            endpoint: pool.get_endpoint(&server.address),
+            endpoint: pool.get_endpoint(&server_state),
             server,
+            server_state,
             previous_endpoint: None,
             connection: None,
             overflow: None,
@@ -131,18 +137,17 @@ impl Route {
             failure_start: Instant::now(),
             last_failure_time: None,
             is_lookup_running: false,
+            is_lookup_deferred: false,
             last_lookup_start: None,
             max_lookup_interval: MAX_LOOKUP_INTERVAL,
             lookup_refusal: None,
             token_refusal: None,
         };
         let followers = known_databases.lock().get_followers(database_id);
-        let address = &state.server.address;
-        let owner_activity = known_databases.lock().server_activities.get_activity(address);
         Self {
             database_id,
             followers,
-            replicas: Replicas::new(owner_activity),
+            replicas: Replicas::new(servers),
             link,
             _pool_membership: pool.membership.clone(),
             pool,
@@ -152,7 +157,7 @@ impl Route {
             state: Mutex::new(state),
             is_failing: AtomicBool::new(false),
             retry_budget: RetryBudget::default(),
-            retry_pacer: RetryPacer::new(),
+            read_pacer: ReadPacer::new(),
             round_leader: tokio::sync::Mutex::new(()),
             change_signal: Notify::new(),
         }
@@ -194,6 +199,27 @@ impl Route {
         self.state.lock().server.clone()
     }
 
+    #[inline]
+    pub fn get_server_state(&self) -> Arc<ServerState> {
+        self.state.lock().server_state.clone()
+    }
+
+    /// Returns the call's place in a congestion window of the owner, if it needs one.
+    #[inline]
+    fn request_slot(&self, retry: &Retry, connection: &Connection) -> Option<WindowSlot> {
+        let demand = retry.demand?;
+        if !retry.is_read {
+            return Some(
+                self.get_server_state()
+                    .commit_window
+                    .clone()
+                    .request_commit_slot(demand, connection),
+            );
+        }
+        let window = self.state.lock().server_state.read_window.clone();
+        Some(window.request_slot(demand, connection))
+    }
+
     /// Sends a request to the owner until it succeeds, fails permanently or times out.
     ///
     /// `create_request` is called for each attempt. Until `expected_wait` has passed, a slow
@@ -213,12 +239,30 @@ impl Route {
             }
             let result = match connection {
                 Ok(connection) => {
+                    if retry.demand.is_some() && !retry.is_read && retry.was_throttled() {
+                        Box::pin(wait_for_commit_credit(
+                            self,
+                            &connection,
+                            create_request(retry),
+                            retry.deadline,
+                        ))
+                        .await;
+                    }
+                    let mut slot = self.request_slot(retry, &connection);
+                    if let Some(slot) = slot.as_mut().filter(|slot| slot.is_waiting())
+                        && let Err(refusal) = slot.wait_for_admission(retry.deadline).await
+                    {
+                        Box::pin(sleep(LOCAL_REFUSAL_DELAY)).await;
+                        return Err(refusal);
+                    }
                     let mut response = connection.send(&create_request(retry), retry.deadline);
                     let check_overdue = |connection: &Connection| {
                         self.check_overdue_request(connection, retry.start_time + expected_wait)
                     };
                     retry.resend_time = (retry.failure_count > 0).then(Instant::now);
-                    poll_fn(|context| response.poll_with_check(context, check_overdue)).await
+                    let result =
+                        poll_fn(|context| response.poll_with_check(context, check_overdue)).await;
+                    result.inspect(|_| slot.into_iter().for_each(WindowSlot::record_success))
                 }
                 Err(error) => Err(error),
             };
@@ -226,7 +270,7 @@ impl Route {
                 Ok(response) => {
                     self.record_success();
                     self.retry_budget.record_success();
-                    self.retry_pacer.record_success(retry.failure_count > 0);
+                    self.read_pacer.record_success(retry);
                     return Ok(response);
                 }
                 Err(error) => Box::pin(self.prepare_retry(round, error, retry)).await?,
@@ -269,7 +313,7 @@ impl Route {
             let check_periodically = async {
                 while Instant::now() < retry.deadline {
                     sleep(CONNECT_CHECK_INTERVAL).await;
-                    self.start_lookup(retry.start_time);
+                    self.start_lookup(retry.start_time, LookupCause::Failure);
                 }
                 ApiError::unavailable(format!("{} did not accept a connection", endpoint.address))
             };
@@ -305,9 +349,9 @@ impl Route {
         let change = self.change_signal.notified();
         let endpoint = {
             let mut state = self.state.lock();
-            let State { server, overflow, round: current_round, .. } = &mut *state;
+            let State { server_state, overflow, round: current_round, .. } = &mut *state;
             let link = overflow.get_or_insert_with(|| {
-                let endpoint = self.pool.get_overflow_pool().get_endpoint(&server.address);
+                let endpoint = self.pool.get_overflow_pool().get_endpoint(server_state);
                 Box::new(OverflowLink::new(endpoint))
             });
             if *current_round != round || link.has_recent_failure() {
@@ -335,24 +379,6 @@ impl Route {
         connection
     }
 
-    /// Asks the controller about a request that has been due since `due_time`, and fails it if the
-    /// owner has changed. A server that has lost its object store still answers pings.
-    pub fn check_overdue_request(
-        self: &Arc<Self>,
-        connection: &Connection,
-        due_time: Instant,
-    ) -> Result<(), ApiError> {
-        if Instant::now() >= due_time {
-            self.start_lookup(due_time);
-        }
-        let state = self.state.lock();
-        if state.server.address == connection.get_address() && state.lookup_refusal.is_none() {
-            return Ok(());
-        }
-        let message = format!("{} is no longer the owner", connection.get_address());
-        Err(ApiError::unavailable(message))
-    }
-
     /// Waits until the next attempt is due, or returns the call's final error.
     pub async fn prepare_retry(
         self: &Arc<Self>,
@@ -371,15 +397,15 @@ impl Route {
                 Ok(_) => {}
             }
         }
-        if error.code == ErrorCode::Throttled {
-            self.replicas.record_throttling();
-        }
         let throttling_deadline = (error.code == ErrorCode::Throttled && retry.uses_budget)
             .then(|| retry.record_throttling() + MAX_THROTTLING_DURATION);
         let is_budget_exhausted = throttling_deadline.is_some_and(|deadline| {
             let is_exempt = Instant::now() < deadline && self.is_catching_up();
-            !is_exempt && !self.retry_budget.record_refusal()
+            !is_exempt && !self.retry_budget.try_spend()
         });
+        if is_budget_exhausted {
+            self.read_pacer.record_final_refusal(&error);
+        }
         if is_budget_exhausted || error.code == ErrorCode::LsnNotDurable {
             return Err(error);
         }
@@ -404,13 +430,13 @@ impl Route {
                     self.finish_round(round, &error, failure_start, may_redirect_at_once).await
                 }
                 ErrorCode::Throttled => {
-                    self.retry_pacer.record_refusal();
+                    self.read_pacer.record_refusal();
                     sleep(self.generate_delay(failure_start, &error)).await;
                     if !retry.is_read {
                         return Ok(());
                     }
                     pacing_start = Some(Instant::now());
-                    let wait = self.retry_pacer.wait_for_token(&error, retry);
+                    let wait = self.read_pacer.wait_for_token(&error, retry);
                     match throttling_deadline {
                         Some(deadline) => {
                             timeout_at(deadline, wait).await.map_err(|_| error.clone())
@@ -498,7 +524,7 @@ impl Route {
         };
         let are_hints_trusted = failure_start.elapsed() < HINT_TIMEOUT;
         if error.owner.is_none() || !are_hints_trusted {
-            self.start_lookup(failure_start);
+            self.start_lookup(failure_start, LookupCause::Failure);
             if let Some((token, refusal)) = self.state.lock().token_refusal.as_deref()
                 && *token == self.get_controller().connector.get_token()
             {
@@ -526,7 +552,8 @@ impl Route {
 
     fn set_server(&self, state: &mut State, server: ServerAddress) {
         if server.address != state.server.address {
-            let endpoint = self.pool.get_endpoint(&server.address);
+            state.server_state = self.known_databases.lock().servers.get_state(&server.address);
+            let endpoint = self.pool.get_endpoint(&state.server_state);
             let previous_endpoint = std::mem::replace(&mut state.endpoint, endpoint);
             if let Some(unused_endpoint) = state.previous_endpoint.replace(previous_endpoint) {
                 self.pool.release_endpoint(unused_endpoint);
@@ -534,10 +561,7 @@ impl Route {
             if let Some(link) = state.overflow.take() {
                 self.pool.get_overflow_pool().release_endpoint(link.endpoint);
             }
-            state.connection = None;
-            let activity =
-                self.known_databases.lock().server_activities.get_activity(&server.address);
-            self.replicas.replace_owner(activity);
+            (state.connection, state.is_lookup_deferred) = (None, false);
             state.last_failure_time = Some(Instant::now());
             state.round.0 += 1;
             self.change_signal.notify_waiters();
@@ -547,74 +571,5 @@ impl Route {
             *self.latest_server.lock() = Some(server.clone());
         }
         state.server = server;
-    }
-
-    /// Starts a lookup unless one is running or recent. The interval grows with the failure's age.
-    pub fn start_lookup(self: &Arc<Self>, failure_start: Instant) {
-        let interval = (failure_start.elapsed() / 10 + measure_outage(failure_start) / 4)
-            .clamp(MIN_LOOKUP_INTERVAL, MAX_LOOKUP_INTERVAL);
-        let mut state = self.state.lock();
-        let interval = interval.min(state.max_lookup_interval);
-        if state.is_lookup_running
-            || state.last_lookup_start.is_some_and(|start| start.elapsed() < interval)
-        {
-            return;
-        }
-        state.is_lookup_running = true;
-        state.last_lookup_start = Some(Instant::now());
-        let previous_server = state.server.clone();
-        drop(state);
-        tokio::spawn(self.clone().look_up_owner(previous_server));
-    }
-
-    async fn look_up_owner(self: Arc<Self>, previous_server: ServerAddress) {
-        let is_unreachable =
-            self.state.lock().connection.as_ref().is_none_or(Connection::is_closed);
-        let request = ControllerRequest::GetDatabase {
-            is_catalog_only: false,
-            database: self.database_id.into(),
-            unreachable_server: is_unreachable.then(|| previous_server.id.clone()),
-        };
-        let request = Request::Controller(Box::new(request));
-        let mut retry = Retry::new(LOOKUP_TIMEOUT, LOOKUP_TIMEOUT);
-        let token = self.get_controller().connector.get_token();
-        let mut response = retry.try_each_controller(self.get_controller(), &request).await;
-        let mut is_refused =
-            response.as_ref().is_err_and(|it| it.code == ErrorCode::Unauthenticated);
-        if is_refused {
-            match self.get_controller().renew_token().await {
-                Ok(false) => {}
-                Err(cause) if !cause.is_retryable() => {
-                    is_refused = cause.code != ErrorCode::DatabaseNotFound;
-                    response = Err(cause);
-                }
-                Ok(true) | Err(_) => is_refused = false,
-            }
-        }
-        let refusal = response.as_ref().err().filter(|_| is_refused);
-
-        let mut state = self.state.lock();
-        state.is_lookup_running = false;
-        state.token_refusal = refusal.map(|error| Box::new((token, error.clone())));
-        let retry_after_ms = response.as_ref().err().and_then(|error| error.retry_after_ms);
-        state.max_lookup_interval = retry_after_ms.map_or(MAX_LOOKUP_INTERVAL, |delay_ms| {
-            Duration::from_millis(delay_ms.into()).max(MIN_LOOKUP_INTERVAL)
-        });
-        let server = match response.and_then(Response::decode_json::<DatabaseInfo>) {
-            Err(ApiError { owner: Some(server), page_size: Some(_), .. }) => Ok(*server),
-            result => result.map(|info| info.server),
-        };
-        match server {
-            // A hint that arrived during the lookup is at least as recent as its result.
-            Ok(server) if state.server == previous_server => self.set_server(&mut state, server),
-            Err(error) if error.code == ErrorCode::DatabaseNotFound => {
-                state.lookup_refusal = Some(error);
-                self.change_signal.notify_waiters();
-            }
-            Ok(_) => {}
-            Err(error) => {
-                tracing::debug!(database_id = %self.database_id, %error, "route lookup failed")
-            }
-        }
     }
 }
