@@ -209,7 +209,8 @@ impl Assessment<'_> {
                 let min_timeout =
                     failure_timeout.mul_f64(STALL_TIMEOUT_RATIO).min(STORE_RECOVERY_PERIOD);
                 let peer_stalls = self.iter_peers().map(|peer| peer.observation.peak_stall);
-                Some(min_timeout.max(compute_upper_median(peer_stalls) * MIN_PEER_STALL_RATIO))
+                let timeout = min_timeout + process.congestion.allowance;
+                Some(timeout.max(compute_upper_median(peer_stalls) * MIN_PEER_STALL_RATIO))
             }
             // Its clients do not reach it either.
             Criterion::Reachability

@@ -25,7 +25,10 @@ pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_REFILL_DELAY: Duration = Duration::from_secs(2);
 const REFILL_DELAY_FACTOR: u32 = 4;
 const MAX_REFILL_DELAY: Duration = Duration::from_secs(32);
-/// The failure count of a server is reset after this long without a failure.
+/// A server that fails only under load is stable for as long as it has no databases. So the failures that
+/// have paused databases lengthen the delay further.
+const MAX_LOADED_REFILL_DELAY: Duration = Duration::from_secs(2048);
+/// The failure count of a server is reset after its refill delay plus this long without a failure.
 const FAILURE_HISTORY_DURATION: Duration = Duration::from_secs(300);
 /// A server that cannot attach a database is avoided for this long. The period doubles if it recurs
 /// within the longest one.
@@ -59,7 +62,10 @@ struct ServerHistory {
     zone: Option<Zone>,
     busiest_databases: Arc<[(DatabaseId, LoadRates)]>,
     failure_count: u32,
+    /// The part of `failure_count` at which it had databases.
+    loaded_failure_count: u32,
     failure_time: Duration,
+    failed_log_id: Option<LogId>,
     client_access: ClientAccessHistory,
     /// The latest period for which failed attaches have made it a destination of last resort.
     avoidance_period: Duration,
@@ -73,8 +79,12 @@ struct ServerHistory {
 
 impl ServerHistory {
     fn get_refill_delay(&self) -> Duration {
-        let factor = REFILL_DELAY_FACTOR.saturating_pow(self.failure_count.saturating_sub(1));
-        MIN_REFILL_DELAY.saturating_mul(factor).min(MAX_REFILL_DELAY)
+        let compute_delay = |failure_count: u32| {
+            MIN_REFILL_DELAY
+                .saturating_mul(REFILL_DELAY_FACTOR.saturating_pow(failure_count.saturating_sub(1)))
+        };
+        (compute_delay(self.failure_count).min(MAX_REFILL_DELAY))
+            .max(compute_delay(self.loaded_failure_count).min(MAX_LOADED_REFILL_DELAY))
     }
 }
 
@@ -134,6 +144,7 @@ impl HealthMonitor {
         let observation = self.observe_process(log_id);
         observation.is_verified = true;
         observation.slowness.ping_latency = Some(latency);
+        observation.congestion.record_round_trip(latency);
         if !observation.is_reachable() {
             observation.link = LinkState::Reachable;
             self.cached_view = None;
@@ -195,7 +206,7 @@ impl HealthMonitor {
         self.observe_process(log_id).blocked_request_time = Some(self.now);
     }
 
-    pub fn record_failure(&mut self, id: &ServerId, log_id: LogId) {
+    pub fn record_failure(&mut self, id: &ServerId, log_id: LogId, has_databases: bool) {
         let history = self.histories.entry(id.clone()).or_default();
         let refused_bytes =
             self.observations.get(&log_id).map_or(0, |it| it.write_sizes.refused_bytes);
@@ -203,7 +214,12 @@ impl HealthMonitor {
         if (1..=self.cluster_write_sizes.accepted_bytes).contains(&refused_bytes) {
             history.refused_bytes = refused_bytes;
         }
-        (history.failure_count, history.failure_time) = (history.failure_count + 1, self.now);
+        history.failure_time = self.now;
+        // A transaction that the catalog refuses is repeated.
+        if history.failed_log_id.replace(log_id) != Some(log_id) {
+            history.failure_count += 1;
+            history.loaded_failure_count += u32::from(has_databases);
+        }
     }
 
     pub fn record_attach_failure(&mut self, id: &ServerId) {
@@ -267,8 +283,11 @@ impl HealthMonitor {
         }
         let has_store_reader = (live_servers().filter(|server| server.is_schedulable()))
             .any(|server| self.observations[&server.log_id].reads_whole_store(now));
+        let median_delay =
+            compute_upper_median(self.observations.values().map(|it| it.congestion.peak_delay));
         for observation in self.observations.values_mut() {
             observation.decay_peak_stall();
+            observation.congestion.update_allowance(median_delay, failure_timeout);
             observation.is_isolated_from_store =
                 has_store_reader && observation.has_read_stall(now);
             if observation.has_fault(now, failure_timeout) || observation.is_slow(now) {
@@ -285,8 +304,8 @@ impl HealthMonitor {
             accepted_bytes: compute_upper_median(write_sizes.map(|it| it.accepted_bytes)),
         };
         self.histories.retain(|id, history| {
-            if now - history.failure_time > FAILURE_HISTORY_DURATION {
-                history.failure_count = 0;
+            if now - history.failure_time > history.get_refill_delay() + FAILURE_HISTORY_DURATION {
+                (history.failure_count, history.loaded_failure_count) = (0, 0);
             }
             state.servers.contains_key(id)
         });

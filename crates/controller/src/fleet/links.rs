@@ -65,11 +65,15 @@ impl ServerLinks {
         attempt
     }
 
-    /// Succeeds once the process has answered at its advertised address.
-    pub async fn ping_server(&self, server: &ServerRecord) -> Result<(), LinkFailure> {
+    /// Succeeds once the process has answered at its advertised address. `allowance` extends the timeout.
+    pub async fn ping_server(
+        &self,
+        server: &ServerRecord,
+        allowance: Duration,
+    ) -> Result<(), LinkFailure> {
         let ping = async {
             let connection = self.connect(server).await?;
-            connection.send(&Request::Ping, Instant::now() + PING_TIMEOUT).await
+            connection.send(&Request::Ping, Instant::now() + PING_TIMEOUT + allowance).await
         };
         let error: ApiError = match ping.await {
             Ok(_) => return Ok(()),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use pagestore_protocol::control::{Heartbeat, ServerLoad, StoredHeartbeat, WriteSizes};
 use pagestore_types::{LogId, Zone, envelope::FormatLevel};
 
-use super::{client_reports::ClientReports, slowness::Slowness};
+use super::{client_reports::ClientReports, congestion::Congestion, slowness::Slowness};
 use crate::catalog::ServerRecord;
 
 /// From this silence on, the controller looks for other evidence. It exceeds a heartbeat interval.
@@ -69,6 +69,7 @@ pub(super) struct Observation {
     pub link: LinkState,
     pub exit_evidence: ExitEvidence,
     pub slowness: Slowness,
+    pub congestion: Congestion,
     pub client_reports: ClientReports,
     /// The databases with traffic.
     pub active_database_count: usize,
@@ -108,6 +109,7 @@ impl Observation {
             link: LinkState::Unknown,
             exit_evidence: ExitEvidence::None,
             slowness: Slowness::default(),
+            congestion: Congestion::default(),
             client_reports: ClientReports::default(),
             active_database_count: 0,
             takeover_time: None,
@@ -141,6 +143,9 @@ impl Observation {
         }
         self.record_liveness(heartbeat.load, now);
         self.slowness.record_heartbeat(heartbeat);
+        if let Some(round_trip_ms) = heartbeat.round_trip_ms {
+            self.congestion.record_round_trip(Duration::from_millis(round_trip_ms));
+        }
         self.active_database_count = heartbeat.active_database_count;
     }
 
@@ -257,13 +262,16 @@ impl Observation {
 
     /// Returns how long the process may go without any heartbeat, sent or stored.
     pub fn get_liveness_timeout(&self, now: Duration, failure_timeout: Duration) -> Duration {
+        // No queue makes an address refuse connections.
+        let allowance =
+            if self.is_refused(now) { Duration::ZERO } else { self.congestion.allowance };
         if !self.has_sent_heartbeat() || self.liveness_time > self.heartbeat_time {
             // Stored heartbeats are rarer than sent ones, and the latency of the store delays them twice.
-            2 * failure_timeout
+            2 * failure_timeout + allowance
         } else if self.is_refused(now) {
             failure_timeout.mul_f64(REFUSED_TIMEOUT_FRACTION)
         } else {
-            failure_timeout
+            failure_timeout + allowance
         }
     }
 

@@ -80,7 +80,7 @@ pub struct Simulation {
     earlier_metrics: String,
 }
 
-fn start_server(cluster: &mut Cluster, index: usize) {
+pub fn start_server(cluster: &mut Cluster, index: usize) {
     let zone = format!("zone-{}", index % ZONE_COUNT).parse().unwrap();
     cluster.start_server_with(index, |options| options.settings.zone = Some(zone));
 }
