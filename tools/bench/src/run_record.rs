@@ -84,3 +84,17 @@ impl RunRecord {
         total.send_lag_ms = Summary { count, ..total.send_lag_ms };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Workload, workload::parse_test_workload};
+
+    /// The format has no field names, so no field may be omitted.
+    #[test]
+    fn a_workload_without_optional_settings_can_be_decoded() {
+        let stream = "[[stream]]\nname = 's'\ngroup = 'main'\noperation = 'read'\nrate_per_s = 1";
+        let workload = parse_test_workload(stream).unwrap();
+        let content = postcard::to_extend(&workload, Vec::new()).unwrap();
+        assert_eq!(postcard::from_bytes::<Workload>(&content).unwrap(), workload);
+    }
+}

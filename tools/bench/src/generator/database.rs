@@ -30,6 +30,8 @@ use crate::{
 
 const LOAD_PAGES_PER_COMMIT: u32 = 64;
 const MAX_LOAD_COMMITS_IN_FLIGHT: usize = 16;
+/// The initial load is not measured, so it outlasts this many request timeouts without progress.
+const MAX_LOAD_TIMEOUT_COUNT: u32 = 4;
 /// Bounds what is reserved for a stream whose rate is far above what can complete.
 const MAX_RESERVED_COUNT: f64 = 32e6;
 
@@ -140,7 +142,19 @@ impl LiveDatabase {
                 let pages = first_page..page_count.min(first_page + LOAD_PAGES_PER_COMMIT);
                 log.append_commit(None, &Vec::from_iter(pages))
             };
-            self.writer.submit_commit(commit)?.await.map(drop)
+            let (lsn, mut timeout_count) = (commit.lsn, 0);
+            // The writer keeps resending a commit whose acknowledgement has timed out.
+            drop(self.writer.submit_commit(commit)?);
+            loop {
+                match self.writer.wait_until_durable_or_stalled(lsn).await {
+                    Err(error)
+                        if error.is_retryable() && timeout_count < MAX_LOAD_TIMEOUT_COUNT =>
+                    {
+                        timeout_count += 1
+                    }
+                    result => return result,
+                }
+            }
         };
         stream::iter(0..page_count.div_ceil(LOAD_PAGES_PER_COMMIT))
             .map(&load_next_pages)

@@ -1,6 +1,12 @@
 //! One generator thread: its runtime, its client and the commands that it serves.
 
-use std::{cell::RefCell, collections::HashMap, io, rc::Rc, sync::Arc};
+use std::{
+    cell::{Cell, RefCell},
+    collections::HashMap,
+    io,
+    rc::Rc,
+    sync::Arc,
+};
 
 use futures::{StreamExt, stream};
 use pagestore_client::{ApiError, Client, DatabaseId};
@@ -155,8 +161,20 @@ impl Worker {
     async fn check_final_states(&self) {
         let context = &self.traffic.context;
         let databases = self.traffic.databases.take().into_iter();
+        let (success_count, is_cluster_down) = (Cell::new(0_usize), Cell::new(false));
         let check_database = async |(slot_index, database): (usize, Rc<LiveDatabase>)| {
-            let Err(error) = database.check_final_state(context).await else { return };
+            let earlier_count = success_count.get();
+            let result = match is_cluster_down.get() {
+                true => Err(ApiError::unavailable(
+                    "skipped, because no check has succeeded within a timeout",
+                )),
+                false => database.check_final_state(context).await,
+            };
+            let Err(error) = result else { return success_count.set(success_count.get() + 1) };
+            is_cluster_down.set(
+                is_cluster_down.get()
+                    || (error.is_retryable() && success_count.get() == earlier_count),
+            );
             let kind = match error.is_retryable() {
                 true => ViolationKind::Timeout,
                 false => ViolationKind::NonRetryableError,

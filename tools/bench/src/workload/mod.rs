@@ -103,7 +103,6 @@ pub struct ClusterSettings {
     #[serde(default)]
     pub log_server_count: usize,
     /// Of every database. `None` leaves the cluster's default.
-    #[serde(skip_serializing_if = "Option::is_none")]
     pub follower_count: Option<u64>,
 }
 
