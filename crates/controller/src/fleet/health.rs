@@ -26,8 +26,8 @@ const MIN_REFILL_DELAY: Duration = Duration::from_secs(2);
 const REFILL_DELAY_FACTOR: u32 = 4;
 const MAX_REFILL_DELAY: Duration = Duration::from_secs(32);
 /// A server that fails only under load is stable for as long as it has no databases. So the failures that
-/// have paused databases lengthen the delay further.
-const MAX_LOADED_REFILL_DELAY: Duration = Duration::from_secs(2048);
+/// follow a refill lengthen the delay further.
+const MAX_RELAPSE_REFILL_DELAY: Duration = Duration::from_secs(2048);
 /// The failure count of a server is reset after its refill delay plus this long without a failure.
 const FAILURE_HISTORY_DURATION: Duration = Duration::from_secs(300);
 /// A server that cannot attach a database is avoided for this long. The period doubles if it recurs
@@ -62,8 +62,10 @@ struct ServerHistory {
     zone: Option<Zone>,
     busiest_databases: Arc<[(DatabaseId, LoadRates)]>,
     failure_count: u32,
-    /// The part of `failure_count` at which it had databases.
-    loaded_failure_count: u32,
+    /// Whether its refill delay has passed since its latest failure.
+    has_been_refilled: bool,
+    /// The part of `failure_count` that has followed a refill.
+    relapse_count: u32,
     failure_time: Duration,
     failed_log_id: Option<LogId>,
     client_access: ClientAccessHistory,
@@ -84,7 +86,7 @@ impl ServerHistory {
                 .saturating_mul(REFILL_DELAY_FACTOR.saturating_pow(failure_count.saturating_sub(1)))
         };
         (compute_delay(self.failure_count).min(MAX_REFILL_DELAY))
-            .max(compute_delay(self.loaded_failure_count).min(MAX_LOADED_REFILL_DELAY))
+            .max(compute_delay(self.relapse_count).min(MAX_RELAPSE_REFILL_DELAY))
     }
 }
 
@@ -206,7 +208,7 @@ impl HealthMonitor {
         self.observe_process(log_id).blocked_request_time = Some(self.now);
     }
 
-    pub fn record_failure(&mut self, id: &ServerId, log_id: LogId, has_databases: bool) {
+    pub fn record_failure(&mut self, id: &ServerId, log_id: LogId) {
         let history = self.histories.entry(id.clone()).or_default();
         let refused_bytes =
             self.observations.get(&log_id).map_or(0, |it| it.write_sizes.refused_bytes);
@@ -218,7 +220,7 @@ impl HealthMonitor {
         // A transaction that the catalog refuses is repeated.
         if history.failed_log_id.replace(log_id) != Some(log_id) {
             history.failure_count += 1;
-            history.loaded_failure_count += u32::from(has_databases);
+            history.relapse_count += u32::from(std::mem::take(&mut history.has_been_refilled));
         }
     }
 
@@ -305,7 +307,7 @@ impl HealthMonitor {
         };
         self.histories.retain(|id, history| {
             if now - history.failure_time > history.get_refill_delay() + FAILURE_HISTORY_DURATION {
-                (history.failure_count, history.loaded_failure_count) = (0, 0);
+                (history.failure_count, history.relapse_count) = (0, 0);
             }
             state.servers.contains_key(id)
         });
@@ -328,6 +330,8 @@ impl HealthMonitor {
             let Some(observation) = self.observations.get_mut(log_id) else { continue };
             let history = self.histories.entry(id.clone()).or_default();
             let is_new_process = history.log_id.replace(*log_id) != Some(*log_id);
+            history.has_been_refilled |= history.failed_log_id != Some(*log_id)
+                && now - observation.stable_start_time >= history.get_refill_delay();
             let unattached = if is_new_process { &state.hosted } else { &state.incoming };
             if unattached.count(id) >= MIN_TAKEOVER_DATABASE_COUNT {
                 observation.takeover_time = Some(now);
