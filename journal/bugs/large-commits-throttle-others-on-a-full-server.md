@@ -9,7 +9,9 @@
 - **Cost:** without spare memory, a writer of consecutive large commits sends some of them twice. It had 72 refusals for 73 commits, against 14 for 95.
 - **Tests:** `without_spare_memory_a_few_small_commits_and_a_large_one_do_not_stop_each_other` and `without_spare_memory_a_large_commit_does_not_arrive_during_the_flush_of_another`.
 
-## Still open: the peak can exceed the limit
+The [memory accounts](../memory-accounts.md) have since replaced both rules and their tests.
+
+## The peak could exceed the limit
 
 These runs showed that the code before the fix exceeded the limit if one tenant sends 24 MiB back to back. Each value is one run's peak resident size in MiB, of which about 40 are the executable's pages.
 The first column is a release build, and the others are development builds. The load average was above 100.
@@ -22,5 +24,5 @@ The first column is a release build, and the others are development builds. The 
 The tester of this fix, a model, found a workload that it makes worse: 3,500 databases, 7,500 idle connections, one writer of 58 MiB and 24 of 2 MiB, each with pauses of 2 s.
 Release builds peaked at 284, 286, 291 and 295 MiB, against 264, 270 and 272 before. The small commits took 0.25 s instead of 2.2 s. Both builds exceed the limit there, so the fix stays.
 
-One large commit must be admitted without spare memory, or it could never succeed. A fix has to release attachments for it first, which was not tried.
-The expected failure is `without_spare_memory_the_admitted_parts_fit_below_the_memory_limit`. It tests the admission, because the resident size exceeds the limit only in some runs.
+One large commit had to be admitted without spare memory, and idle connections had no charge. With the accounts, such a commit waits until idle attachments have been evicted.
+The test is `the_smallest_server_stays_within_its_memory_limit_beside_the_largest_commits`.

@@ -26,11 +26,10 @@ use crate::{
     mapping::{HUGE_PAGE_BYTES, WordArray},
     size_class::{MIN_EXTENT_BYTES, SizeClass, SizeClasses},
     slab_pool::SlabPool,
+    tag_table::TagTable,
 };
 
 const MAX_EXTENT_COUNT: usize = SLAB_BYTES / MIN_EXTENT_BYTES;
-/// The tags of a slab are stored in rows of this length, so that unused rows occupy no memory.
-const TAG_ROW_LENGTH: usize = 8;
 /// An arena that uses no more than this has no huge pages, so an idle server stays small.
 const SMALL_PAGE_BYTES: usize = 8 << 20;
 
@@ -107,7 +106,7 @@ pub(crate) struct Allocator {
     partial_slabs: WordArray,
     /// For each class, the slab at which a search of `partial_slabs` starts.
     cursors: Box<[AtomicUsize]>,
-    tags: WordArray,
+    tags: TagTable,
 }
 
 /// A handle of the allocator. The memory is unmapped when all handles and extents have been dropped.
@@ -148,7 +147,7 @@ impl Arena {
             free_extents: WordArray::new(slab_count * MAX_EXTENT_COUNT / 64),
             partial_slabs: WordArray::new(sizes.classes.len() * slab_count.div_ceil(64)),
             cursors: sizes.classes.iter().map(|_| AtomicUsize::new(0)).collect(),
-            tags: WordArray::new(2 * slab_count * MAX_EXTENT_COUNT),
+            tags: TagTable::new(slab_count),
             sizes,
         })))
     }
@@ -173,6 +172,12 @@ impl Arena {
         let trims = (pool.get_limit_index()..pool.get_end_index()).map(|it| self.0.get_trim(it));
         let released_bytes = trims.map(|trim| trim.released_bytes).sum();
         (pool.count_resident_slabs() * SLAB_BYTES).saturating_sub(released_bytes) as u64
+    }
+
+    /// Returns the memory of the tags of extents below 4 KiB, which the limit does not include. All
+    /// other metadata takes under 1% of the resident size.
+    pub fn get_tag_bytes(&self) -> u64 {
+        self.0.tags.get_overflow_bytes()
     }
 
     /// Returns the memory that a cached extent of `length` bytes occupies.
@@ -225,8 +230,7 @@ impl Allocator {
 
     #[inline]
     pub fn get_tags(&self, slab_index: usize, extent_index: usize) -> &[AtomicU64; 2] {
-        let row_index = extent_index / TAG_ROW_LENGTH * self.pool.slab_count + slab_index;
-        &self.tags.as_chunks().0[row_index * TAG_ROW_LENGTH + extent_index % TAG_ROW_LENGTH]
+        self.tags.get_tags(slab_index, extent_index)
     }
 
     #[inline]
@@ -341,6 +345,8 @@ impl Allocator {
         if !is_cached {
             self.buffer_slab_count.fetch_add(1, Relaxed);
         }
+        // SAFETY: this call has taken the slab.
+        unsafe { self.tags.resize_slab(slab_index, if is_cached { extent_count } else { 0 }) };
         self.get_free_extents(slab_index).fill_below(extent_count);
         self.states[slab_index].store((class_index as u64) << 32 | 1, SeqCst);
         if extent_count > 1 {

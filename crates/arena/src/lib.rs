@@ -19,6 +19,7 @@ mod mapping;
 mod packed_buffer;
 mod size_class;
 mod slab_pool;
+mod tag_table;
 #[cfg(test)]
 mod tests;
 

@@ -119,6 +119,16 @@ impl WordArray {
     pub fn new(word_count: usize) -> Self {
         Self(Mapping::new(word_count * size_of::<AtomicU64>()))
     }
+
+    /// Returns the whole pages of the byte `range` to the kernel, which zeroes their words.
+    ///
+    /// # Safety
+    ///
+    /// Nothing else may access `range`.
+    pub unsafe fn release_bytes(&self, range: Range<usize>) {
+        // SAFETY: the caller has exclusive access.
+        unsafe { self.0.release_range(range) };
+    }
 }
 
 impl Deref for WordArray {

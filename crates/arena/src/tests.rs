@@ -207,3 +207,15 @@ fn concurrent_users_never_share_an_extent_or_leak_a_slab() {
     arena.release_excess_slabs();
     assert_eq!(arena.get_resident_bytes(), 0);
 }
+
+#[test]
+fn the_tags_of_small_extents_occupy_memory_only_until_their_slab_has_another_class() {
+    let arena = Arena::new(SLAB_BYTES as u64);
+    let extents = Vec::from_iter((0..).map_while(|tag| arena.allocate_cached(64, tag)));
+    assert_eq!((extents.len(), arena.get_tag_bytes()), (4096, 64 << 10));
+    let tags = arena.0.get_tags(0, 4095);
+    assert_eq!(tags[0].load(std::sync::atomic::Ordering::Relaxed), 4095);
+    drop(extents);
+    let _page = arena.allocate_cached(8192, 0).unwrap();
+    assert_eq!((arena.get_tag_bytes(), tags[0].load(std::sync::atomic::Ordering::Relaxed)), (0, 0));
+}

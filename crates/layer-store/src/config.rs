@@ -13,17 +13,17 @@ const MIN_MEAN_OPEN_LAYER_BYTES: u64 = 32 << 10;
 
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
-    /// The size of the pool that the block cache fills, and that commits and jobs borrow from.
+    /// The sum of the capacities of the memory accounts.
+    pub account_bytes: u64,
+    /// The most that the cache, commits and jobs use together while the cache is above its minimum.
     pub shared_memory_bytes: u64,
-    /// What a small server lacks beside that pool. The cache yields it, so a store outage must leave it.
-    pub headroom_deficit_bytes: u64,
     /// Senders are throttled when unflushed commits occupy this much.
     pub max_unflushed_bytes: u64,
     /// Open layers are flushed when they occupy this much in all. It bounds the work of recovery.
     pub max_open_layer_bytes: u64,
     /// The memory for layer files that are being built and uploaded.
     pub file_buffer_bytes: u64,
-    /// The memory for the layer files of all final flushes. The cache lends what exceeds `file_buffer_bytes`.
+    /// The memory for the layer files of all final flushes, apart from those of an outage's commits.
     pub max_final_flush_bytes: u64,
     /// The part of the shared memory that short-lived layers may occupy.
     pub buffer_cache_bytes: u64,
@@ -66,13 +66,12 @@ impl StorageConfig {
     /// Divides the memory of the whole process, leaving room for connections and the allocator.
     pub fn new(memory_bytes: u64, local_disk_bytes: u64) -> Self {
         let file_buffer_bytes = (memory_bytes / 16).min(512 * MIB);
-        let needed_headroom_bytes = memory_bytes / 8 + 160 * MIB;
-        let headroom_bytes = needed_headroom_bytes.min(memory_bytes / 2);
+        let headroom_bytes = (memory_bytes / 8 + 160 * MIB).min(memory_bytes / 2);
         let shared_memory_bytes = memory_bytes - headroom_bytes;
         let max_unflushed_bytes = (shared_memory_bytes / 7).min(1024 * MIB);
         Self {
             shared_memory_bytes,
-            headroom_deficit_bytes: needed_headroom_bytes - headroom_bytes,
+            account_bytes: shared_memory_bytes,
             max_unflushed_bytes,
             // Small and large commits each have that budget, which one large commit may exceed. So
             // all of them can be flushed at once, and no final flush waits for a stuck one.
@@ -104,6 +103,12 @@ impl StorageConfig {
             layer_list_length: 256,
             orphan_sweep_delay: Duration::from_secs(15),
         }
+    }
+
+    /// Returns what the cache never lends. Without a cache, the read of each page would fetch the index
+    /// blocks of all its layers again. The smallest server can spare only a sixty-fourth.
+    pub fn get_min_cache_bytes(&self) -> u64 {
+        (self.account_bytes / 64).max(self.account_bytes.saturating_sub(128 * MIB) / 8)
     }
 
     /// Returns how many layer files one job may hold in memory.

@@ -76,12 +76,11 @@ impl FileServices {
         self.disk_cache.delayed_layers.start_due_writes(self.get_clock_s(), limit_bytes);
     }
 
-    /// Gives the block cache the memory that the other users of the pool leave, less `reserved_bytes`.
-    pub async fn resize_block_cache(&self, reserved_bytes: u64) {
-        let metadata_bytes = self.disk_cache.block_files.get_memory_bytes()
-            + self.memory.attachments.get_usage()
-            + reserved_bytes;
-        let capacity_bytes = self.memory.update_cache_capacity(metadata_bytes);
+    /// Gives the block cache the memory that the other accounts leave. `table_bytes` is what the
+    /// engine's structures with a count and a limit of their own occupy.
+    pub async fn resize_block_cache(&self, table_bytes: u64) {
+        let table_bytes = table_bytes + self.disk_cache.block_files.get_memory_bytes();
+        let capacity_bytes = self.memory.update_cache_capacity(table_bytes);
         self.block_cache.set_capacity(capacity_bytes).await;
     }
 

@@ -34,6 +34,18 @@ const MIN_ESTIMATED_RECORD_COUNT: u64 = 512;
 const BYTES_PER_COMMIT: u64 = 160;
 /// Records are indexed and loaded this many at a time, so that their CPU cache misses overlap.
 const GROUP_LENGTH: usize = 32;
+/// A larger batch has been split so that it fills its extent.
+const MAX_PADDED_BATCH_BYTES: usize = 32 << 10;
+
+/// Returns what the allocator adds to the batches of `commit`. It has four sizes between two powers of
+/// two, so the image of one page with its header takes a quarter more than the page.
+fn count_padding_bytes(commit: &Commit) -> u64 {
+    let lengths = commit.batches.iter().map(|batch| batch.0.len());
+    let compute_padding =
+        |length: usize| length.next_multiple_of((length.next_power_of_two() / 8).max(1)) - length;
+    lengths.filter(|&length| length <= MAX_PADDED_BATCH_BYTES).map(compute_padding).sum::<usize>()
+        as u64
+}
 /// Replayed images take at most this much of [`BYTES_PER_RECORD`].
 const IMAGE_BYTES_PER_RECORD: usize = 8;
 const MIN_IMAGE_INTERVAL: usize = 256;
@@ -45,6 +57,8 @@ pub struct AppendOutcome {
     pub memory_bytes: u64,
     /// The growth of `memory_bytes`.
     pub added_memory_bytes: u64,
+    /// The part of `memory_bytes` that the allocator adds. It does not make a flush due.
+    pub padding_bytes: u64,
     /// The pages that are due for a replayed image, in order. Reading them makes it.
     pub long_pages: Vec<u64>,
 }
@@ -57,6 +71,8 @@ pub struct MemoryContent {
     pub(crate) shrinks: ShrinkList,
     pub(crate) min_page_count: u64,
     byte_count: u64,
+    /// The sum of [`count_padding_bytes`] over the commits.
+    padding_bytes: u64,
     record_count: u64,
     memory_bytes: u64,
 }
@@ -232,6 +248,7 @@ impl MemoryLayer {
             shrinks: ShrinkList::default(),
             min_page_count: previous_commit.page_count,
             byte_count: 0,
+            padding_bytes: 0,
             record_count: 0,
             memory_bytes: 0,
         };
@@ -252,7 +269,10 @@ impl MemoryLayer {
 
     /// Returns the most memory that `commit` can occupy in a layer, whatever pages it changes.
     pub fn estimate_max_bytes(commit: &Commit, record_count: u64) -> u64 {
-        commit.get_byte_count() as u64 + record_count * MAX_BYTES_PER_RECORD + BYTES_PER_COMMIT
+        commit.get_byte_count() as u64
+            + count_padding_bytes(commit)
+            + record_count * MAX_BYTES_PER_RECORD
+            + BYTES_PER_COMMIT
     }
 
     /// Adds a validated commit that was admitted at `time` and becomes the durable LSN at
@@ -326,7 +346,7 @@ impl MemoryLayer {
         mut long_pages: Vec<u64>,
     ) -> AppendOutcome {
         let &Commit { previous_lsn, lsn, page_count, .. } = commit;
-        let (memory_bytes, added_memory_bytes) = self.update(|content| {
+        let (memory_bytes, added_memory_bytes, padding_bytes) = self.update(|content| {
             let previous_commit = content.get_last_commit();
             assert_eq!(previous_commit.lsn, previous_lsn, "commits must form a chain");
             if page_count < previous_commit.page_count {
@@ -341,14 +361,17 @@ impl MemoryLayer {
             let excess_bytes = (content.index.get_byte_count() as u64).saturating_sub(
                 content.record_count.max(MIN_ESTIMATED_RECORD_COUNT) * BYTES_PER_RECORD,
             );
+            let (padding_bytes, unpadded_bytes) =
+                (count_padding_bytes(commit), content.memory_bytes - content.padding_bytes);
             let added_memory_bytes =
-                (content.byte_count + excess_bytes).saturating_sub(content.memory_bytes);
+                (content.byte_count + excess_bytes).saturating_sub(unpadded_bytes) + padding_bytes;
+            content.padding_bytes += padding_bytes;
             content.memory_bytes += added_memory_bytes;
-            (content.memory_bytes, added_memory_bytes)
+            (content.memory_bytes, added_memory_bytes, content.padding_bytes)
         });
         long_pages.sort_unstable();
         long_pages.dedup();
-        AppendOutcome { memory_bytes, added_memory_bytes, long_pages }
+        AppendOutcome { memory_bytes, added_memory_bytes, padding_bytes, long_pages }
     }
 
     /// Returns whether a page can have a replayed image after `position` of its records.

@@ -16,7 +16,7 @@ use pagestore_types::DatabaseId;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::{Consumer, WorkClass};
+use crate::{Consumer, WorkClass, memory_accounts::AccountShare};
 
 /// A consumer may add to what it holds only while that is at most this many times what stays free.
 /// One consumer thus gets 80% of the capacity, and `n` greedy ones leave `1 / (4n + 1)` of it. This
@@ -88,6 +88,8 @@ pub(crate) struct FairQueue {
     pub capacity: u64,
     /// Makes accounts of one class that hold equal amounts be served in order of arrival, whatever their costs.
     pub is_fifo: bool,
+    /// Present if the resource is memory. It covers `usage`.
+    pub memory: Option<AccountShare>,
     usage: u64,
     accounts: FxHashMap<Consumer, Account>,
     classes: [ClassQueue; WorkClass::ALL.len()],
@@ -104,6 +106,7 @@ impl FairQueue {
         Self {
             capacity,
             is_fifo: false,
+            memory: None,
             usage: 0,
             accounts: FxHashMap::default(),
             classes: WorkClass::ALL.map(create_class),
@@ -157,8 +160,9 @@ impl FairQueue {
 
     /// Charges `cost` if nobody waits and it fits. This is the uncontended path.
     pub fn try_charge(&mut self, consumer: Consumer, cost: u64) -> bool {
-        let is_granted =
-            self.waiter_count == 0 && self.has_room(self.get_consumer_usage(consumer), cost);
+        let is_granted = self.waiter_count == 0
+            && self.has_room(self.get_consumer_usage(consumer), cost)
+            && self.try_borrow_memory(cost);
         if is_granted {
             self.charge(consumer, cost);
         }
@@ -209,7 +213,12 @@ impl FairQueue {
 
     /// Charges the cost of the next waiter if it fits, and returns it.
     pub fn grant_next_waiter(&mut self) -> Option<(Consumer, Waiter)> {
-        let (consumer, rank) = self.select_next_account()?;
+        let (consumer, rank) = loop {
+            let (consumer, rank) = self.select_next_account()?;
+            if self.try_borrow_memory(self.accounts[&consumer].waiters[0].cost) {
+                break (consumer, rank);
+            }
+        };
         let class = &mut self.classes[consumer.class as usize];
         class.database_virtual_time = class.database_virtual_time.max(rank.virtual_finish_time);
         let virtual_start_time = class.database_virtual_time;
@@ -247,13 +256,23 @@ impl FairQueue {
     }
 
     pub fn compute_share_fraction(&self, held: u64) -> f64 {
-        let free = self.capacity.saturating_sub(self.usage).max(1);
+        let free = self.get_available_capacity().saturating_sub(self.usage).max(1);
         held as f64 / (free as f64 * MAX_HELD_TO_FREE_RATIO as f64)
+    }
+
+    pub fn get_available_capacity(&self) -> u64 {
+        self.memory.as_ref().map_or(self.capacity, |it| it.get_max_usage().min(self.capacity))
+    }
+
+    /// Fails if another resource has taken the memory since [`Self::has_room`].
+    fn try_borrow_memory(&mut self, cost: u64) -> bool {
+        let usage = self.usage;
+        usage == 0 || self.memory.as_mut().is_none_or(|it| it.try_cover_usage(usage + cost))
     }
 
     /// A cost above the capacity fits while nothing else is held.
     fn has_room(&self, held: u64, cost: u64) -> bool {
-        match self.capacity.checked_sub(self.usage.saturating_add(cost)) {
+        match self.get_available_capacity().checked_sub(self.usage.saturating_add(cost)) {
             Some(free) => held <= free.saturating_mul(MAX_HELD_TO_FREE_RATIO),
             None => self.usage == 0,
         }
@@ -272,6 +291,10 @@ impl FairQueue {
         self.usage = self.usage - old_held + account.held;
         class.usage = class.usage - old_held + account.held;
         self.waiter_count = self.waiter_count - old_waiter_count + account.waiters.len();
+        if let Some(memory) = &mut self.memory {
+            memory.set_usage(self.usage);
+            memory.set_has_waiters(self.waiter_count > 0);
+        }
         let rank = account.get_rank(consumer.database_id);
         if rank != old_rank {
             if let Some(old_rank) = old_rank {

@@ -11,6 +11,8 @@
 //! 4. Work with a timeout is refused at once if its own consumer has a standing queue. By rule 2,
 //!    only consumers above their fair share have one.
 //!
+//! The resources of memory belong to [`MemoryAccounts`], which bound their sum.
+//!
 //! A [`RunQueue`] applies the same order to the tasks that wait for a CPU, and a [`WorkQueue`] orders
 //! the work of one event loop without a lock. A [`TokenBucket`] limits the rate of one database, whatever is free.
 //!
@@ -18,6 +20,7 @@
 
 mod consumer;
 mod fair_queue;
+mod memory_accounts;
 mod registry;
 mod report;
 mod request_admission;
@@ -27,6 +30,7 @@ mod token_bucket;
 mod work_queue;
 
 pub use consumer::{Consumer, WorkClass};
+pub use memory_accounts::{AccountBalance, MemoryAccount, MemoryAccounts};
 pub use registry::Scheduler;
 pub use report::ResourceReport;
 pub use request_admission::{RequestAdmission, is_request_admitted};

@@ -6,7 +6,14 @@
 //! - Whenever the lock is released, no waiter that could be granted remains, except in a run queue.
 //! - Wakers are called outside the lock.
 
-use std::{fmt, future::poll_fn, pin::pin, sync::Arc, task::Poll, time::Duration};
+use std::{
+    fmt,
+    future::poll_fn,
+    pin::pin,
+    sync::{Arc, Weak},
+    task::Poll,
+    time::Duration,
+};
 
 use pagestore_types::{ApiError, DatabaseId};
 use parking_lot::Mutex;
@@ -16,6 +23,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     Consumer, READ_QUEUE_TIMEOUT, ResourceReport, WorkClass,
     fair_queue::{FairQueue, Ticket},
+    memory_accounts::AccountShare,
     report::RecentUse,
     request_admission::{admit_request, is_request_admitted},
 };
@@ -54,6 +62,15 @@ pub struct Resource {
     state: Arc<Mutex<State>>,
 }
 
+/// Refers to a resource without keeping it alive.
+pub(crate) struct WeakResource(&'static str, Weak<Mutex<State>>);
+
+impl WeakResource {
+    pub fn upgrade(&self) -> Option<Resource> {
+        Some(Resource { name: self.0, state: self.1.upgrade()? })
+    }
+}
+
 struct State {
     queue: FairQueue,
     refusal_count: u64,
@@ -87,6 +104,15 @@ impl Resource {
     pub fn with_fifo_order(self) -> Self {
         self.state.lock().queue.is_fifo = true;
         self
+    }
+
+    pub(crate) fn with_account_share(self, share: AccountShare) -> Self {
+        self.state.lock().queue.memory = Some(share);
+        self
+    }
+
+    pub(crate) fn downgrade(&self) -> WeakResource {
+        WeakResource(self.name, Arc::downgrade(&self.state))
     }
 
     /// Returns a permit if [`Self::acquire`] would not wait.
@@ -228,6 +254,11 @@ impl Resource {
         self.state.lock().queue.capacity
     }
 
+    /// Returns the capacity, or less if the resource is memory that other resources have borrowed.
+    pub fn get_available_capacity(&self) -> u64 {
+        self.state.lock().queue.get_available_capacity()
+    }
+
     /// Existing permits stay valid, also above a lower `capacity`.
     pub fn set_capacity(&self, capacity: u64) {
         self.update_queue(|queue| queue.capacity = capacity);
@@ -312,13 +343,18 @@ impl Resource {
     /// Applies `update`, and then grants every waiter that fits.
     fn update_queue<T>(&self, update: impl FnOnce(&mut FairQueue) -> T) -> T {
         let mut wakers = SmallVec::<[_; 4]>::new();
-        let result = self.update_without_grants(|queue| {
+        let (result, repaid_accounts) = self.update_without_grants(|queue| {
             let result = update(queue);
             wakers.extend(std::iter::from_fn(|| Some(queue.grant_next_waiter()?.1.waker)));
-            result
+            (result, queue.memory.as_mut().and_then(AccountShare::take_repayment))
         });
         wakers.into_iter().for_each(|waker| waker.wake());
+        repaid_accounts.inspect(|accounts| accounts.grant_waiters());
         result
+    }
+
+    pub(crate) fn grant_waiters(&self) {
+        self.update_queue(|_| ());
     }
 
     pub(crate) fn update_without_grants<T>(&self, update: impl FnOnce(&mut FairQueue) -> T) -> T {

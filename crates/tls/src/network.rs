@@ -80,6 +80,10 @@ impl Listener for TlsListener {
         Ok(Box::new(TlsConnection { transport, acceptor, pool }))
     }
 
+    fn set_socket_memory(&mut self, memory: Arc<pagestore_platform::SocketMemory>) {
+        self.transport.set_socket_memory(memory);
+    }
+
     fn get_local_address(&self) -> String {
         self.transport.get_local_address()
     }

@@ -8,6 +8,7 @@ mod former_owners;
 mod idle_databases;
 mod interceptor;
 mod log_servers;
+mod memory_limit;
 mod observer;
 mod outage;
 mod random_faults;

@@ -4,6 +4,7 @@ mod address_race;
 mod congestion_control;
 mod migrating_stream;
 mod resolver;
+mod socket_memory;
 mod tcp;
 
 use std::io;
@@ -12,6 +13,7 @@ use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub use resolver::NameResolver;
+pub use socket_memory::SocketMemory;
 pub use tcp::TcpNetwork;
 
 /// A bidirectional byte stream.
@@ -44,6 +46,9 @@ pub trait Listener: Send {
     async fn accept(&mut self) -> io::Result<Box<dyn AcceptedConnection>>;
 
     fn get_local_address(&self) -> String;
+
+    /// Charges the kernel's buffers of the connections that are accepted from now on, if they have any.
+    fn set_socket_memory(&mut self, _memory: std::sync::Arc<SocketMemory>) {}
 }
 
 /// A connection that is not yet bound to a runtime, so that it can move to another thread.

@@ -78,7 +78,9 @@ impl BufferAccount {
 
     #[inline]
     fn compute_charge(&self, byte_count: usize) -> u64 {
-        byte_count.saturating_sub(self.free_bytes).next_multiple_of(CHARGE_STEP_BYTES) as u64
+        // Forced charges can exceed a database's share, so their rounding must not use up the rest.
+        let step_bytes = if self.is_memory_short() { MIN_FREE_BYTES } else { CHARGE_STEP_BYTES };
+        byte_count.saturating_sub(self.free_bytes).next_multiple_of(step_bytes) as u64
     }
 
     /// Replaces all reservations by the `byte_count` bytes that the connection retains.
@@ -150,7 +152,7 @@ impl BufferAccount {
         let charge = self.compute_charge(byte_count);
         let request = self.request.get_or_insert_with(|| {
             let (resource, consumer) = (self.resource.clone(), self.permit.get_consumer());
-            let increase = charge - self.permit.get_cost();
+            let increase = charge.saturating_sub(self.permit.get_cost());
             async move { resource.acquire_within(consumer, increase, queue_timeout).await }.boxed()
         });
         let result = ready!(request.poll_unpin(context));

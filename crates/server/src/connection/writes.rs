@@ -35,6 +35,8 @@ const MAX_INLINE_COMMIT_BYTES: usize = 256 << 10;
 /// A commit in a queue that advances waits for up to this many backpressure timeouts. A refusal would
 /// make its sender resend all that follow it.
 const MAX_BACKPRESSURE_TIMEOUT_COUNT: u32 = 5;
+/// The future in which the first write of a queue waits for its admission, and the padding of its records.
+const BYTES_PER_QUEUE: usize = 4 << 10;
 
 #[derive(Default)]
 pub(super) struct WriteState {
@@ -52,7 +54,9 @@ impl WriteState {
     }
 
     pub fn get_retained_bytes(&self) -> usize {
-        self.unadmitted_bytes + self.queued_write_count * size_of::<Write>()
+        self.unadmitted_bytes
+            + self.queued_write_count * size_of::<Write>()
+            + self.queues.len() * BYTES_PER_QUEUE
     }
 }
 

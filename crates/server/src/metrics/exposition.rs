@@ -15,7 +15,10 @@ use prometheus_client::{
 };
 use tokio::runtime::Handle;
 
-use super::{LatencySnapshot, RequestMetrics, resources::encode_resource_metrics};
+use super::{
+    LatencySnapshot, RequestMetrics,
+    resources::{encode_account_metrics, encode_resource_metrics},
+};
 
 const MAX_DAMAGED_OBJECT_COUNT: usize = 100;
 
@@ -60,6 +63,7 @@ impl Collector for MetricSources {
         for (name, help, value) in statistics.list_gauges() {
             encode_gauge(encoder, name, help, value)?;
         }
+        encode_account_metrics(encoder, &self.engine.get_memory_pool().accounts)?;
         encode_resource_metrics(encoder, &self.engine.get_scheduler().list_reports())?;
         encode_damaged_objects(
             encoder,

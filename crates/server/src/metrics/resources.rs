@@ -2,11 +2,24 @@
 
 use std::fmt;
 
-use pagestore_scheduler::ResourceReport;
+use pagestore_scheduler::{MemoryAccount, MemoryAccounts, ResourceReport};
 use prometheus_client::{
     encoding::{DescriptorEncoder, NoLabelSet},
     metrics::MetricType,
 };
+
+pub(super) fn encode_account_metrics(
+    encoder: &mut DescriptorEncoder<'_>,
+    accounts: &MemoryAccounts,
+) -> fmt::Result {
+    let balances = MemoryAccount::ALL.map(|it| (it.get_name(), accounts.get_balance(it)));
+    let help = "What a memory account is guaranteed or has borrowed. The cache has all the rest.";
+    let mut metric =
+        encoder.encode_descriptor("memory_account_bytes", help, None, MetricType::Gauge)?;
+    balances.iter().try_for_each(|&(name, balance)| {
+        metric.encode_family(&[("account", name)])?.encode_gauge(&balance.capacity_bytes)
+    })
+}
 
 pub(super) fn encode_resource_metrics(
     encoder: &mut DescriptorEncoder<'_>,

@@ -10,6 +10,7 @@ use pagestore_protocol::parse_node_url;
 use pagestore_types::{ServerId, Zone};
 
 use super::{
+    memory_plan::{MemoryPlan, compute_max_worker_count},
     resources::{
         get_available_disk_bytes, get_available_memory, get_default_memory_limit, is_in_memory,
     },
@@ -23,7 +24,7 @@ use crate::{
     },
 };
 
-/// The executable, the threads and the allocator occupy about 90 MiB, whatever the limit is.
+/// The process itself needs about half of it: see [`MemoryPlan`].
 pub const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(256);
 /// An idle connection occupies about 5 KiB, and may retain 4 KiB that no resource accounts for.
 const MEMORY_BYTES_PER_CONNECTION: u64 = 32 << 10;
@@ -69,7 +70,8 @@ pub struct ServerConfig {
     #[arg(long, value_name = "SIZE")]
     pub local_disk_limit: Option<ByteSize>,
 
-    /// The number of network threads [default: the number of usable CPUs].
+    /// The number of network threads [default: the number of usable CPUs, at most one per 16MiB
+    /// of memory_limit].
     #[arg(long, value_name = "COUNT")]
     pub reactor_count: Option<NonZeroUsize>,
 
@@ -125,9 +127,30 @@ pub struct ServerConfig {
 impl ServerConfig {
     pub(super) fn create_runtime_config(&self) -> RuntimeConfig {
         let defaults = RuntimeConfig::default();
-        let reactor_count = self.reactor_count.map_or(defaults.reactor_count, NonZeroUsize::get);
-        let pins_threads = self.pin_threads.unwrap_or(defaults.pins_threads);
-        RuntimeConfig { reactor_count, pins_threads, ..defaults }
+        let limit = self.memory_limit.unwrap_or_else(|| ByteSize(get_default_memory_limit()));
+        let worker_count =
+            defaults.worker_count.min(compute_max_worker_count(limit.max(MIN_MEMORY_LIMIT).0));
+        let reactor_count = self.reactor_count.map_or(worker_count, NonZeroUsize::get);
+        // Pinned workers would leave the other CPUs unused, also if theirs are busy.
+        let uses_all_cpus = worker_count == defaults.worker_count;
+        let pins_threads = self.pin_threads.unwrap_or(defaults.pins_threads && uses_all_cpus);
+        RuntimeConfig { reactor_count, worker_count, pins_threads }
+    }
+
+    /// `data_dir` must exist.
+    pub(super) fn create_memory_plan(&self) -> Result<MemoryPlan, ServerError> {
+        let (limit_bytes, _) = self.resolve_limits()?;
+        let RuntimeConfig { worker_count, reactor_count, .. } = self.create_runtime_config();
+        let max_count = compute_max_worker_count(limit_bytes);
+        if worker_count.max(reactor_count) > max_count {
+            return Err(ServerError::InvalidConfig(format!(
+                "memory_limit {} allows {max_count} workers, and the server would have {}; \
+                 set a higher memory_limit or a lower reactor_count",
+                ByteSize(limit_bytes),
+                worker_count.max(reactor_count)
+            )));
+        }
+        Ok(MemoryPlan::new(limit_bytes, worker_count.max(reactor_count)))
     }
 
     pub(super) fn create_disk_options(&self) -> DiskOptions {
@@ -172,6 +195,7 @@ impl ServerConfig {
             enable_failpoints: self.enable_failpoints,
             ..ServerSettings::new(self.id.clone(), memory_bytes, disk_bytes)
         };
+        settings.storage.account_bytes = self.create_memory_plan()?.account_bytes;
         self.tuning.apply_overrides(&mut settings.storage)?;
         // An eighth of the descriptors is for layer files, and an eighth for object storage.
         let descriptor_share = usize::try_from(descriptor_limit / 8).unwrap_or(usize::MAX);
@@ -281,9 +305,17 @@ mod tests {
     }
 
     #[test]
+    fn more_reactors_than_the_memory_limit_allows_are_refused() {
+        let options = "--data-dir=. --local-disk-limit=1MiB --memory-limit=256MiB --reactor-count";
+        resolve_settings(&format!("{options}=16"), 1 << 16).unwrap();
+        let error = resolve_settings(&format!("{options}=17"), 1 << 16).unwrap_err();
+        assert!(error.to_string().contains("allows 16 workers"), "{error}");
+    }
+
+    #[test]
     fn the_descriptors_of_the_workers_are_not_given_to_connections() {
         let options =
-            "--data-dir=. --memory-limit=256MiB --local-disk-limit=1MiB --reactor-count=512";
+            "--data-dir=. --memory-limit=8GiB --local-disk-limit=1MiB --reactor-count=512";
         let settings = resolve_settings(options, 8192).unwrap();
         let (worker_count, store_count) = (6 * 512, 8192 / 8);
         let shared_count = settings.max_connections + settings.storage.max_open_file_count;

@@ -41,6 +41,7 @@ pub(super) static HEAP_LIMIT: HeapLimit = HeapLimit::new();
 
 pub(super) struct HeapLimit {
     committed_bytes: AtomicI64,
+    peak_committed_bytes: AtomicI64,
     /// The limit for `committed_bytes` plus the resident size of the arena.
     max_bytes: AtomicU64,
     arena: OnceLock<Arena>,
@@ -55,6 +56,7 @@ impl HeapLimit {
     const fn new() -> Self {
         Self {
             committed_bytes: AtomicI64::new(0),
+            peak_committed_bytes: AtomicI64::new(0),
             max_bytes: AtomicU64::new(u64::MAX),
             arena: OnceLock::new(),
             is_purge_requested: AtomicBool::new(false),
@@ -71,6 +73,11 @@ impl HeapLimit {
 
     pub fn get_committed_bytes(&self) -> u64 {
         self.committed_bytes.load(SeqCst).max(0) as u64
+    }
+
+    /// Returns the highest committed size since the previous call.
+    pub fn take_peak_committed_bytes(&self) -> u64 {
+        self.peak_committed_bytes.swap(0, SeqCst).max(0) as u64
     }
 
     /// Returns the time for which allocations have waited, summed over all threads.
@@ -98,7 +105,8 @@ impl HeapLimit {
 
     /// Counts `byte_count` new bytes, and blocks the calling thread until they may be touched.
     pub fn commit_bytes(&self, byte_count: usize) {
-        self.committed_bytes.fetch_add(byte_count as i64, SeqCst);
+        let previous_bytes = self.committed_bytes.fetch_add(byte_count as i64, SeqCst);
+        self.peak_committed_bytes.fetch_max(previous_bytes + byte_count as i64, SeqCst);
         let arena = self.limit_arena();
         if self.get_excess_bytes() == 0 || IS_RECLAIM_THREAD.get() {
             return;
@@ -130,6 +138,13 @@ impl HeapLimit {
 
     fn wake_reclaim_thread(&self) {
         self.reclaim_thread.get().inspect(|thread| thread.unpark());
+    }
+
+    /// Buffers can take the arena beyond its limit, and no allocation from the heap need follow.
+    pub fn reclaim_excess(&self) {
+        if self.get_excess_bytes() > 0 {
+            self.wake_reclaim_thread();
+        }
     }
 
     /// Does nothing while a purge is in progress.

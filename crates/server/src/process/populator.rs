@@ -18,6 +18,7 @@ use std::{
 use pagestore_arena::Arena;
 use pagestore_platform::{list_allowed_cpus, set_affinity, set_background_thread_priority};
 use parking_lot::Mutex;
+use rustix::mm::{Advice, madvise};
 use tokio::sync::watch;
 
 use super::{
@@ -68,6 +69,7 @@ impl Heap {
         let start_address = map_permanent_range(byte_count)?;
         // Otherwise the untouched range would count as committed.
         purge_free_pages();
+        HEAP_LIMIT.take_peak_committed_bytes();
         Some(Self { start_address, byte_count, populated_bytes: AtomicUsize::new(0) })
     }
 
@@ -106,7 +108,6 @@ unsafe fn touch_pages(start: *mut u8, byte_count: usize) {
 /// The range must be mapped and writable.
 #[cfg(not(target_arch = "x86_64"))]
 unsafe fn touch_pages(start: *mut u8, byte_count: usize) {
-    use rustix::mm::{Advice, madvise};
     // SAFETY: this advice changes no content.
     let _ = unsafe { madvise(start.cast(), byte_count, Advice::LinuxPopulateWrite) };
 }
@@ -153,6 +154,8 @@ pub(super) struct Populator {
     demand: ExpectedDemand,
     /// The memory in use during the last second, oldest first.
     samples: VecDeque<u64>,
+    peak_heap_bytes: u64,
+    has_huge_pages: bool,
 }
 
 impl Populator {
@@ -173,7 +176,33 @@ impl Populator {
             THREADS.lock().push(handle);
         }
         let samples = VecDeque::from([0; SAMPLES_PER_S]);
-        Ok(Self { targets, max_heap_margin_bytes: limit_bytes / 64, demand, samples })
+        Ok(Self {
+            targets,
+            max_heap_margin_bytes: limit_bytes / 64,
+            demand,
+            samples,
+            peak_heap_bytes: 0,
+            has_huge_pages: true,
+        })
+    }
+
+    /// Stops the kernel from making further huge pages in the heap once that has been purged. It would
+    /// fill in the purged pages around a used one, and nothing would count them.
+    pub fn limit_huge_pages(&mut self) {
+        let is_due =
+            HEAP_LIMIT.count_started_purges() > 0 && std::mem::take(&mut self.has_huge_pages);
+        if let Some(heap) = self.targets.heap.as_ref().filter(|_| is_due) {
+            let start = ptr::with_exposed_provenance_mut(heap.start_address);
+            // SAFETY: the advice changes no content, and the mapping is permanent.
+            _ = unsafe { madvise(start, heap.byte_count, Advice::LinuxNoHugepage) };
+        }
+    }
+
+    /// Returns the size of the heap's pages that are populated, but have never been committed.
+    pub fn get_unused_heap_bytes(&mut self) -> u64 {
+        self.peak_heap_bytes = self.peak_heap_bytes.max(HEAP_LIMIT.take_peak_committed_bytes());
+        let populated_bytes = self.targets.heap.as_ref().map(|it| it.populated_bytes.load(Relaxed));
+        (populated_bytes.unwrap_or(0) as u64).saturating_sub(self.peak_heap_bytes)
     }
 
     /// Stays ahead of `used_bytes`, but in proportion, so that an idle server stays small.

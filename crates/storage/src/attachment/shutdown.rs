@@ -33,10 +33,7 @@ use pagestore_manifest::{
 };
 use pagestore_scheduler::Permit;
 use pagestore_types::{ApiError, LogId, ServerAddress, Timestamp, WriterEpochStart};
-use tokio::{
-    sync::watch,
-    time::{sleep, timeout},
-};
+use tokio::{sync::watch, time::timeout};
 
 use super::Attachment;
 use crate::{
@@ -52,8 +49,6 @@ const RELEASE_PERMIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a release waits for the log entry of a refusal, which a closing log would drop. The log may
 /// be stalled.
 const REFUSAL_LOGGING_TIMEOUT: Duration = Duration::from_millis(250);
-/// A final flush that borrows from the cache gives it this long to shrink.
-const CACHE_SHRINK_DURATION: Duration = Duration::from_millis(100);
 /// A final flush of more than this would delay other databases' commits in the foreground.
 const MAX_FOREGROUND_FLUSH_BYTES: u64 = 1 << 20;
 
@@ -306,17 +301,9 @@ impl Attachment {
         let consumer = self.store.get_consumer(Priority::Handover);
         let (pool, reserve) = (&self.store.memory, &self.services.final_flush_reserve);
         let is_small = byte_count <= reserve.get_capacity() / 4;
-        let acquire_memory = async {
-            let permit = pool.final_flushes.acquire(consumer, byte_count).await;
-            if pool.get_borrowed_final_flush_bytes() > 0 {
-                pool.pressure.notify_one();
-                sleep(CACHE_SHRINK_DURATION).await;
-            }
-            permit
-        };
         tokio::select! {
             biased;
-            permit = acquire_memory => permit,
+            permit = pool.final_flushes.acquire(consumer, byte_count) => permit,
             permit = reserve.acquire(consumer, byte_count), if is_small => permit,
         }
     }

@@ -10,21 +10,22 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
+use pagestore_layer_store::FileServices;
+use pagestore_scheduler::{Consumer, MemoryAccount, Permit, Resource, WorkClass};
 use pagestore_types::DatabaseId;
 use tokio::task::coop::unconstrained;
 
 use super::{AttachMode, StorageEngine};
-use crate::{Result, StorageConfig};
+use crate::Result;
 
 /// The task of a waiting attach, its slot, and its entries in the queues of resources.
 const BYTES_PER_ENTRY: u64 = 3 << 10;
 const MIN_ENTRY_COUNT: u64 = 1024;
 
 /// The queue has room for about one and a third times as many databases as can be attached.
-pub(super) fn create_attach_queue(config: &StorageConfig, scheduler: &Scheduler) -> Resource {
-    let capacity = (config.max_attachment_bytes / 3).max(MIN_ENTRY_COUNT * BYTES_PER_ENTRY);
-    scheduler.create_resource("attach_queue_bytes", capacity)
+pub(super) fn create_attach_queue(files: &FileServices) -> Resource {
+    let capacity = (files.config.max_attachment_bytes / 3).max(MIN_ENTRY_COUNT * BYTES_PER_ENTRY);
+    files.memory.create_resource(MemoryAccount::Metadata, "attach_queue_bytes", capacity)
 }
 
 impl StorageEngine {

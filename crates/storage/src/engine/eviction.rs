@@ -121,21 +121,28 @@ impl StorageEngine {
         if self.files.memory.has_store_outage() {
             return;
         }
-        let (capacity, min_age) =
-            (self.files.memory.attachments.get_capacity(), self.files.config.min_attachment_age);
+        let (memory, min_age) =
+            (&self.files.memory.attachments, self.files.config.min_attachment_age);
+        // Attachments also yield to the other accounts, once those have borrowed all the rest.
+        let capacity = memory.get_available_capacity();
         let reserve_bytes = capacity / RESERVE_DIVISOR;
         if !self.files.memory.attachments.has_waiters() {
             let is_victim = |work, age: Duration, idle_duration| {
                 work == PendingWork::None && age.min(idle_duration) >= MIN_IDLE_FACTOR * min_age
             };
-            self.evict_down_to(capacity - reserve_bytes, is_victim).await;
+            // Only idle attachments make room for a large commit, which is beyond its fair share.
+            let target_bytes = match self.files.memory.compute_commit_deficit() {
+                0 => capacity,
+                deficit_bytes => memory.get_usage().saturating_sub(deficit_bytes),
+            };
+            self.evict_down_to(target_bytes.min(capacity - reserve_bytes), is_victim).await;
             // New layers are charged without a wait, so busy attachments can outgrow the capacity.
             for (max_work, age_factor) in [
                 (PendingWork::Requests, REQUEST_AGE_FACTOR),
                 (PendingWork::Maintenance, MAINTENANCE_AGE_FACTOR),
             ] {
                 let is_victim = move |work, age, _| work <= max_work && age >= age_factor * min_age;
-                self.evict_down_to(compute_max_usage(capacity), is_victim).await;
+                self.evict_down_to(compute_max_usage(memory.get_capacity()), is_victim).await;
             }
             return;
         }

@@ -4,7 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagestore_layer_store::{FileServices, Priority};
+use pagestore_layer_store::{FileServices, MemoryPool, Priority};
 use pagestore_scheduler::{Consumer, WorkClass};
 use pagestore_types::ErrorCode;
 use tokio::{
@@ -72,7 +72,8 @@ async fn manage_memory(engine: &StorageEngine) {
             WorkClass::Flush,
             unflushed_bytes as f64 / config.max_unflushed_bytes as f64,
         );
-        if unflushed_bytes + memory.large_commits.get_usage() > config.max_open_layer_bytes {
+        let max_open_bytes = config.max_open_layer_bytes.min(compute_max_open_bytes(memory));
+        if unflushed_bytes + memory.large_commits.get_usage() > max_open_bytes {
             start_flushes(engine).await;
         }
         engine.resize_cache().await;
@@ -80,6 +81,13 @@ async fn manage_memory(engine: &StorageEngine) {
         sleep(MIN_TICK_INTERVAL).await;
         let _ = timeout(TICK_INTERVAL - MIN_TICK_INTERVAL, memory.pressure.notified()).await;
     }
+}
+
+/// While other uses have borrowed the memory of unflushed commits, open layers get half of the rest,
+/// so that a throttled sender has a flush to wait for.
+fn compute_max_open_bytes(memory: &MemoryPool) -> u64 {
+    let available_bytes = memory.unflushed.get_available_capacity();
+    if available_bytes < memory.unflushed.get_capacity() { available_bytes / 2 } else { u64::MAX }
 }
 
 /// Charges the log's tail to the memory pool, and detects an outage that log servers bridge.
@@ -96,8 +104,11 @@ async fn monitor_log(engine: &StorageEngine) {
             log.responding_member_count > 0 && progress_time.elapsed() >= OUTAGE_DELAY,
         );
         tail.set_cost(log.tail_bytes);
-        memory.divide_commit_memory(config, log.tail_bytes);
-        sleep(TICK_INTERVAL).await;
+        // All commits of an outage may be in final flushes at once, so that none waits for a stuck one.
+        let outage_bytes = memory.log_tail.get_usage().saturating_sub(log.tail_bytes);
+        memory.final_flushes.set_capacity(config.max_final_flush_bytes + outage_bytes);
+        // In an outage the tail grows as fast as commits arrive, and its charge must keep up.
+        sleep(if outage_bytes > 0 { MIN_TICK_INTERVAL } else { TICK_INTERVAL }).await;
     }
 }
 
@@ -125,10 +136,10 @@ async fn start_flushes(engine: &StorageEngine) {
         }
         consume_budget().await;
     }
-    let (open_bytes, limit_bytes) = (
-        layers.get_byte_count(),
-        engine.files.config.compute_open_layer_budget(layers.count_layers()),
-    );
+    let FileServices { config, memory, .. } = &*engine.files;
+    let open_bytes = layers.get_byte_count();
+    let limit_bytes =
+        config.compute_open_layer_budget(layers.count_layers()).min(compute_max_open_bytes(memory));
     if open_bytes <= limit_bytes {
         return;
     }

@@ -184,14 +184,15 @@ impl Flusher {
             Box::pin(RunWriter::write_memory_layers(&self.store, options, &map, &contents)).await?;
         drop((buffer, contents, map));
         self.store.reach_failpoint("flush.before_manifest").await?;
-        self.manifest
-            .update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
+        // The boxes keep the tasks small that wait above, of which an outage leaves one per database.
+        let update =
+            self.manifest.update_manifest(Priority::Flush, layers, Vec::new(), |manifest| {
                 manifest.flushed = flushed;
                 manifest.writer_epochs = select_flushed_epochs(&frozen.writer_epochs);
                 self.queue.store_digests(manifest);
                 Ok(())
-            })
-            .await?;
+            });
+        Box::pin(update).await?;
 
         self.queue.release_unflushed_bytes(memory_bytes);
         store.memory.flushed.notify_waiters();

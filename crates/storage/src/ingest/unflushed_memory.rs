@@ -66,8 +66,9 @@ impl UnflushedMemory {
 
     pub fn uses_outage_memory(&self, pool: &MemoryPool, byte_count: u64) -> bool {
         let backlog_bytes = self.queued_bytes + byte_count;
-        let get_free_bytes =
-            || (pool.log_tail.get_capacity() / 2).saturating_sub(pool.log_tail.get_usage());
+        let get_free_bytes = || {
+            (pool.log_tail.get_available_capacity() / 2).saturating_sub(pool.log_tail.get_usage())
+        };
         pool.has_store_outage()
             && (backlog_bytes <= MIN_OUTAGE_BACKLOG_BYTES
                 || backlog_bytes <= get_free_bytes() / OUTAGE_BACKLOG_DIVISOR)

@@ -13,10 +13,9 @@ use std::{
 
 use arc_swap::ArcSwap;
 use pagestore_commit_log::{CommitLog, LogRecovery};
-use pagestore_layer_store::Priority;
+use pagestore_layer_store::{FileServices, Priority};
 use pagestore_manifest::Manifest;
-use pagestore_platform::Environment;
-use pagestore_scheduler::{Consumer, Permit, Resource, Scheduler, WorkClass};
+use pagestore_scheduler::{Consumer, MemoryAccount, Permit, Resource, Scheduler, WorkClass};
 use pagestore_types::{DatabaseId, DatabaseLimits};
 use parking_lot::Mutex;
 
@@ -85,14 +84,15 @@ pub(crate) struct Failures {
 
 impl AttachmentServices {
     pub fn new(
-        config: &StorageConfig,
+        files: &FileServices,
         scheduler: &Scheduler,
-        environment: Environment,
         log: CommitLog,
         recovery: LogRecovery,
         followers: Arc<FollowerRegistry>,
         is_signing_key_accepted: SigningKeyCheck,
     ) -> Self {
+        let FileServices { config, memory, process, .. } = files;
+        let reserve_bytes = config.max_final_flush_bytes.min(config.file_buffer_bytes) / 16;
         let operation_count = compute_store_operation_count(config);
         Self {
             manifest_writes: Resource::new("manifest_writes", operation_count),
@@ -102,7 +102,7 @@ impl AttachmentServices {
             default_limits: followers.default_limits.clone(),
             followers,
             is_signing_key_accepted,
-            expiry_clock: Arc::new(ExpiryClock::new(environment)),
+            expiry_clock: Arc::new(ExpiryClock::new(process.environment.clone())),
             open_layers: Default::default(),
             sharing: Default::default(),
             reservations: OnceLock::new(),
@@ -111,11 +111,14 @@ impl AttachmentServices {
             compactions: scheduler
                 .create_resource("compactions", config.max_concurrent_compactions.max(1) as u64),
             releases: scheduler.create_resource("releases", MAX_CONCURRENT_RELEASES),
-            final_flush_reserve: Resource::new(
+            final_flush_reserve: memory.accounts.create_resource(
+                MemoryAccount::Jobs,
                 "final_flush_reserve_bytes",
-                config.max_final_flush_bytes.min(config.file_buffer_bytes) / 16,
+                reserve_bytes,
+                reserve_bytes,
             ),
-            resend_checks: scheduler.create_resource(
+            resend_checks: memory.create_resource(
+                MemoryAccount::Commits,
                 "resend_check_bytes",
                 (config.shared_memory_bytes / 32).max(MIN_RESEND_CHECK_COUNT * BYTES_PER_CHECK),
             ),

@@ -103,8 +103,9 @@ impl OpenPeriod {
         }
     }
 
-    /// Records the size of the open layer, which never shrinks.
+    /// Records the size of the open layer, which never shrinks. That of a replayed layer includes its padding.
     pub fn set_byte_count(&mut self, byte_count: u64) {
+        let byte_count = byte_count.max(self.byte_count);
         self.layers.byte_count.fetch_add(byte_count - self.byte_count, Relaxed);
         let (old_class, class) = (get_size_class(self.byte_count), get_size_class(byte_count));
         self.byte_count = byte_count;

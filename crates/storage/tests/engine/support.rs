@@ -39,6 +39,7 @@ pub fn create_small_config() -> StorageConfig {
         layer_list_length: 4,
         // Some tests keep 2,000 databases attached.
         max_attachment_bytes: 64 << 20,
+        account_bytes: 128 << 20,
         ..StorageConfig::new(16 << 20, 64 << 20)
     }
 }

@@ -234,7 +234,8 @@ impl IngestQueue {
                 .expect("admission has checked previous_lsn");
             if let (Some(outcome), LogPayload::Commit { commit, .. }) = (outcome, payload) {
                 used_bytes = outcome.added_memory_bytes;
-                (open_bytes, long_pages) = (Some(outcome.memory_bytes), outcome.long_pages);
+                open_bytes = Some(outcome.memory_bytes - outcome.padding_bytes);
+                long_pages = outcome.long_pages;
                 self.view.get_traffic().ingested_bytes.add(commit.get_byte_count() as u64);
                 store.counters.ingested_bytes.add(commit.get_byte_count() as u64);
             }

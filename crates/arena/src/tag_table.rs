@@ -1,0 +1,63 @@
+//! The two tags of each cached extent, and the memory that they occupy.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use rustix::param::page_size;
+
+use crate::{SLAB_BYTES, mapping::WordArray, size_class::MIN_EXTENT_BYTES};
+
+/// The tags of this many extents of each slab are stored densely. That covers extents of 4 KiB and more.
+const DENSE_COUNT: usize = 64;
+const MAX_EXTENT_COUNT: usize = SLAB_BYTES / MIN_EXTENT_BYTES;
+
+type Tags = [AtomicU64; 2];
+
+pub(crate) struct TagTable {
+    dense: WordArray,
+    /// Each slab has whole pages for its further tags, which are resident only while its class needs them.
+    overflow: WordArray,
+    /// For each slab, the part of its `overflow` pages that may be resident.
+    resident_bytes: WordArray,
+    total_resident_bytes: AtomicU64,
+}
+
+impl TagTable {
+    pub fn new(slab_count: usize) -> Self {
+        Self {
+            dense: WordArray::new(2 * slab_count * DENSE_COUNT),
+            overflow: WordArray::new(2 * slab_count * MAX_EXTENT_COUNT),
+            resident_bytes: WordArray::new(slab_count),
+            total_resident_bytes: AtomicU64::new(0),
+        }
+    }
+
+    #[inline]
+    pub fn get_tags(&self, slab_index: usize, extent_index: usize) -> &Tags {
+        match extent_index.checked_sub(DENSE_COUNT) {
+            None => &self.dense.as_chunks().0[slab_index * DENSE_COUNT + extent_index],
+            Some(index) => &self.overflow.as_chunks().0[slab_index * MAX_EXTENT_COUNT + index],
+        }
+    }
+
+    /// Counts the pages for `tagged_count` extents of a slab, and releases its others.
+    ///
+    /// # Safety
+    ///
+    /// The caller must have taken the slab from the pool, so that nothing else accesses its tags.
+    pub unsafe fn resize_slab(&self, slab_index: usize, tagged_count: usize) {
+        let byte_count = tagged_count.saturating_sub(DENSE_COUNT) * size_of::<Tags>();
+        let byte_count = byte_count.next_multiple_of(page_size());
+        let old_bytes = self.resident_bytes[slab_index].swap(byte_count as u64, Relaxed);
+        if byte_count as u64 != old_bytes {
+            self.total_resident_bytes
+                .fetch_add((byte_count as u64).wrapping_sub(old_bytes), Relaxed);
+            let start = slab_index * MAX_EXTENT_COUNT * size_of::<Tags>();
+            // SAFETY: the range belongs to the caller's slab.
+            unsafe { self.overflow.release_bytes(start + byte_count..start + old_bytes as usize) };
+        }
+    }
+
+    pub fn get_overflow_bytes(&self) -> u64 {
+        self.total_resident_bytes.load(Relaxed)
+    }
+}
