@@ -30,4 +30,5 @@ PostgreSQL itself was not measured again. It sends its replies with `send`, whic
 ## Limits
 
 - The cost follows the open files that were ever mapped, not their changes. A program that uses `io_uring` or passes descriptors gains nothing.
-- A process outside the command that takes a descriptor with `pidfd_getfd`, which needs the rights of a debugger, is not noticed. Only a sync of that file covers its mapping.
+- A process outside the command that takes a descriptor with `pidfd_getfd`, which needs the rights of a debugger, is not noticed. Only a sync of that file covers its mapping (`sync_covers_a_mapping_of_a_descriptor_that_a_debugger_has_taken`, an expected failure).
+  It was the only loss among 21 ways to change a file (threads, inherited and passed descriptors, namespaces, `mprotect`, `mremap`, `io_uring`), each followed by four kinds of sync of another file and a kill.

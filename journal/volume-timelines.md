@@ -25,7 +25,7 @@ The settings are in `recovery.signal` itself, and `postgresql.auto.conf` include
 
 | Hazard | How it was found | Rule |
 |---|---|---|
-| PostgreSQL removes the signal file before `pg_control` has the timeline. A crash in between continues the old one. | From the order of its steps. Starts at each LSN of the first start show that window: they get timeline 3 instead of 2. | The include line names the old timeline, and each start repeats the request while `pg_control` has that one. |
+| PostgreSQL removes the signal file before `pg_control` has the timeline. A crash in between continues the old one. | From the order of its steps. Starts at each LSN of the first start show that window: they get timeline 3 instead of 2. | The include line names the old timeline, and the request is repeated while `pg_control` has that one. |
 | A second rewind into one segment archives another `.partial` file with the same name. | Reasoning | That segment is marked as archived. The new timeline's first segment has its content. |
 | A rewind into an earlier switch leaves that switch's first segment, without a status. A checkpoint archived it over the complete one. | The random test, with its first seed | All segments of other timelines from the switch on are marked. |
 | The first version marked in `recovery_end_command`, which runs after `pg_control` has changed. A crash in between would archive incomplete segments. | The analysis of that failure | `restore_command` marks them. Its last call is between the creation of the first segment and that of the history file. |
@@ -35,10 +35,28 @@ The settings are in `recovery.signal` itself, and `postgresql.auto.conf` include
 
 Marking every segment without a status before the start would be simpler. But a segment is synced before its `.ready` file exists, and each sync is a version, so a complete segment could be skipped.
 
+## Overridden settings, and restarts within one instance
+
+The first version had two wrong results. A `restore_command` among the options replayed the discarded WAL. And if the checkpoint at the end of the recovery failed, a restart
+inside the same `volume run` continued timeline 1 and archived other content under a used name. That window is the whole checkpoint, and the postmaster restarts by itself after a crash of its checkpointer.
+
+| Option | Result |
+|---|---|
+| `recovery_target = immediate` | The recovery fails if no record follows. |
+| Refuse to create `RECOVERYXLOG` | Not built. The user's command would still choose the timeline and mark no segment, and an option `wal_keep_size` would still drop unarchived segments. |
+| Check where the recovery has ended | Not built. The data files have the discarded changes by then. |
+| Read the caller's `/proc/PID/cmdline` | Not built. It takes the caller's memory lock in the FUSE thread, and a shell's script would match too. |
+| **Decide at each lookup of `recovery.signal`** | Chosen. No archive recovery starts without that lookup, and `postmaster.opts` is current by then. |
+
+The lookup creates the file while `pg_control` has the former timeline, and removes it afterwards. It fails the volume if the options or the later settings contain any name that the file sets.
+An error of the lookup alone would not do: PostgreSQL takes it for a missing file. The rule also refuses `hot_standby=on`, for that one start.
+
+A postmaster that restarts keeps the `restore_command` of its first attempt. That command knew the new number, so it would have marked the first segment of the next one as archived. It now takes the last timeline in `pg_wal`.
+
 ## Costs and limits
 
 - An archive recovery empties unlogged tables, even after a clean shutdown. The selected version still has them. The switch cannot depend on `archive_mode`, which can be in a file outside the volume or in an option.
 - The reload logs that `hot_standby` and the recovery targets need a restart. None affects a primary.
-- Options of the command override the file, so a `restore_command` there replays the discarded WAL (`restore_command_among_the_options_does_not_undo_a_rewind`, an expected failure). `recovery_target = immediate` is no protection, because the recovery fails if no record follows.
-- If PostgreSQL crashes in the window above and something inside the same `volume run` restarts it, it stays on the old timeline.
+- `pg_ctl start` takes a recovery with `hot_standby = off` for a started standby, and returns at once (`pg_ctl_waits_for_the_end_of_the_timeline_switch`, an expected failure). With `on`, it would return while the server is read-only.
+- Single-user mode writes no `postmaster.opts`, so its options are not checked. Neither is a further `include` after the volume's line.
 - Only PostgreSQL 15 was run.

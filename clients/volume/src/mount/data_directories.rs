@@ -13,6 +13,7 @@ use super::{
         DirectoryKind, MAX_CONCURRENT_DIRECTORY_COUNT, OwnMount, REDO_LOG_FILE, isolate_links,
     },
     inherited_settings::{VERSION_FILE, override_settings},
+    settings_file::LOCK_FILE,
     timelines::prepare_timeline,
 };
 use crate::{
@@ -30,7 +31,6 @@ const MARKERS: [(&[u8], DirectoryKind); 4] = [
     (b"ibdata1", DirectoryKind::MariadbData),
     (REDO_LOG_FILE, DirectoryKind::InnodbLog),
 ];
-const LOCK_FILE: &[u8] = b"postmaster.pid";
 /// Covers layouts such as `postgresql/15/main`. The first start of a copy, and a start after a rewind,
 /// search without a limit.
 const MAX_DEPTH: usize = 3;

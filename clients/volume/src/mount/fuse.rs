@@ -35,9 +35,10 @@ use super::{
     instance::Instance,
     kernel_cache::{BARRIER_NAME, HANDLE_DIRECTORY_NAME, INVALIDATION_FLAG},
     open_files::{FileUse, UNLISTED_HANDLE},
-    timelines::record_new_timeline,
+    timelines::{SIGNAL_FILE, record_new_timeline, refresh_signal_file},
 };
 use crate::{
+    VolumeError,
     file_system::{
         DirectoryEntry, FileContent, Outcome, Transaction,
         format::{Inode, InodeNumber, MAX_NAME_LENGTH, PAGE_SIZE, PAGES_PER_EXTENT, ROOT_INODE},
@@ -126,6 +127,17 @@ fn describe_entry(
     }
     let generation = Generation(instance.volume.get_generation(number).into());
     (timeout, convert_inode(number, &inode), generation)
+}
+
+fn look_up_entry(
+    transaction: &mut Transaction<'_>,
+    parent: INodeNo,
+    name: &[u8],
+) -> Outcome<Entry> {
+    Ok(match transaction.find_entry(get_number(parent), name)? {
+        Some(number) => (number, transaction.reference_inode(number)?),
+        None => Entry::default(),
+    })
 }
 
 fn describe_handle_directory() -> FileAttr {
@@ -320,6 +332,33 @@ impl FuseAdapter {
         });
     }
 
+    /// Resolves PostgreSQL's `recovery.signal`. The kernel repeats the lookup at each use of that name.
+    fn find_signal_file(&self, request: &Request, parent: INodeNo, reply: ReplyEntry) {
+        let (instance, caller) = (self.get_instance().clone(), self.get_caller(request));
+        let send_reply = move |reply: ReplyEntry, result: RequestResult<Result<Entry, _>>| {
+            let error = match result {
+                Ok(Ok(entry)) => {
+                    let (_, attributes, generation) = describe_entry(&instance, caller, entry);
+                    return reply.entry(&Duration::ZERO, &attributes, generation);
+                }
+                Ok(Err(error)) => error,
+                Err(errno @ nix::errno::Errno::ENOSPC) => {
+                    VolumeError::wrap_io("create recovery.signal")(errno)
+                }
+                Err(errno) => return reply.error(convert_errno(errno)),
+            };
+            // PostgreSQL takes any error for a missing file, and would continue its former timeline.
+            instance.volume.record_failure(error);
+            reply.error(Errno::EIO);
+        };
+        self.execute(request, reply, send_reply, move |transaction| {
+            match refresh_signal_file(transaction, get_number(parent))? {
+                Ok(()) => look_up_entry(transaction, parent, SIGNAL_FILE).map(Ok),
+                Err(error) => Ok(Err(error)),
+            }
+        });
+    }
+
     fn remove_file(
         &self,
         request: &Request,
@@ -377,6 +416,8 @@ impl Filesystem for FuseAdapter {
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if parent == HANDLE_DIRECTORY {
             return self.find_open_file(request, name, reply);
+        } else if name.as_bytes() == SIGNAL_FILE {
+            return self.find_signal_file(request, parent, reply);
         } else if name.as_bytes() == HANDLE_DIRECTORY_NAME
             && self.get_caller(request) == Caller::Guard
         {
@@ -390,10 +431,7 @@ impl Filesystem for FuseAdapter {
         }
         let name = name.to_owned();
         self.execute(request, reply, self.create_entry_sender(request), move |transaction| {
-            Ok(match transaction.find_entry(get_number(parent), name.as_bytes())? {
-                Some(number) => (number, transaction.reference_inode(number)?),
-                None => Entry::default(),
-            })
+            look_up_entry(transaction, parent, name.as_bytes())
         });
     }
 

@@ -8,6 +8,7 @@ use crate::file_system::{NewFile, Outcome, Transaction, format::InodeNumber};
 pub const SETTINGS_FILE: &str = "postgresql.auto.conf";
 /// The directory of a single database has a `PG_VERSION` too, but not this one.
 pub const CLUSTER_DIRECTORY: &[u8] = b"global";
+pub const LOCK_FILE: &[u8] = b"postmaster.pid";
 
 /// Returns the start of the regular file `name`, or no bytes if `directory` has none.
 pub fn read_file_prefix(
@@ -15,11 +16,21 @@ pub fn read_file_prefix(
     directory: InodeNumber,
     name: &[u8],
 ) -> Outcome<Vec<u8>> {
+    read_regular_file(transaction, directory, name, 512)
+}
+
+/// Returns up to `max_size` bytes of the regular file `name`, or none if `directory` has no such file.
+pub fn read_regular_file(
+    transaction: &mut Transaction<'_>,
+    directory: InodeNumber,
+    name: &[u8],
+    max_size: u64,
+) -> Outcome<Vec<u8>> {
     if transaction.read_inode(directory)?.is_directory()
         && let Some(number) = transaction.find_entry(directory, name)?
         && transaction.read_inode(number)?.get_file_type() == S_IFREG
     {
-        return Ok(transaction.read_file(number, 0..512)?.to_vec());
+        return Ok(transaction.read_file(number, 0..max_size)?.to_vec());
     }
     Ok(Vec::new())
 }

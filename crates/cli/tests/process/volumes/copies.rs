@@ -21,7 +21,9 @@ async fn command_of_a_copy_cannot_use_the_mount_of_its_original() {
     let past_version = format!("data --lsn {}", get_durable_lsn(&cluster, "data").await);
     cluster.run_command("db branch data branch").await;
     original.mount_volume("data").await;
-    for arguments in ["branch", "branch --no-trace --allow-write /", &past_version] {
+    // Landlock would hide a write that the original's mount accepts.
+    for arguments in ["branch", "branch --no-trace", &past_version] {
+        let arguments = &format!("{arguments} --allow-write /");
         for script in [
             "cat mount/link/table",
             "ls mount/link/",

@@ -330,37 +330,60 @@ subprocess.run(["stat", "--cached=always", "--format=%h", "-"], stdin=file)
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and Python"]
 async fn sync_covers_a_mapping_of_a_descriptor_that_the_command_has_sent_to_another_process() {
-    let sender = r#"
+    let receive = "socket.recv_fds(connection, 1, 1)[1][0]";
+    check_outside_mapping("socket.send_fds(connection, [b'-'], [file])", receive).await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and Python"]
+#[should_panic = "the change of the mapping is lost"]
+async fn sync_covers_a_mapping_of_a_descriptor_that_a_debugger_has_taken() {
+    let receive = format!(
+        "ctypes.CDLL(None).syscall({}, os.pidfd_open(int(connection.recv(16))), 100, 0)",
+        libc::SYS_pidfd_getfd
+    );
+    let send = "os.dup2(file, 100); connection.send(b'%d' % os.getpid())";
+    check_outside_mapping(send, &receive).await;
+}
+
+/// The command runs the statement `send`, and another process maps the descriptor of the expression `receive`.
+async fn check_outside_mapping(send: &str, receive: &str) {
+    let sender = format!(
+        r#"
 import os, signal, socket
-supervisor_id = int(open(f"/proc/{os.getppid()}/stat").read().split()[3])
+supervisor_id = int(open(f"/proc/{{os.getppid()}}/stat").read().split()[3])
 file = os.open("mount/file", os.O_RDWR | os.O_CREAT)
 os.write(file, b"0")
 listener = socket.create_server("socket", family=socket.AF_UNIX)
 print("listening")
 connection, _ = listener.accept()
-socket.send_fds(connection, [b"-"], [file])
+{send}
 connection.recv(1)
 os.fsync(os.open("mount", 0))
 os.kill(supervisor_id, signal.SIGKILL)
 signal.pause()
-"#;
-    let receiver = r#"
-import mmap, socket
+"#
+    );
+    let receiver = format!(
+        r#"
+import ctypes, mmap, os, socket
 connection = socket.socket(socket.AF_UNIX)
 connection.connect("socket")
-view = mmap.mmap(socket.recv_fds(connection, 1, 1)[1][0], 1)
+view = mmap.mmap({receive}, 1)
 view[:] = b"1"
 connection.send(b"-")
 connection.recv(1)
-"#;
+"#
+    );
     let cluster = start_cluster().await;
     let mut node = ComputeNode::new(&cluster);
-    node.spawn_process(node.create_command("data", &node.write_program(sender)));
+    node.spawn_process(node.create_command("data", &node.write_program(&sender)));
     node.wait_for_output("listening").await;
-    expect_success(Command::new("python3").args(["-c", receiver]).current_dir(&node.directory))
+    expect_success(Command::new("python3").args(["-c", &receiver]).current_dir(&node.directory))
         .await;
     assert_eq!(node.wait_for_exit().await, None);
-    assert_eq!(node.run_script("data", "cat mount/file").await, "1");
+    let content = node.run_script("data", "cat mount/file").await;
+    assert_eq!(content, "1", "the change of the mapping is lost");
 }
 
 #[tokio::test]

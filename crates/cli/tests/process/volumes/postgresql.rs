@@ -238,7 +238,8 @@ async fn copy_uses_neither_the_wal_archive_nor_the_replication_slot_of_its_origi
     let count_archived_files = || fs::read_dir(&archive).unwrap().count();
     let archived_count = count_archived_files();
     for arguments in ["branch", &past_version] {
-        let copy = Server::start(&cluster, arguments).await;
+        // Landlock would hide an attempt to archive.
+        let copy = Server::start(&cluster, &format!("{arguments} --allow-write /")).await;
         copy.run_query("CREATE TABLE other AS SELECT pg_switch_wal()").await;
         let worker_count = copy.run_query("SHOW max_logical_replication_workers").await;
         let mut client = copy.create_client("psql");
@@ -304,6 +305,29 @@ async fn copy_that_replays_a_dropped_tablespace_does_not_change_its_location() {
         assert_eq!(count_directories(), 1, "the copy has changed the location");
     }
     original.run_query("CREATE TABLE names (name text) TABLESPACE space").await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "could not create directory"]
+async fn copy_replays_a_dropped_tablespace_in_an_unused_local_directory() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let _original = branch_after_tablespace_drop(&cluster, &node).await;
+    Server::start(&cluster, "branch").await.stop_and_verify_checksums().await;
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "the link of the dropped tablespace remains"]
+async fn copy_that_replays_a_dropped_tablespace_keeps_no_link_to_its_location() {
+    let cluster = start_cluster().await;
+    let node = ComputeNode::new(&cluster);
+    let (original, creation) = branch_after_tablespace_drop(&cluster, &node).await;
+    original.run_query(&creation).await;
+    Server::start(&cluster, "branch").await.stop_and_verify_checksums().await;
+    let links = node.run_script("branch", "ls mount/data/pg_tblspc").await;
+    assert_eq!(links, "", "the link of the dropped tablespace remains");
 }
 
 #[tokio::test]

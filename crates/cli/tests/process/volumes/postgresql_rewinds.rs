@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use tokio::time::sleep;
 
 use super::support::{ComputeNode, get_durable_lsn, start_cluster};
-use crate::support::TestCluster;
+use crate::support::{TestCluster, expect_failure};
 
 /// Defines the functions of each script. `archive_wal` returns once the archive has all WAL.
 const FUNCTIONS: &str = r#"export PGHOST=$PWD PGPORT=5432
@@ -229,15 +229,91 @@ async fn rewind_changes_neither_a_standby_nor_a_server_with_the_minimal_wal_leve
 
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and PostgreSQL"]
-#[should_panic = "the discarded WAL was replayed"]
-async fn restore_command_among_the_options_does_not_undo_a_rewind() {
+async fn start_that_overrides_the_timeline_switch_is_refused_and_loses_nothing() {
+    let cluster = start_cluster().await;
+    let server = ArchivingServer::initialize(&cluster).await;
+    let restore_option = "OPTION=\"--restore_command=cp $PWD/archive/%f %p\"";
+    server.run_script(&format!("{restore_option}; start_server; add_name kept")).await;
+    let lsn = server.get_lsn().await;
+    server.run_script("start_server; add_name discarded; archive_wal; stop_server").await;
+    server.rewind_volume(lsn).await;
+    let print_setting = "echo \"restore_command = 'cp $PWD/archive/%f %p'\"";
+    for (preparation, expected_error) in [
+        (restore_option, "an option of its command sets restore_command"),
+        ("OPTION=--wal-keep-size=1", "an option of its command sets wal_keep_size"),
+        ("OPTION=--recovery_target=immediate", "multiple recovery targets"),
+        (&format!("{print_setting} >> mount/data/postgresql.auto.conf"), "sets restore_command"),
+        (&format!("{print_setting} > mount/data/postgresql.auto.conf; sync mount"), "was removed"),
+    ] {
+        let script = format!("{FUNCTIONS}{preparation}; start_server; print_names >&2");
+        let mut command = server.node.create_command("data --user postgres", &script);
+        expect_failure(&mut command, expected_error).await;
+    }
+    // The options of later starts are free, even within one instance.
+    let script = format!(
+        "start_server; print_timeline; stop_server
+        {restore_option}; start_server; add_name last; archive_wal; print_names; stop_server"
+    );
+    assert_eq!(server.run_script(&script).await, "00000002\nbase kept last\n");
+    assert_eq!(server.restore_from_archive("").await, "base kept last\n");
+}
+
+/// A directory in place of this file makes the checkpoint at the end of the recovery fail.
+const CHECKPOINT_FILE: &str = "mount/data/pg_logical/replorigin_checkpoint.tmp";
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+async fn restart_within_the_instance_repeats_an_interrupted_timeline_switch() {
+    let cluster = start_cluster().await;
+    let server = ArchivingServer::initialize(&cluster).await;
+    server.run_script("start_server; add_name kept").await;
+    let lsn = server.get_lsn().await;
+    server.run_script("start_server; add_name discarded; archive_wal; stop_server").await;
+    server.rewind_volume(lsn).await;
+    let script = format!(
+        "mkdir {CHECKPOINT_FILE}
+        postgres -D mount/data -k $PGHOST --listen_addresses= --restart_after_crash=off || true
+        test -e mount/data/pg_wal/00000002.history; rmdir {CHECKPOINT_FILE}
+        start_server; print_timeline; add_name last; archive_wal; stop_server
+        test ! -e mount/data/recovery.signal; ls conflicts"
+    );
+    assert_eq!(server.run_script(&script).await, "00000003\n");
+    assert_eq!(server.restore_from_archive("").await, "base kept last\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+async fn postmaster_repeats_a_timeline_switch_after_a_crash_of_its_checkpointer() {
     let cluster = start_cluster().await;
     let server = ArchivingServer::initialize(&cluster).await;
     let lsn = server.get_lsn().await;
     server.run_script("start_server; add_name discarded; archive_wal; stop_server").await;
     server.rewind_volume(lsn).await;
-    let script = "OPTION=\"--restore_command=cp $PWD/archive/%f %p\"; start_server; print_names";
-    assert_eq!(server.run_script(script).await, "base\n", "the discarded WAL was replayed");
+    let script = format!(
+        "mkdir {CHECKPOINT_FILE}
+        (until grep -qs reinitializing server.log; do sleep 0.05; done; rmdir {CHECKPOINT_FILE}) &
+        start_server 2> server.log; test $((0x$(print_timeline))) -gt 2
+        ls mount/data/pg_wal/archive_status | grep -E \"^$(print_timeline).{{16}}.done\" || true
+        add_name last; archive_wal; stop_server"
+    );
+    assert_eq!(server.run_script(&script).await, "", "an incomplete segment counts as archived");
+    assert_eq!(server.restore_from_archive("").await, "base last\n");
+}
+
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "pg_ctl has returned during the recovery"]
+async fn pg_ctl_waits_for_the_end_of_the_timeline_switch() {
+    let cluster = start_cluster().await;
+    let server = ArchivingServer::initialize(&cluster).await;
+    server.rewind_volume(server.get_lsn().await).await;
+    // This recovery never ends, so `pg_ctl` must report its timeout.
+    let script = format!(
+        "mkdir {CHECKPOINT_FILE}
+        pg_ctl start -st 60 -D mount/data -l server.log -o \"-k $PGHOST --listen_addresses=\" || echo failed"
+    );
+    let output = server.run_script(&script).await;
+    assert_eq!(output, "failed\n", "pg_ctl has returned during the recovery");
 }
 
 /// `VOLUME_REWIND_SEED_COUNT` adds seeds.
