@@ -323,8 +323,8 @@ impl LayerStore {
         is_base.then(|| chunk.clone())
     }
 
-    /// Continues a read that the directory has missed with a search. `page` must exist at `lsn`, which
-    /// must be between the `oldest_lsn` of `map` and `durable_lsn`.
+    /// Continues a read that the directory has missed with a search. `lsn` must be between the `oldest_lsn`
+    /// of `map` and `durable_lsn`. A page at or above the page count is zeros.
     pub fn plan_search(
         &self,
         map: &FileMap,

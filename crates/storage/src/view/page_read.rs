@@ -65,37 +65,42 @@ impl DatabaseView {
             return Err(create_expired_error(lsn, oldest_lsn));
         }
         let read = match self.page_directory.look_up_page(page, lsn, output) {
-            Lookup::Served => self.confirm_page(page, lsn, output)?,
+            Lookup::Served => PageRead::Served,
             Lookup::Miss(miss) => self.continue_read(miss, page, lsn, output)?,
         };
         if matches!(read, PageRead::Served) {
+            if !self.confirm_page(page, lsn, output)? {
+                return Ok(PageRead::Slow);
+            }
             self.traffic.read_count.add(1);
             self.check_page(page, lsn, output);
         }
         Ok(read)
     }
 
-    /// Checks that `page` exists, given its `content` in the directory. Only one of zeros may not.
-    #[inline]
-    fn confirm_page(&self, page: u64, lsn: Lsn, content: &[u8]) -> Result<PageRead> {
-        match has_only_zeros(content) {
-            true => self.visit_map(page, lsn, |_| PageRead::Served),
-            false => Ok(PageRead::Served),
+    /// Passes the map for a read at `lsn` to `visit`, without counting a reference.
+    fn visit_map<T>(&self, lsn: Lsn, visit: impl FnOnce(&FileMap) -> Result<T>) -> Result<T> {
+        match self.map.load().as_ref() {
+            Some(map) if lsn < map.oldest_lsn => Err(create_expired_error(lsn, map.oldest_lsn)),
+            Some(map) => visit(map),
+            None => Err(self.store.create_refusal()),
         }
     }
 
-    /// Passes the layer map to `visit` if that shows without I/O that `page` exists at `lsn`.
-    fn visit_map(
-        &self,
-        page: u64,
-        lsn: Lsn,
-        visit: impl FnOnce(&FileMap) -> PageRead,
-    ) -> Result<PageRead> {
-        let map = self.map.load();
-        let map = map.as_ref().ok_or_else(|| self.store.create_refusal())?;
-        let provider = CacheProvider::for_client(&self.store);
-        let outcome = provider.try_resolve(|source| check_range(map, source, page, lsn));
-        Ok(outcome.transpose()?.map_or(PageRead::Slow, |()| visit(map)))
+    /// Fails unless `page` exists, given its `content`. Only one of zeros may be at or above the page
+    /// count. Returns `false` if the answer needs I/O.
+    #[inline]
+    fn confirm_page(&self, page: u64, lsn: Lsn, content: &[u8]) -> Result<bool> {
+        if !has_only_zeros(content) {
+            return Ok(true);
+        }
+        self.visit_map(lsn, |map| {
+            let provider = CacheProvider::for_client(&self.store);
+            Ok(provider
+                .try_resolve(|source| check_range(map, source, page, lsn))
+                .transpose()?
+                .is_some())
+        })
     }
 
     fn continue_read(
@@ -105,17 +110,12 @@ impl DatabaseView {
         lsn: Lsn,
         output: &mut [u8],
     ) -> Result<PageRead> {
-        let (store, durable_lsn) = (&*self.store, self.get_durable_lsn());
-        match store.read_known_base(&mut miss, page, lsn, output) {
-            Some(PageRead::Served) => self.confirm_page(page, lsn, output),
-            Some(read) => Ok(read),
-            None => {
-                self.traffic.raise_read_rate(store, || self.get_durable_commit().page_count);
-                self.visit_map(page, lsn, |map| {
-                    store.plan_search(map, miss, page, (lsn, durable_lsn), output)
-                })
-            }
+        let (store, lsns) = (&*self.store, (lsn, self.get_durable_lsn()));
+        if let Some(read) = store.read_known_base(&mut miss, page, lsn, output) {
+            return Ok(read);
         }
+        self.traffic.raise_read_rate(store, || self.get_durable_commit().page_count);
+        self.visit_map(lsn, |map| Ok(store.plan_search(map, miss, page, lsns, output)))
     }
 
     /// Adds the `stored` bytes of block `index` to `plan`, and caches what is worth it. Only the last
@@ -133,9 +133,7 @@ impl DatabaseView {
             return outcome;
         }
         let (page, lsn) = (plan.page, plan.lsn);
-        if !(self.is_readable()
-            && matches!(self.confirm_page(page, lsn, output), Ok(PageRead::Served)))
-        {
+        if !(self.is_readable() && self.confirm_page(page, lsn, output) == Ok(true)) {
             return BlockOutcome::Slow;
         }
         self.count_uncached_read();

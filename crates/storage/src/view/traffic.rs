@@ -33,7 +33,7 @@ impl Traffic {
     pub(super) fn sample_rates(&self, store: &LayerStore, page_count: u64, interval: Duration) {
         let (total_count, page_count) = (self.read_count.get(), page_count.max(1));
         let read_count = total_count - self.sampled_read_count.swap(total_count, Relaxed);
-        store.page_directory.record_reads(read_count);
+        store.page_directory.record_reads(read_count, interval.as_secs_f32());
         let rate = read_count as f32 / interval.as_secs_f32() / page_count as f32;
         store.set_page_reads_per_s(rate.max(store.get_page_reads_per_s() / 2.0));
 

@@ -42,9 +42,13 @@ fn generate_commit(lsn: u64, random: &mut SmallRng) -> Commit {
 }
 
 /// Pipelines the commits of `database.history`. Each ticket is dropped, or polled by a task of its own.
-async fn submit_commits(database: &Database, mut random: SmallRng) {
+/// With `pins_pages`, it waits for a sample of its write rate, which pins the pages for the later commits.
+async fn submit_commits(database: &Database, pins_pages: bool, mut random: SmallRng) {
     let attachment = &database.attachment;
     for commits in database.history.get_commits().chunks(4) {
+        if pins_pages && commits[0].lsn == 101 {
+            sleep(Duration::from_millis(1200)).await;
+        }
         let mut tasks = Vec::new();
         for (index, commit) in commits.iter().enumerate() {
             let encoded = encode_commit(commit.lsn - 1, commit);
@@ -131,7 +135,8 @@ fn run_threads(seed: u64) {
             };
             scope.spawn(|| runtime.block_on(run_steps));
         }
-        let outcome = scope.spawn(|| runtime.block_on(submit_commits(database, random))).join();
+        let outcome =
+            scope.spawn(|| runtime.block_on(submit_commits(database, seed >= 2, random))).join();
         is_finished.store(true, Relaxed);
         outcome.unwrap();
     });
@@ -140,5 +145,5 @@ fn run_threads(seed: u64) {
 
 #[test]
 fn concurrent_reads_match_the_reference_during_commits_and_maintenance() {
-    (0..2).for_each(run_threads);
+    (0..4).for_each(run_threads);
 }

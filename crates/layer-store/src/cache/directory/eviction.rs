@@ -6,7 +6,7 @@
 
 use std::sync::{
     Arc, Weak,
-    atomic::{AtomicU8, AtomicU64, Ordering::Relaxed},
+    atomic::{AtomicU8, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed},
 };
 
 use pagestore_arena::prefetch_value;
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use slab::Slab;
 
 use super::{
-    PageDirectory, Rate,
+    AtomicFloat, PageDirectory,
     entry::{BASE_READS, Entry, IMAGE_READS},
     entry_memory::EntryMemory,
     leaf::{EntryLock, LEAF_BYTES, Leaf, LeafTable, decode_tag, spin_for_lock},
@@ -55,37 +55,40 @@ const SEARCH_COST: f32 = 0.25;
 /// A miss does not bring back a pinned page for less than a chunk of each run.
 const PINNED_WEIGHT: f32 = 4.0;
 
+/// The read rate of a database is the mean of about this long.
+const RECENT_WINDOW_S: f32 = 2.0;
+/// A change of that rate counts only if it exceeds about this many reads.
+const SIGNIFICANT_READ_COUNT: f32 = 32.0;
+const MAX_WINDOW_FACTOR: f32 = 16.0;
+
+/// The reads of one database.
 #[derive(Default)]
-struct SweepState {
-    leaves: Slab<Weak<Leaf>>,
-    key: usize,
-    idle_sweep_count: u32,
+pub(super) struct ReadTotals {
+    /// It is halved like the read counts of the entries, and as of `tick`.
+    decayed_count: f32,
+    tick: u8,
+    /// The reads of the last [`RECENT_WINDOW_S`].
+    recent_count: f32,
 }
 
 /// The leaves of all directories, and the clock of their read counts.
 #[derive(Default)]
 pub(crate) struct LeafRegistry {
     tick: AtomicU8,
-    time_s: Rate,
-    tick_time_s: Rate,
+    time_s: AtomicFloat,
+    tick_time_s: AtomicFloat,
     /// The time for which the read counts stood at the last tick.
-    tick_window_s: Rate,
-    threshold: Rate,
+    tick_window_s: AtomicFloat,
+    threshold: AtomicFloat,
     /// The reads since the last tick.
     read_count: AtomicU64,
-    sweeps: Mutex<SweepState>,
+    next_key: AtomicUsize,
+    idle_sweep_count: AtomicU32,
+    pub(super) slab: Mutex<Slab<Weak<Leaf>>>,
     discarded_tables: Mutex<Vec<Arc<LeafTable>>>,
 }
 
 impl LeafRegistry {
-    pub(super) fn register_leaf(&self, leaf: Weak<Leaf>) -> usize {
-        self.sweeps.lock().leaves.insert(leaf)
-    }
-
-    pub(super) fn unregister_leaf(&self, key: usize) {
-        self.sweeps.lock().leaves.remove(key);
-    }
-
     pub(super) fn discard_tables(&self, tables: impl Iterator<Item = Arc<LeafTable>>) {
         self.discarded_tables.lock().extend(tables);
     }
@@ -122,10 +125,11 @@ impl LeafRegistry {
     }
 
     /// Sets the time since the start of the engine.
-    pub fn set_clock(&self, time_s: f32, capacity_bytes: u64) {
-        // Entries lose worth over time, also while none is evicted.
-        let elapsed_s = time_s - self.time_s.get();
-        self.threshold.set(self.threshold.get() / (1.0 + elapsed_s / 4.0));
+    pub fn set_clock(&self, time_s: f32, capacity_bytes: u64, is_full: bool) {
+        // Entries lose worth over time, also while none is evicted. The threshold of an earlier, smaller
+        // capacity would keep all pages out once the cache is full again.
+        let decay = 1.0 + (time_s - self.time_s.get()) / 4.0;
+        self.threshold.set(if is_full { self.threshold.get() / decay } else { 0.0 });
         self.time_s.set(time_s);
         let tick_s = time_s - self.tick_time_s.get();
         let is_due =
@@ -145,25 +149,29 @@ impl LeafRegistry {
 
     /// Sweeps one leaf. Returns `false` if further calls would free nothing.
     pub fn sweep_next_leaf(&self) -> bool {
-        let Some(mut state) = spin_for_lock(&self.sweeps) else { return false };
-        let SweepState { leaves, key, .. } = &mut *state;
-        if leaves.is_empty() {
+        let Some(leaves) = spin_for_lock(&self.slab).filter(|it| !it.is_empty()) else {
             return false;
-        }
+        };
+        let mut key = self.next_key.load(Relaxed);
         let leaf = (0..MAX_PROBE_COUNT).find_map(|_| {
-            *key = (*key + SWEEP_STRIDE) % leaves.capacity();
-            leaves.get(*key)
+            key = (key + SWEEP_STRIDE) % leaves.capacity();
+            leaves.get(key).cloned()
         });
-        let Some(leaf) = leaf.map(Weak::upgrade) else { return true };
-        drop(state);
+        self.next_key.store(key, Relaxed);
+        drop(leaves);
+        let Some(leaf) = leaf.as_ref().map(Weak::upgrade) else { return true };
         let threshold = self.get_threshold();
         let sweep =
             leaf.and_then(|leaf| Some(leaf.directory.upgrade()?.sweep_leaf(&leaf, threshold)));
         let (visited_bytes, evicted_bytes) = sweep.unwrap_or_default();
-        let mut state = self.sweeps.lock();
-        state.idle_sweep_count = if evicted_bytes > 0 { 0 } else { state.idle_sweep_count + 1 };
+        let idle_count = if evicted_bytes > 0 {
+            0
+        } else {
+            self.idle_sweep_count.load(Relaxed).saturating_add(1)
+        };
+        self.idle_sweep_count.store(idle_count, Relaxed);
         let deficit_bytes = visited_bytes as f32 / EVICTED_BYTES_DIVISOR - evicted_bytes as f32;
-        let factor = match state.idle_sweep_count > MAX_IDLE_SWEEP_COUNT {
+        let factor = match idle_count > MAX_IDLE_SWEEP_COUNT {
             true => 1.125,
             false => (deficit_bytes / THRESHOLD_STEP_BYTES).exp(),
         };
@@ -175,7 +183,7 @@ impl LeafRegistry {
     /// moves to another extent if there is one. It never sleeps on the lock of an entry.
     pub fn evacuate_extent(&self, tag: u64, address: usize, relocates: bool) {
         let Some((key, index)) = decode_tag(tag) else { return };
-        let leaf = spin_for_lock(&self.sweeps).and_then(|state| state.leaves.get(key)?.upgrade());
+        let leaf = spin_for_lock(&self.slab).and_then(|leaves| leaves.get(key)?.upgrade());
         let Some(leaf) = leaf else { return };
         let Some(mut entry) = spin_for_lock(&leaf.entries[index].0) else { return };
         let (entry, memory) = (&mut *entry, leaf.get_memory(index));
@@ -219,18 +227,32 @@ impl Valuation {
 }
 
 impl PageDirectory {
-    /// Counts reads for the clock of the read counts.
-    pub fn record_reads(&self, read_count: u64) {
-        self.cache.leaves.read_count.fetch_add(read_count, Relaxed);
+    /// Records the reads of the last `interval_s`.
+    ///
+    /// The read counts of the entries tell each page's share of the database's reads. So when the rate of
+    /// those changes, the estimates of all pages follow it at once, without waiting for their counts.
+    pub fn record_reads(&self, read_count: u64, interval_s: f32) {
+        let (registry, totals) = (&self.cache.leaves, &mut *self.read_totals.lock());
+        registry.read_count.fetch_add(read_count, Relaxed);
+        let tick_count = registry.get_tick().wrapping_sub(totals.tick);
+        totals.tick = totals.tick.wrapping_add(tick_count);
+        totals.decayed_count =
+            totals.decayed_count * 0.5f32.powi(tick_count.into()) + read_count as f32;
+        totals.recent_count =
+            totals.recent_count * (1.0 - interval_s / RECENT_WINDOW_S).max(0.0) + read_count as f32;
+        let expected_count =
+            totals.decayed_count * RECENT_WINDOW_S / registry.get_window_s().max(RECENT_WINDOW_S);
+        let factor = (expected_count + SIGNIFICANT_READ_COUNT)
+            / (totals.recent_count + SIGNIFICANT_READ_COUNT);
+        self.window_factor.set(factor.min(MAX_WINDOW_FACTOR));
     }
 
     pub(super) fn create_valuation(&self) -> Valuation {
-        let registry = &self.cache.leaves;
-        let age_s = registry.get_time_s() - self.start_time_s.get();
         // With skewed reads, most pages are read less often than the mean.
         let prior_s = PRIOR_READ_COUNT / (self.page_reads_per_s.get() / 2.0);
         Valuation {
-            window_s: registry.get_window_s().min(age_s).max(0.1),
+            window_s: (self.cache.leaves.get_window_s() * self.window_factor.get())
+                .max(RECENT_WINDOW_S),
             prior_s: prior_s.min(MAX_UNREAD_PRIOR_S),
             pinned_reads_per_s: self.pinned_reads_per_s.get(),
         }

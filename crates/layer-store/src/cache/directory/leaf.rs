@@ -24,6 +24,7 @@ pub(super) const LEAF_LENGTH: usize = 30;
 pub(super) const LEAF_BYTES: usize = 2048 + 128;
 /// Marks the arena tags that name an entry.
 const TAG_PREFIX: u64 = 0xd17e << 48;
+const UNREGISTERED: usize = usize::MAX;
 /// About 30 µs, which outlasts a holder that is running but not one that has been preempted.
 const LOCK_ATTEMPT_COUNT: usize = 256;
 
@@ -69,20 +70,25 @@ pub(super) struct Leaf {
 }
 
 impl Leaf {
-    /// Returns a leaf whose entries will get the records above `lsn`. The cache must have room for it.
-    pub fn new(directory: &Arc<PageDirectory>, index: u64, lsn: Lsn) -> Arc<Self> {
+    /// Returns a leaf whose entries will get the records above `lsn`, unless the registry stays locked. The
+    /// cache must have room for it.
+    pub fn new(directory: &Arc<PageDirectory>, index: u64, lsn: Lsn) -> Option<Arc<Self>> {
         let cache = &directory.cache;
-        cache.charge_directory(LEAF_BYTES);
-        Arc::new_cyclic(|leaf| Self {
+        let mut leaf = Arc::new(Self {
             entries: std::array::from_fn(|_| EntryLock(Mutex::new(Entry::new(lsn)))),
             index,
             directory: Arc::downgrade(directory),
             missed_lsn: AtomicU64::new(0),
             is_unused: AtomicBool::new(false),
             page_bytes: directory.page_bytes,
-            registry_key: cache.leaves.register_leaf(leaf.clone()),
+            registry_key: UNREGISTERED,
             cache: cache.clone(),
-        })
+        });
+        let mut leaves = spin_for_lock(&cache.leaves.slab)?;
+        Arc::get_mut(&mut leaf).expect("the leaf is new").registry_key = leaves.vacant_key();
+        leaves.insert(Arc::downgrade(&leaf));
+        cache.charge_directory(LEAF_BYTES);
+        Some(leaf)
     }
 
     #[inline]
@@ -94,10 +100,13 @@ impl Leaf {
 
 impl Drop for Leaf {
     fn drop(&mut self) {
+        if self.registry_key == UNREGISTERED {
+            return;
+        }
         for (index, EntryLock(entry)) in self.entries.iter().enumerate() {
             entry.lock().reset_to(Lsn::ZERO, self.get_memory(index));
         }
-        self.cache.leaves.unregister_leaf(self.registry_key);
+        self.cache.leaves.slab.lock().remove(self.registry_key);
         self.cache.release_directory(LEAF_BYTES);
     }
 }

@@ -17,7 +17,7 @@
 //!   therefore sees all commits after its creation for as long as it is in a table.
 //! - A commit reaches the entries or the gap LSNs before it is published, and a read loads the durable LSN
 //!   before the table. So the leaf that it finds has seen its LSN, even if it is being removed.
-//! - A read never sleeps on a lock. It searches the layer map instead.
+//! - A read never sleeps on the lock of an entry or of the applier. It searches the layer map instead.
 
 mod append;
 mod entry;
@@ -42,6 +42,7 @@ use parking_lot::Mutex;
 
 use self::{
     append::WriterState,
+    eviction::ReadTotals,
     leaf::{LEAF_BYTES, Leaf, LeafTable, locate_page, spin_for_lock},
 };
 pub(crate) use self::{
@@ -64,18 +65,18 @@ const LEAVES_PER_REGION: u64 = 2048;
 
 type TableSlot = ArcSwapOption<LeafTable>;
 
-/// A rate that one thread sets and others read.
+/// A number that one thread sets and others read.
 #[derive(Default)]
-struct Rate(AtomicU32);
+struct AtomicFloat(AtomicU32);
 
-impl Rate {
+impl AtomicFloat {
     #[inline]
     fn get(&self) -> f32 {
         f32::from_bits(self.0.load(Relaxed))
     }
 
-    fn set(&self, rate: f32) {
-        self.0.store(rate.to_bits(), Relaxed);
+    fn set(&self, value: f32) {
+        self.0.store(value.to_bits(), Relaxed);
     }
 }
 
@@ -91,16 +92,17 @@ pub struct PageDirectory {
     page_bytes: usize,
     cache: Arc<EntryStore>,
     /// The mean number of reads per second of one page.
-    page_reads_per_s: Rate,
+    page_reads_per_s: AtomicFloat,
     /// If the pages are pinned, the disk reads per second that each saves the images. Otherwise zero.
-    pinned_reads_per_s: Rate,
-    /// The clock of the cache at the creation of the first leaf.
-    start_time_s: Rate,
+    pinned_reads_per_s: AtomicFloat,
+    /// The mean read rate during the window of the read counts, divided by the current one.
+    window_factor: AtomicFloat,
     is_enabled: bool,
     compresses_pages: bool,
     other_tables: OnceLock<Box<[TableSlot]>>,
     hash_state: PageHashState,
     writer: Mutex<WriterState>,
+    read_totals: Mutex<ReadTotals>,
 }
 
 impl PageDirectory {
@@ -118,14 +120,15 @@ impl PageDirectory {
             first_dropped_page: AtomicU64::new(u64::MAX),
             page_bytes: page_size.as_usize(),
             cache: cache.clone(),
-            page_reads_per_s: Rate::default(),
-            pinned_reads_per_s: Rate::default(),
-            start_time_s: Rate::default(),
+            page_reads_per_s: AtomicFloat::default(),
+            pinned_reads_per_s: AtomicFloat::default(),
+            window_factor: AtomicFloat::default(),
             is_enabled: config.is_page_cache_enabled,
             compresses_pages: config.keeps_pages_compressed,
             other_tables: OnceLock::new(),
             hash_state: hash_state.clone(),
             writer: Mutex::default(),
+            read_totals: Mutex::default(),
         })
     }
 
@@ -197,10 +200,8 @@ impl PageDirectory {
         if table.as_ref().is_some_and(|table| table.find_leaf(leaf_index).is_some()) {
             return;
         }
-        if !std::mem::replace(&mut writer.has_leaves, true) {
-            self.start_time_s.set(self.cache.leaves.get_time_s());
-        }
-        let leaf = Leaf::new(self, leaf_index, applied_lsn);
+        let Some(leaf) = Leaf::new(self, leaf_index, applied_lsn) else { return };
+        writer.has_leaves = true;
         match table {
             Some(table) if !table.is_full() => table.insert_leaf(leaf),
             table => {
