@@ -1,7 +1,7 @@
 //! Compares the page directory with the reference replay, for each page size, while its entries are
 //! evicted and its database is changed, flushed, compacted, expired and branched.
 //!
-//! `PAGESTORE_SEED_COUNT` sets the number of seeds.
+//! `PAGESTORE_FIRST_SEED` and `PAGESTORE_SEED_COUNT` select other seeds.
 
 use std::time::Duration;
 
@@ -179,9 +179,10 @@ async fn run_seed(seed: u64, counts: &mut ReadCounts) {
 
 #[test]
 fn random_reads_match_the_reference_while_entries_are_evicted() {
-    let seed_count = std::env::var("PAGESTORE_SEED_COUNT").map_or(18, |it| it.parse().unwrap());
+    let get_number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let first_seed = get_number("PAGESTORE_FIRST_SEED", 0);
     let mut counts = ReadCounts::default();
-    for seed in 0..seed_count {
+    for seed in first_seed..first_seed + get_number("PAGESTORE_SEED_COUNT", 18) {
         println!("seed {seed}");
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime

@@ -29,6 +29,7 @@ const EVICTED_BYTES_DIVISOR: f32 = 24.0;
 const THRESHOLD_STEP_BYTES: f32 = 262_144.0;
 /// After this many sweeps without a victim, the threshold is far too low and rises faster.
 const MAX_IDLE_SWEEP_COUNT: u32 = 32;
+const IDLE_THRESHOLD_FACTOR: f32 = 1.5;
 const MIN_THRESHOLD: f32 = 1e-9;
 /// No part has a higher score.
 const MAX_THRESHOLD: f32 = 1e3;
@@ -172,7 +173,7 @@ impl LeafRegistry {
         self.idle_sweep_count.store(idle_count, Relaxed);
         let deficit_bytes = visited_bytes as f32 / EVICTED_BYTES_DIVISOR - evicted_bytes as f32;
         let factor = match idle_count > MAX_IDLE_SWEEP_COUNT {
-            true => 1.125,
+            true => IDLE_THRESHOLD_FACTOR,
             false => (deficit_bytes / THRESHOLD_STEP_BYTES).exp(),
         };
         self.threshold.set((threshold * factor).min(MAX_THRESHOLD));
