@@ -225,6 +225,15 @@ impl Valuation {
         let chunk_count = byte_count.div_ceil(TAIL_BYTES_PER_CHUNK).min(MAX_CHUNK_COUNT);
         self.estimate_reads_per_s(read_count) * chunk_count as f32 / byte_count as f32
     }
+
+    /// Returns the disk reads per second that the whole `entry` saves.
+    fn estimate_saved_reads(&self, entry: &Entry, page_bytes: usize) -> f32 {
+        let (read_count, tail_bytes) = (entry.count_reads(), entry.tail.0.len());
+        let chunk_count = tail_bytes.div_ceil(TAIL_BYTES_PER_CHUNK).min(MAX_CHUNK_COUNT);
+        let has_page = !entry.base.is_empty() || tail_bytes > page_bytes;
+        self.estimate_reads_per_s(read_count) * (SEARCH_COST + chunk_count as f32)
+            + if has_page { self.compute_page_score(read_count, 1) } else { 0.0 }
+    }
 }
 
 impl PageDirectory {
@@ -294,17 +303,24 @@ impl PageDirectory {
     fn sweep_leaf(&self, leaf: &Leaf, threshold: f32) -> (usize, usize) {
         leaf.entries.iter().for_each(|entry| prefetch_value(entry));
         let (valuation, tick) = (self.create_valuation(), self.cache.leaves.get_tick());
-        let (mut visited_bytes, mut remaining_bytes, mut reads_per_s) = (0, 0, 0.0);
+        let (mut visited_bytes, mut remaining_bytes, mut saved_reads_per_s) = (0, 0, 0.0);
         for (index, EntryLock(entry)) in leaf.entries.iter().enumerate() {
             let Some(mut entry) = entry.try_lock() else { return (0, 0) };
             entry.decay_counts(tick);
             visited_bytes += entry.base.len() + entry.tail.0.len();
             evict_parts(&mut entry, leaf.get_memory(index), &valuation, threshold);
             remaining_bytes += entry.base.len() + entry.tail.0.len();
-            reads_per_s += valuation.estimate_reads_per_s(entry.count_reads());
+            saved_reads_per_s += valuation.estimate_saved_reads(&entry, self.page_bytes);
         }
-        let is_unused =
-            remaining_bytes == 0 && SEARCH_COST * reads_per_s / LEAF_BYTES as f32 <= threshold;
+        // A few small parts may each be worth their bytes, and yet not the leaf that they keep.
+        let is_unused = saved_reads_per_s / (LEAF_BYTES + remaining_bytes) as f32 <= threshold;
+        if is_unused && std::mem::take(&mut remaining_bytes) > 0 {
+            for (index, EntryLock(entry)) in leaf.entries.iter().enumerate() {
+                let Some(mut entry) = entry.try_lock() else { continue };
+                let end_lsn = entry.end_lsn;
+                entry.reset_to(end_lsn, leaf.get_memory(index));
+            }
+        }
         let is_new = !leaf.is_unused.swap(is_unused, Relaxed) && is_unused;
         if is_unused {
             self.record_unused_leaf(leaf, is_new);
