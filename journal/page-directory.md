@@ -54,5 +54,5 @@ Chunk groups stay for the deltas of databases that have no leaf yet, such as tho
 - A read first advanced a pinned page like any other. That would have moved the hottest pages past the LSN of the next image.
 - The load of pinned pages checked the page count before its task started, and read it again in the task. In seed 285 of the random test, the database grew to 2^64 - 1 pages in between, and the load never ended.
 - A leaf was first evicted only once it was empty. In a sparse database, a tail of 64 bytes that had been read once scored as high as a hot page, and kept 2 KiB alive. Hot pages were evicted instead: 210 of their
-  16,000 reads searched in a test. I first blamed the speed at which the threshold adapts, and changing that gave 223. Now a leaf is also scored as a whole.
+  16,000 reads searched in a test. I first blamed the speed at which the threshold adapts, and changing that gave 223. Now a leaf is also scored as a whole, and only the first 16 reads search.
 - The range check ran before each search, and took a third as long as the search. Only a page of zeros can be above the page count, so only that result is checked.

@@ -10,7 +10,8 @@ use tokio::time::sleep;
 
 use crate::{planned_reads::check_planned_read, support::*};
 
-const PAGE_COUNT: u64 = 64;
+/// The pages fill two leaves. A leaf with a few small pages is worth no more than one of those.
+const PAGE_COUNT: u64 = 60;
 
 fn create_config() -> StorageConfig {
     StorageConfig { shared_memory_bytes: 8 << 20, ..create_manual_config() }
@@ -244,5 +245,5 @@ async fn hot_pages_stay_cached_during_hours_of_scattered_reads_and_writes() {
         assert!(statistics.page_directory_bytes <= CACHE_BYTES + CACHE_BYTES / 256);
         sleep(Duration::from_secs(10)).await;
     }
-    assert!(miss_count <= 10 * HOT_PAGE_COUNT, "{miss_count} reads of hot pages have searched");
+    assert!(miss_count <= 2 * HOT_PAGE_COUNT, "{miss_count} reads of hot pages have searched");
 }
