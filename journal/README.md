@@ -8,9 +8,11 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [What the read cache holds](read-cache.md)
 - [Page versions, and databases that overwrite themselves](page-versions.md)
 - [The page table, and misses that search once](page-table.md)
+- [The page directory](page-directory.md)
 - [Cache lookups without a shared lock](slot-table.md)
 - [An independent test of the data path](data-path-test.md)
 - [Network runtime: thread per core, turns and quanta](network-runtime.md)
+- [One read loop per reactor](read-loop.md)
 - [Batched reads, hot connections and the backlog](batched-reads.md)
 - [Thread placement and the read tail](thread-placement.md)
 - [An executor for the tasks of databases](executor.md)
@@ -61,6 +63,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Isolation from floods and scans](isolation.md)
 - [Extreme inputs](extreme-inputs.md)
 - [The kernel killed a server during a purge](heap-limit.md)
+- [Memory accounts](memory-accounts.md)
 - [Evicting attachments](attachment-eviction.md)
 - [Idle databases, many branches and the standby's catalog](idle-databases.md)
 
@@ -82,6 +85,8 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Tokens for a name prefix](prefix-tokens.md)
 - [Two verdicts, and faults that all servers share intermittently](two-verdicts.md)
 - [The read lease is renewed only by a proof of ownership](read-lease-needs-proof-of-ownership.md)
+- [Models of the standby and of the seal with one CAS](standby-models.md)
+- [Deletions and revocations wait for the lease of a former owner](former-owner-leases.md)
 
 ## Object storage, damage and recovery
 
@@ -106,6 +111,9 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Ending all processes of a volume's command](volume-process-tree.md)
 - [What no volume can avoid](volume-limits.md)
 - [Bulk loads, scans and cold reads on a volume](volume-speed.md)
+- [A new timeline after the rewind of a volume](volume-timelines.md)
+- [The cost of a volume's sync with many open files](volume-sync-cost.md)
+- [Confining the command of a volume's copy](volume-confinement.md)
 - [Cost of a request in the client](client-connection.md)
 - [Retries and resends in the client](client-retries.md)
 - [The client under overload](client-overload.md)
@@ -114,6 +122,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [An import is ordinary commits](import-through-commits.md)
 - [Flags, variables and files from one definition](option-sources.md)
 - [The SQLite VFS](sqlite-vfs.md)
+- [Wrapping SQLite's R-tree and FTS5 modules](sqlite-module-wrappers.md)
 - [Prefetching SQLite rows and overflow pages](sqlite-prefetch.md)
 - [A VFS that knows its connection](sqlite-connections.md)
 - [The SQLite write lock and its round trips](sqlite-write-lock.md)
@@ -126,6 +135,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 ## Code structure and formats
 
 - [Why the fixes after 0.4.0 have no format level](no-format-level-5.md)
+- [Format level 5, and the end of the level 3 encoders](format-level-5.md)
 - [Splitting the attachment](attachment-components.md)
 - [One written format, with tagged fields](tagged-formats.md)
 - [Refusing the programs of releases 0.1.0 and 0.2.0](refusing-old-programs.md)
