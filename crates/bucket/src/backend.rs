@@ -5,10 +5,11 @@ use std::{fmt, ops::Range, time::SystemTime};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::BoxStream;
-use tokio::sync::Semaphore;
 
 use crate::{ListedObject, ObjectVersion, Payload};
 
+/// Keys with this prefix are stored in the log bucket, if one is configured.
+pub const LOG_PREFIX: &str = "logs/";
 /// The S3 limit on the keys in one LIST response and in one bulk DELETE request.
 pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
 
@@ -64,14 +65,23 @@ pub enum RequestError {
     /// A retry may succeed. A write may have been applied.
     #[error("{0}")]
     Transient(String),
-    /// Like `Transient`, but the store is running: it throttles, or has failed this one request.
+    /// Like `Transient`, but the store is running: it has failed this one request, or that was not sent.
     #[error("{0}")]
     Busy(String),
+    /// Like `Busy`: the store asks for fewer requests.
+    #[error("{0}")]
+    Throttled(String),
     /// Like `Busy`: the store has no space for this write.
     #[error("{0}")]
     Full(String),
     #[error("{0}")]
     Permanent(String),
+}
+
+impl RequestError {
+    pub fn is_busy(&self) -> bool {
+        matches!(self, Self::Busy(_) | Self::Throttled(_))
+    }
 }
 
 /// The digests that an upload carries.
@@ -153,9 +163,9 @@ pub(crate) trait Backend: Send + Sync {
         Ok(false)
     }
 
-    /// Each request holds one of these permits, which bounds the number of connections.
-    fn get_request_permits(&self) -> Option<&Semaphore> {
-        None
+    /// Returns how many concurrent requests the file descriptors allow.
+    fn get_max_request_count(&self) -> usize {
+        usize::MAX
     }
 
     /// Returns whether the store may accept an upload that was altered on its way.

@@ -9,6 +9,7 @@ mod backend;
 mod bucket;
 mod config;
 mod error;
+mod limiter;
 mod listing;
 mod memory;
 mod object;
@@ -17,22 +18,25 @@ mod request_context;
 mod retry;
 mod routing;
 mod s3;
+mod sending;
 mod single_request;
 mod statistics;
 mod store_state;
 mod upload_timeout;
 
-pub use backend::{RequestError, RequestKind};
+pub use backend::{LOG_PREFIX, RequestError, RequestKind};
 pub use bucket::{Bucket, StoreVerifier};
 pub use config::{BucketConfig, BucketPairing, ConfigError, CredentialSource};
 pub use error::{BucketError, Result};
+pub use limiter::{LimitStatistics, RequestPriority};
 pub use memory::{
-    Interception, InterceptionHandle, LoggedRequest, MemoryFaults, MemoryStore, RequestFilter,
+    Interception, InterceptionHandle, LoggedRequest, MemoryCapacity, MemoryFaults, MemoryStore,
+    RequestFilter,
 };
 pub use object::{ListedObject, ObjectVersion, Payload, StoredObject, WriteOutcome};
 pub use probe::{ProbeError, StoreDefect, probe_store};
 pub use request_context::{CLUSTER_ID_HEADER, WRITE_SEQUENCE_HEADER};
-pub use retry::RetryPolicy;
-pub use routing::{LOG_PREFIX, StorePosition};
+pub use retry::{RetryPolicy, RetrySeries};
+pub use routing::StorePosition;
 pub use statistics::{BucketStatistics, RequestStatistics};
 pub use store_state::StoreState;

@@ -11,7 +11,7 @@ use pagestore_platform::Environment;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Bucket, BucketError, RequestKind, RetryPolicy, WriteOutcome, backend::Digests,
+    Bucket, BucketError, RequestKind, RetryPolicy, RetrySeries, WriteOutcome, backend::Digests,
     routing::SPACE_PROBE_PREFIX, s3::RangeIgnored,
 };
 
@@ -458,9 +458,9 @@ async fn accepts_altered_upload(
     key: &str,
     digests: Digests,
 ) -> Result<bool, BucketError> {
-    let (backend, policy) = (&store.routes.get_backends()[0].backend, &store.retry_policy);
-    let attempt = || policy.run_with_timeout(backend.probe_altered_upload(key, digests));
-    policy.run_with_retries(RequestKind::Put, key, attempt).await
+    let (endpoint, policy) = (&store.routes.get_backends()[0], &store.retry_policy);
+    let attempt = || policy.run_with_timeout(endpoint.backend.probe_altered_upload(key, digests));
+    policy.run_with_retries(RetrySeries::new(endpoint, RequestKind::Put, key), attempt).await
 }
 
 async fn list_keys(store: &Bucket, prefix: &str) -> Result<Vec<String>, BucketError> {

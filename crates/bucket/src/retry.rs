@@ -4,26 +4,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream::BoxStream};
-use pagestore_platform::Backoff;
-use pagestore_types::compute_checksum;
-use tokio::{
-    sync::{Semaphore, SemaphorePermit},
-    time::Instant,
-};
+use tokio::time::Instant;
 
 use crate::{
     BucketError, RequestKind, Result,
     backend::RequestError,
+    limiter::RequestLimiter,
+    routing::Endpoint,
     upload_timeout::{MIN_ASSUMED_RATE, compute_transfer_time},
 };
-
-const INITIAL_BACKOFF: Duration = Duration::from_millis(2);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 /// Bounds the duration of an operation: `retry_period` plus the timeouts of one attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RetryPolicy {
-    /// How long a request may make no progress.
+    /// How long a request may make no progress, or wait for the store's limit while no other makes any.
     pub request_timeout: Duration,
     /// No attempt starts later than this after the first.
     pub retry_period: Duration,
@@ -41,17 +35,6 @@ impl RetryPolicy {
         request: impl Future<Output = Result<T, RequestError>>,
     ) -> Result<T, RequestError> {
         apply_timeout(self.request_timeout, request).await
-    }
-
-    pub(crate) async fn acquire_permit<'a>(
-        &self,
-        permits: &'a Semaphore,
-    ) -> Result<SemaphorePermit<'a>, RequestError> {
-        let result = tokio::time::timeout(self.request_timeout, permits.acquire()).await;
-        result.ok().and_then(Result::ok).ok_or_else(|| {
-            let reason = "all connections that the limit on file descriptors allows are busy";
-            RequestError::Busy(reason.to_owned())
-        })
     }
 
     /// Receives a response body of `byte_count` bytes, for as long as it makes progress.
@@ -84,32 +67,61 @@ impl RetryPolicy {
     }
 
     /// Repeats `attempt` until it succeeds, fails permanently, or `retry_period` ends.
-    pub async fn run_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
+    pub(crate) async fn run_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
-        kind: RequestKind,
-        key: &str,
+        mut retries: RetrySeries<'_>,
         attempt: impl Fn() -> F,
     ) -> Result<T> {
-        let deadline = Instant::now() + self.retry_period;
-        // The key spreads the retries of concurrent operations.
-        let seed = compute_checksum(key.as_bytes()).into();
-        let mut backoff = Backoff::with_seed(seed, INITIAL_BACKOFF, MAX_BACKOFF);
+        let (deadline, kind, key) = (Instant::now() + self.retry_period, retries.kind, retries.key);
         loop {
             let error = match attempt().await {
-                Ok(value) => return Ok(value),
+                Ok(value) => {
+                    retries.record_success();
+                    return Ok(value);
+                }
                 Err(RequestError::Permanent(reason)) => {
                     return Err(BucketError::Rejected { kind, key: key.to_owned(), reason });
                 }
                 Err(error) => error,
             };
-            let retry_time = Instant::now() + backoff.generate_delay();
-            if retry_time >= deadline {
+            let max_wait = deadline.saturating_duration_since(Instant::now());
+            if max_wait.is_zero() || !retries.wait_at_most(max_wait).await {
                 let reason = error.to_string();
                 return Err(BucketError::Unavailable { kind, key: key.to_owned(), reason });
             }
             tracing::debug!(%kind, key, %error, "retrying an object storage request");
-            tokio::time::sleep_until(retry_time).await;
         }
+    }
+}
+
+/// The retries of one operation, which draw on the budget of its store.
+pub struct RetrySeries<'a> {
+    limiter: &'a RequestLimiter,
+    kind: RequestKind,
+    key: &'a str,
+    retry_count: usize,
+}
+
+impl<'a> RetrySeries<'a> {
+    pub(crate) fn new(endpoint: &'a Endpoint, kind: RequestKind, key: &'a str) -> Self {
+        Self { limiter: &endpoint.limiter, kind, key, retry_count: 0 }
+    }
+
+    /// Waits until the next attempt may start, which takes at most 1 s.
+    pub async fn wait_for_retry(&mut self) {
+        self.wait_at_most(Duration::MAX).await;
+    }
+
+    /// Lets the retries of other operations start, if this one has had any.
+    pub fn record_success(&self) {
+        if self.retry_count > 0 {
+            self.limiter.record_successful_retry(self.kind, self.key);
+        }
+    }
+
+    async fn wait_at_most(&mut self, max_wait: Duration) -> bool {
+        self.retry_count += 1;
+        self.limiter.wait_for_retry(self.kind, self.key, self.retry_count - 1, max_wait).await
     }
 }
 

@@ -5,10 +5,8 @@ use std::{fmt, sync::Arc};
 use pagestore_types::compute_checksum;
 use serde::{Deserialize, Serialize};
 
-use crate::{backend::Backend, store_state::StoreState};
+use crate::{LOG_PREFIX, backend::Backend, limiter::RequestLimiter, store_state::StoreState};
 
-/// Keys with this prefix are stored in the log bucket, if one is configured.
-pub const LOG_PREFIX: &str = "logs/";
 /// The prefix of probes of free space, to which a gateway's rule for the keys of databases must apply.
 /// `probes` is no database id, so listings of databases skip it.
 pub(crate) const SPACE_PROBE_PREFIX: &str = "databases/probes/";
@@ -33,6 +31,7 @@ impl fmt::Display for StorePosition {
 pub(crate) struct Endpoint {
     pub backend: Arc<dyn Backend>,
     pub state: Arc<StoreState>,
+    pub limiter: Arc<RequestLimiter>,
     pub position: StorePosition,
 }
 
@@ -47,7 +46,9 @@ impl Routes {
     /// `main_backends` must not be empty.
     pub fn new(main_backends: Vec<Arc<dyn Backend>>, log_backends: Vec<Arc<dyn Backend>>) -> Self {
         let (main_store_count, log_store_count) = (main_backends.len(), log_backends.len());
-        let create_endpoint = |(index, backend)| Endpoint {
+        let store_count = main_store_count + log_store_count;
+        let create_endpoint = |(index, backend): (_, Arc<dyn Backend>)| Endpoint {
+            limiter: Arc::new(RequestLimiter::new(store_count, backend.get_max_request_count())),
             backend,
             state: Arc::default(),
             position: StorePosition { index, main_store_count, log_store_count },
@@ -68,6 +69,7 @@ impl Routes {
         let mut backends = self.backends.clone();
         for (endpoint, other_endpoint) in backends.iter_mut().zip(&other.backends) {
             endpoint.state = other_endpoint.state.clone();
+            endpoint.limiter = other_endpoint.limiter.clone();
         }
         Self { backends, ..*self }
     }

@@ -5,8 +5,9 @@
 use std::sync::Arc;
 
 use crate::{
-    Bucket, ListedObject, Payload, RequestKind, StoreState, StoredObject,
+    Bucket, ListedObject, Payload, RequestKind, RequestPriority, StoreState, StoredObject,
     backend::{ListRequest, MAX_KEYS_PER_REQUEST, Precondition, RequestError},
+    limiter::RequestInfo,
     routing::Endpoint,
 };
 
@@ -18,8 +19,8 @@ impl Bucket {
     /// Sends one GET, without a verification.
     pub async fn get_unverified(&self, key: &str) -> Result<Option<StoredObject>, RequestError> {
         let endpoint = self.get_first_endpoint();
-        self.count_request(endpoint, RequestKind::Get, self.download_object(endpoint, key, None))
-            .await
+        let download = self.download_object(endpoint, key, None);
+        self.send_unverified(RequestInfo::for_get(key, None), download).await
     }
 
     /// Sends one listing, without a verification. Also returns whether it is truncated.
@@ -35,15 +36,16 @@ impl Bucket {
             cursor: None,
         };
         let listing = self.retry_policy.run_with_timeout(endpoint.backend.list(request));
-        let page = self.count_request(endpoint, RequestKind::List, listing).await?;
+        let page =
+            self.send_unverified(RequestInfo::new(RequestKind::List, prefix), listing).await?;
         Ok((page.objects, page.next_cursor.is_some()))
     }
 
-    /// Sends one DELETE for the keys of at most one listing, without a verification.
+    /// Sends one DELETE for at least one key, and at most those of a listing, without a verification.
     pub async fn delete_unverified(&self, keys: &[&str]) -> Result<(), RequestError> {
         let endpoint = self.get_first_endpoint();
         let deletion = self.retry_policy.run_with_timeout(endpoint.backend.delete(keys));
-        let mut failures = self.count_request(endpoint, RequestKind::Delete, deletion).await?;
+        let mut failures = self.send_unverified(RequestInfo::for_delete(keys), deletion).await?;
         failures.pop().map_or(Ok(()), |failure| Err(failure.error))
     }
 
@@ -55,12 +57,25 @@ impl Bucket {
             &content,
             &Precondition::None,
         ));
-        self.count_request(endpoint, RequestKind::Put, upload).await.map(drop)
+        self.send_unverified(RequestInfo::for_put(key, content.get_byte_count()), upload)
+            .await
+            .map(drop)
     }
 
     /// Sends one unconditional, verified PUT, which therefore reaches at most one store.
     pub async fn put_once(&self, key: &str, content: Payload) -> Result<(), RequestError> {
         self.send_put(self.get_first_endpoint(), key, &content, &Precondition::None).await.map(drop)
+    }
+
+    /// Other requests wait for the checks, so these are critical.
+    async fn send_unverified<T>(
+        &self,
+        info: RequestInfo<'_>,
+        request: impl Future<Output = Result<T, RequestError>>,
+    ) -> Result<T, RequestError> {
+        let endpoint = self.get_first_endpoint();
+        let admission = self.admit_request(endpoint, info, RequestPriority::Critical).await?;
+        self.send_admitted(endpoint, admission, request).await
     }
 
     fn get_first_endpoint(&self) -> &Endpoint {

@@ -9,6 +9,7 @@
 use std::sync::Arc;
 
 use pagestore_bucket::Bucket;
+use pagestore_bucket::RequestPriority;
 use pagestore_node::ProcessMarker;
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, ChangeSequencer, compute_location_checksum};
@@ -65,7 +66,11 @@ pub(crate) struct Leader {
 impl Leader {
     pub fn new(term: Term, config: &ControllerConfig, authenticator: Authenticator) -> Arc<Self> {
         let process_id = authenticator.get_process_id();
-        let fleet = Fleet::new(term.clone(), authenticator, config.failure_timeout);
+        let fleet = Fleet::new(
+            term.with_priority(RequestPriority::Critical),
+            authenticator,
+            config.failure_timeout,
+        );
         let budget = StoreBudget::new(term.clone(), fleet.clone());
         let reconciler = Reconciler::new(term.clone(), fleet.clone(), budget.clone());
         let routes = Routes::new(term.clone(), fleet.clone(), reconciler.clone());
@@ -117,9 +122,10 @@ impl Leader {
         let _end_term = self.term_ended.drop_guard_ref();
         let Self { term, fleet, routes, budget, .. } = &**self;
         let logs = LogCleaner::new(term.clone(), routes.clone(), budget.clone());
-        let orphans = OrphanScanner::new(term.clone(), fleet.clone(), marker);
-        let purger = Purger::new(term.clone(), fleet.clone(), budget.clone());
-        let retention = RetentionScanner::new(term.clone(), routes.clone(), budget.clone());
+        let cleanup = term.with_priority(RequestPriority::Background);
+        let orphans = OrphanScanner::new(cleanup.clone(), fleet.clone(), marker);
+        let purger = Purger::new(cleanup.clone(), fleet.clone(), budget.clone());
+        let retention = RetentionScanner::new(cleanup, routes.clone(), budget.clone());
         let recovery = term.recovery.clone();
         let _tasks = [
             spawn_task(fleet, Fleet::run_failure_detector),

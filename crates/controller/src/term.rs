@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use futures::FutureExt;
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, RequestPriority};
 use pagestore_commit_log::{LogRecovery, LogState};
 use pagestore_manifest::{
     BranchReferences, CasOutcome, Manifest, ManifestError, TombstoneCache, get_manifest_key,
@@ -41,6 +41,11 @@ pub(crate) struct Term {
 }
 
 impl Term {
+    /// Returns a clone whose `bucket` has `priority`.
+    pub fn with_priority(&self, priority: RequestPriority) -> Self {
+        Self { bucket: self.bucket.clone().with_priority(priority), ..self.clone() }
+    }
+
     /// Fails unless the lease is valid or is renewed shortly, as it is after a pause.
     pub async fn check_lease(&self) -> Result<(), ApiError> {
         timeout(LEASE_TIMEOUT, self.catalog.wait_for_lease()).await.map_err(|_| {

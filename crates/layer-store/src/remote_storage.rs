@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, RequestPriority};
 use pagestore_scheduler::{Resource, Scheduler};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -17,9 +17,14 @@ const MIN_PENDING_LOAD_COUNT: u64 = 256;
 
 pub struct RemoteStorage {
     foreground_bucket: Bucket,
+    /// These three share the background runtime's connections.
+    handover_bucket: Bucket,
+    flush_bucket: Bucket,
     background_bucket: Bucket,
     /// Concurrent reads of layers.
     pub reads: Resource,
+    /// The capacity of `reads` that the memory allows.
+    max_read_count: u64,
     /// Loads of whole layers, from their start to their end.
     pub(crate) pending_loads: Resource,
     /// The layer objects of attached databases that are corrupt or missing.
@@ -38,7 +43,10 @@ impl RemoteStorage {
         let read_count = (config.file_buffer_bytes / BYTES_PER_READ).clamp(32, 512);
         Self {
             foreground_bucket,
-            background_bucket,
+            handover_bucket: background_bucket.clone().with_priority(RequestPriority::Urgent),
+            flush_bucket: background_bucket.clone().with_priority(RequestPriority::Foreground),
+            background_bucket: background_bucket.with_priority(RequestPriority::Background),
+            max_read_count: read_count,
             reads: scheduler.create_resource("store_reads", read_count),
             pending_loads: Resource::new(
                 "pending_loads",
@@ -52,10 +60,18 @@ impl RemoteStorage {
 
     /// An attachment calls this only through its revocable handle.
     pub fn get_bucket(&self, priority: Priority) -> &Bucket {
-        if priority == Priority::Foreground {
-            &self.foreground_bucket
-        } else {
-            &self.background_bucket
+        match priority {
+            Priority::Foreground => &self.foreground_bucket,
+            Priority::Handover => &self.handover_bucket,
+            Priority::Flush => &self.flush_bucket,
+            Priority::Compaction | Priority::Prefetch => &self.background_bucket,
         }
+    }
+
+    /// Makes `reads` follow the limit on the store's requests. Excess reads then wait here, where databases
+    /// have fair shares and an overload is refused.
+    pub(crate) fn adapt_read_limit(&self) {
+        let limit = self.foreground_bucket.estimate_read_concurrency();
+        self.reads.set_capacity(self.max_read_count.min(limit.map_or(u64::MAX, |it| it as u64)));
     }
 }

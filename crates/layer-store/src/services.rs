@@ -70,6 +70,7 @@ impl FileServices {
 
     /// Sets the clock of the caches to `elapsed`, and starts the local writes that have become due.
     pub fn advance_clock(&self, elapsed: Duration) {
+        self.remote.adapt_read_limit();
         self.block_cache.set_clock(elapsed);
         self.disk_cache.set_clock_s(elapsed.as_secs() as u32);
         let limit_bytes = self.memory.get_buffer_cache_bytes(&self.config);

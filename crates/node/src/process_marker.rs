@@ -11,7 +11,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, Shared, try_join_all},
 };
-use pagestore_bucket::{Bucket, BucketError};
+use pagestore_bucket::{Bucket, BucketError, RequestPriority};
 use pagestore_platform::{Backoff, Environment};
 use pagestore_protocol::StoreBinding;
 pub use pagestore_store_identity::PROCESS_MARKER_PREFIX;
@@ -58,6 +58,7 @@ impl ProcessMarker {
         process_id: ProcessId,
     ) -> Result<Arc<Self>, BucketError> {
         let (runtime, verifications) = (Handle::current(), Arc::default());
+        let bucket = bucket.with_priority(RequestPriority::Critical);
         let marker = Self { bucket, runtime, cluster_id, process_id, verifications };
         let mut backoff =
             Backoff::new(environment, Duration::from_millis(100), Duration::from_secs(1));

@@ -59,8 +59,7 @@ impl Evidence {
                 }
                 if let Some((end_time, error)) = &state.failure
                     && *end_time > wait_start_time
-                    && (!matches!(error, RequestError::Busy(_))
-                        || wait_start_time.elapsed() >= timeout)
+                    && (!error.is_busy() || wait_start_time.elapsed() >= timeout)
                 {
                     return Err(error.clone());
                 }

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, RequestPriority};
 use pagestore_platform::Environment;
 use pagestore_protocol::{Authenticator, compute_location_checksum};
 use pagestore_types::{ClusterId, Timestamp};
@@ -86,7 +86,7 @@ impl StoreIdentity {
     /// Creates the identity of a controller. Call it before the first request of `bucket`.
     pub fn new(bucket: &Bucket, environment: &Environment) -> Self {
         Self {
-            bucket: bucket.clone(),
+            bucket: bucket.clone().with_priority(RequestPriority::Critical),
             environment: environment.clone(),
             stores: CheckedStore::install_checks(bucket),
             witness: None,

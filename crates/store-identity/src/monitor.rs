@@ -40,14 +40,11 @@ impl StoreIdentity {
             };
             tokio::join!(biased; self.run_renewals(store, &renewal_signal), write_files);
         };
-        // A page server's own probes reach only one store.
-        let probed_stores = self.stores.iter().filter(|_| log.is_some() && self.stores.len() > 1);
-        let probes = join_all(Vec::from_iter(probed_stores.map(CheckedStore::run_sequence_probes)));
         let maintenance = join_all(self.stores.iter().enumerate().map(maintain_store));
         tokio::select! {
             biased;
             veto = self.wait_for_veto() => tracing::error!(%veto, "the object store is no longer confirmed"),
-            _ = futures::future::join(probes, maintenance) => {}
+            _ = maintenance => {}
         }
     }
 

@@ -11,11 +11,13 @@ use std::{
 };
 
 use async_trait::async_trait;
-use pagestore_bucket::{Bucket, ListedObject, RequestError, StorePosition, StoreVerifier};
+use pagestore_bucket::{
+    Bucket, ListedObject, RequestError, RequestPriority, StorePosition, StoreVerifier,
+};
 use pagestore_types::{ClusterId, envelope::StoredFormat};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     evidence::Evidence,
@@ -28,11 +30,6 @@ pub const RESTORE_ADVICE: &str = "after restoring a backup or losing a bucket, r
     including the log servers, and run `pagestore cluster accept-store`";
 /// A GET of the sentinel that has not ended by then is joined by a listing, and vice versa.
 pub(crate) const READ_HEDGE_DELAY: Duration = Duration::from_millis(200);
-
-/// No object has this key.
-const PROBE_KEY: &str = "write-sequence-probe";
-/// Half of the period in which a started object server waits for the proof of missing writes.
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) fn format_process_prefix(process_id: u64) -> String {
     format!("{SENTINEL_PREFIX}{process_id:016x}/")
@@ -158,7 +155,10 @@ impl CheckedStore {
     pub fn install_checks(bucket: &Bucket) -> Vec<Self> {
         let stores: Vec<_> = bucket
             .split_into_stores()
-            .map(|(_, bucket)| Self { bucket, sentinels: Arc::default() })
+            .map(|(_, bucket)| Self {
+                bucket: bucket.with_priority(RequestPriority::Critical),
+                sentinels: Arc::default(),
+            })
             .collect();
         bucket.set_verifier(Arc::new(Verifier(
             stores.iter().map(|it| it.sentinels.clone()).collect(),
@@ -176,17 +176,6 @@ impl CheckedStore {
             "the store lacks the data of cluster {cluster_id}: it does not have that cluster's object \
          {key:?}; start the store on the right disk or, {RESTORE_ADVICE}"
         ))
-    }
-
-    /// Keeps the write sequence of an object server current in this process. It never returns.
-    pub async fn run_sequence_probes(&self) {
-        loop {
-            tokio::join!(biased; sleep(PROBE_INTERVAL), async {
-                if !self.bucket.get_store_state().needs_check() {
-                    _ = timeout(PROBE_INTERVAL, self.bucket.get(PROBE_KEY)).await;
-                }
-            });
-        }
     }
 
     pub(crate) async fn check_store(&self, cluster_id: ClusterId) -> Result<(), RequestError> {
@@ -227,7 +216,7 @@ impl CheckedStore {
                 false => self.read_sentinel(key).await?,
             };
             prefers_listing.store(uses_listing, SeqCst);
-            Ok(exists)
+            Ok::<_, RequestError>(exists)
         };
         let uses_listing = prefers_listing.load(SeqCst);
         // The listing can also win against a GET that is only slow.
@@ -244,7 +233,7 @@ impl CheckedStore {
         let result = match result {
             Ok(exists) => Ok(exists),
             // The store is running, so requests wait for the next check and keep their responses.
-            Err(error @ RequestError::Busy(_)) => other_request.await.or(Err(error)),
+            Err(error) if error.is_busy() => other_request.await.or(Err(error)),
             Err(_) => other_request.await,
         };
         // A GET that has failed in an outage says nothing about the store afterwards.

@@ -235,6 +235,7 @@ pub(crate) fn create_store_faults(max_latency: Duration, probability: f64) -> Me
     MemoryFaults {
         latency: Duration::ZERO..=max_latency,
         error_probability: probability,
+        throttling_probability: probability,
         conflict_probability: probability,
         lost_response_probability: probability,
         late_write_probability: probability,

@@ -24,6 +24,7 @@ pub(super) struct MemoryClient {
 #[derive(PartialEq)]
 enum Fault {
     Error,
+    Throttling,
     Disconnection,
     LostResponse,
     LateWrite(Duration),
@@ -48,8 +49,21 @@ impl MemoryClient {
         }
         let (faults, random) = (&state.faults, &mut state.random);
         let is_write = matches!(kind, RequestKind::Put | RequestKind::Delete);
+        let queueing_delay = match &mut state.capacity {
+            // The condition keeps the random choices of a store that never throttles.
+            _ if faults.throttling_probability > 0.0
+                && random.random_bool(faults.throttling_probability) =>
+            {
+                None
+            }
+            Some(capacity) => capacity.charge_request(kind, keys),
+            None => Some(Duration::ZERO),
+        };
         let fault = if state.disconnected_clients.contains(&*self.name) {
             Some(Fault::Disconnection)
+        } else if queueing_delay.is_none() {
+            state.throttled_request_count += 1;
+            Some(Fault::Throttling)
         } else if state.has_outage || random.random_bool(faults.error_probability) {
             Some(Fault::Error)
         } else if random.random_bool(faults.lost_response_probability) {
@@ -66,7 +80,8 @@ impl MemoryClient {
         // Tokio rounds each sleep up to a millisecond, so only one of the two has a fraction.
         let request_delay =
             Duration::from_millis(random.random_range(0..=latency.as_millis() as u64));
-        RequestPlan { fault, request_delay, response_delay: latency - request_delay }
+        let response_delay = latency - request_delay + queueing_delay.unwrap_or_default();
+        RequestPlan { fault, request_delay, response_delay }
     }
 
     async fn execute_request<T: Send + 'static>(
@@ -84,6 +99,9 @@ impl MemoryClient {
         delay_task(plan.request_delay).await;
         match plan.fault {
             Some(Fault::Error) => return create_error("error"),
+            Some(Fault::Throttling) => {
+                return Err(RequestError::Throttled("injected SlowDown".into()));
+            }
             Some(Fault::Disconnection) => return future::pending().await,
             Some(Fault::LateWrite(delay)) => {
                 tokio::spawn(tokio::time::sleep(delay).map(|()| drop(apply_operation())));

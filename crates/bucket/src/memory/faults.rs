@@ -16,6 +16,8 @@ pub struct MemoryFaults {
     pub latency: RangeInclusive<Duration>,
     /// The request fails and has no effect.
     pub error_probability: f64,
+    /// The same with an answer like `SlowDown`, at any load.
+    pub throttling_probability: f64,
     /// A conditional PUT gets status 409 and has no effect.
     pub conflict_probability: f64,
     /// The request takes effect and the client gets an error.
@@ -36,6 +38,7 @@ impl Default for MemoryFaults {
         Self {
             latency: Duration::ZERO..=Duration::ZERO,
             error_probability: 0.0,
+            throttling_probability: 0.0,
             conflict_probability: 0.0,
             lost_response_probability: 0.0,
             late_write_probability: 0.0,

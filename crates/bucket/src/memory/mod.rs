@@ -2,6 +2,7 @@
 //!
 //! It is deterministic: time comes from tokio's clock and randomness from a seed.
 
+mod capacity;
 mod client;
 mod damage;
 mod faults;
@@ -18,9 +19,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::{SeedableRng, rngs::StdRng};
 
-pub use self::faults::{Interception, InterceptionHandle, MemoryFaults, RequestFilter};
 use self::{
-    client::MemoryClient, faults::InterceptionRule, objects::ObjectMap, overlay::OverlayBackend,
+    capacity::CapacityModel, client::MemoryClient, faults::InterceptionRule, objects::ObjectMap,
+    overlay::OverlayBackend,
+};
+pub use self::{
+    capacity::MemoryCapacity,
+    faults::{Interception, InterceptionHandle, MemoryFaults, RequestFilter},
 };
 use crate::{Bucket, RequestKind, backend::Backend, routing::Routes};
 
@@ -46,6 +51,8 @@ struct StoreState {
     damaged_keys: BTreeSet<String>,
     random: StdRng,
     faults: MemoryFaults,
+    capacity: Option<CapacityModel>,
+    throttled_request_count: u64,
     has_outage: bool,
     ignored_header: Option<&'static str>,
     has_versioning: bool,
@@ -83,6 +90,8 @@ impl MemoryStore {
             damaged_keys: BTreeSet::new(),
             random: StdRng::seed_from_u64(seed),
             faults: MemoryFaults::default(),
+            capacity: None,
+            throttled_request_count: 0,
             has_outage: false,
             ignored_header: None,
             has_versioning: false,
@@ -134,6 +143,16 @@ impl MemoryStore {
 
     pub fn set_faults(&self, faults: MemoryFaults) {
         self.state.lock().faults = faults;
+    }
+
+    /// `None` is unlimited, which is the default.
+    pub fn set_capacity(&self, capacity: Option<MemoryCapacity>) {
+        self.state.lock().capacity = capacity.map(CapacityModel::new);
+    }
+
+    /// Returns the number of answers like `SlowDown` since the previous call.
+    pub fn take_throttled_request_count(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().throttled_request_count)
     }
 
     /// During an outage every new request fails immediately.

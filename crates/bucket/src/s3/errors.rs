@@ -69,8 +69,13 @@ fn classify_response(error: &object_store::Error) -> RequestError {
         Some((status, body)) if status == 507 || body.contains("StorageFull</Code>") => {
             RequestError::Full(reason)
         }
-        Some((429 | 500, _)) => RequestError::Busy(reason),
-        Some((503, body)) if body.contains("<Code>SlowDown") => RequestError::Busy(reason),
+        Some((500, _)) => RequestError::Busy(reason),
+        Some((429, _)) => RequestError::Throttled(reason),
+        Some((503, body)) if body.contains("<Code>SlowDown") => RequestError::Throttled(reason),
+        // The error of one key of a bulk delete.
+        Some((200, _)) | None if reason.contains("(code: SlowDown") => {
+            RequestError::Throttled(reason)
+        }
         _ => RequestError::Transient(reason),
     }
 }

@@ -36,7 +36,8 @@ use crate::{
 /// Below the idle timeouts of S3 (about 20 s) and of the object server, so that a request is rarely
 /// sent on a connection that the store is closing.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-const MAX_IDLE_CONNECTIONS: usize = 256;
+/// The addresses of a name share this time, so one that drops packets does not use up a request's timeout.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// A connection yields after sending this much. A fast peer would otherwise take a whole layer in one poll.
 const UPLOAD_SLICE_BYTES: usize = 512 << 10;
 pub(super) const CHECKSUM_HEADER: &str = "x-amz-checksum-crc64nvme";
@@ -87,7 +88,7 @@ impl SharedTransport {
         endpoint: &Url,
         authorities_pem: Option<&[u8]>,
         credentials: Arc<RenewableCredentials>,
-        max_connection_count: usize,
+        max_idle_count: usize,
     ) -> reqwest::Result<Self> {
         let is_plaintext = endpoint.scheme() == "http";
         let mut builder = reqwest::Client::builder()
@@ -96,8 +97,9 @@ impl SharedTransport {
             .dns_resolver(ShufflingResolver::default())
             .http1_only()
             .https_only(!is_plaintext)
+            .connect_timeout(CONNECT_TIMEOUT)
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)
-            .pool_max_idle_per_host(MAX_IDLE_CONNECTIONS.min(max_connection_count));
+            .pool_max_idle_per_host(max_idle_count);
         if is_plaintext || authorities_pem.is_some() {
             let pem = authorities_pem.unwrap_or_default();
             builder = builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?);

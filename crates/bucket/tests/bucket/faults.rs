@@ -118,6 +118,7 @@ async fn each_key_has_one_winner_under_random_faults() {
     store.set_faults(MemoryFaults {
         latency: Duration::ZERO..=Duration::from_millis(20),
         error_probability: 0.2,
+        throttling_probability: 0.2,
         conflict_probability: 0.2,
         lost_response_probability: 0.2,
         late_write_probability: 0.2,

@@ -251,7 +251,7 @@ impl Batcher {
 
     /// Selects the segment policy.
     ///
-    /// Segments become fewer and larger while the store queues requests. At a fixed rate the queue
+    /// Segments become fewer and larger while the store queues or throttles requests. At a fixed rate the queue
     /// would grow to the limit on writes in flight. See `journal/log-group-commit.md`.
     pub fn set_destination_status(&mut self, destination: DestinationStatus) {
         let pacer = &mut self.segment_pacer;
@@ -261,19 +261,21 @@ impl Batcher {
         };
         let min_interval = pacer.policy.min_interval;
         pacer.interval = (destination.store_queueing_delay.unwrap_or_default() / 2)
-            .clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR);
+            .clamp(min_interval, min_interval * MAX_INTERVAL_FACTOR)
+            .max(destination.segment_write_time);
         pacer.is_suspended = destination.tail_bytes >= self.config.max_tail_bytes;
         self.destination = destination;
     }
 
     /// On a slow store, fewer and larger packs save requests and add little to a commit's latency:
-    /// their interval grows to a quarter of `median_latency`.
-    pub fn adapt_bulk_policy(&mut self, median_latency: Duration) {
+    /// their interval grows to a quarter of `median_latency`. It is at least `write_time`, which the rate
+    /// limit of a throttling store takes for a pack.
+    pub fn adapt_bulk_policy(&mut self, median_latency: Duration, write_time: Duration) {
         let BatchPolicy { min_interval, target_bytes, .. } = self.config.bulk_policy;
         if !min_interval.is_zero() {
             let factor =
                 (median_latency / 4).div_duration_f64(min_interval).clamp(1.0, MAX_PACK_FACTOR);
-            self.bulk_pacer.interval = min_interval.mul_f64(factor);
+            self.bulk_pacer.interval = min_interval.mul_f64(factor).max(write_time);
             self.bulk_pacer.policy.target_bytes = (target_bytes as f64 * factor) as usize;
         }
     }

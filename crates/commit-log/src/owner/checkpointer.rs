@@ -12,7 +12,7 @@
 
 use std::{convert::Infallible, future::pending, sync::Arc, time::Duration};
 
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, LOG_PREFIX, RequestKind, RequestPriority};
 use pagestore_types::Ensemble;
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -229,7 +229,7 @@ async fn update_header(
     current: &StoredHeader,
     edit: impl Fn(&mut LogHeader),
 ) -> Result<StoredHeader, LogError> {
-    let mut backoff = shared.create_backoff();
+    let mut retries = shared.bucket.start_retries(RequestKind::Put, LOG_PREFIX);
     shared.store_check.record_header_write_start(current.header.version + 1);
     loop {
         match current.update(&shared.bucket, &edit).await {
@@ -241,7 +241,7 @@ async fn update_header(
             Err(error @ LogError::Corrupt { .. }) => return Err(shared.fence_if_corrupt(error)),
             Err(error) => tracing::warn!(%error, "retrying a write of the commit log header"),
         }
-        backoff.sleep().await;
+        retries.wait_for_retry().await;
     }
 }
 
@@ -299,5 +299,6 @@ async fn delete_trimmed_objects(
         ObjectName::Checkpoint(version) => version < header.version,
         ObjectName::Watermark(position) => position <= header.trim_position,
     };
+    let bucket = bucket.with_priority(RequestPriority::LogTrim);
     Ok(delete_garbage(&bucket, header.log_id, is_garbage, false).await?)
 }

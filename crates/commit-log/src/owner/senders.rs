@@ -120,6 +120,8 @@ pub(super) struct Arrival {
 pub(super) struct DestinationStatus {
     /// `None` while segments go only to log servers.
     pub store_queueing_delay: Option<Duration>,
+    /// What the rate limit of a throttling store takes for the waiting segments and the next one.
+    pub segment_write_time: Duration,
     pub is_store_failing: bool,
     pub tail_bytes: u64,
     /// What the tail can grow by.

@@ -10,14 +10,14 @@ use std::{
     time::Duration,
 };
 
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, RequestPriority};
 use pagestore_platform::Environment;
 use pagestore_types::LogId;
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
     sync::{Notify, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -68,6 +68,8 @@ pub(super) struct SharedState {
     pub config: LogConfig,
     pub environment: Environment,
     pub bucket: Bucket,
+    /// `bucket` with a lower priority, so that segments overtake packs.
+    pub pack_bucket: Bucket,
     /// The runtime of `bucket`, which uploads bulk packs.
     pub foreground: Handle,
     pub runtimes: LogRuntimes,
@@ -102,12 +104,16 @@ impl SharedState {
         config: LogConfig,
         environment: Environment,
         bucket: Bucket,
-        runtimes: LogRuntimes,
+        mut runtimes: LogRuntimes,
     ) -> Self {
+        let LogRuntimes { segments, background } = &mut runtimes;
+        segments.bucket = segments.bucket.clone().with_priority(RequestPriority::Critical);
+        background.bucket = background.bucket.clone().with_priority(RequestPriority::Urgent);
         Self {
             log_id,
             environment,
-            bucket,
+            pack_bucket: bucket.clone().with_priority(RequestPriority::Urgent),
+            bucket: bucket.with_priority(RequestPriority::Critical),
             foreground: Handle::current(),
             runtimes,
             replication: OnceLock::new(),
@@ -148,7 +154,18 @@ impl SharedState {
             .spawn(create_job(self.runtimes.background.bucket.clone()));
         let foreground_job = async {
             sleep(BACKGROUND_JOB_TIMEOUT).await;
-            AbortOnDropHandle::new(tokio::spawn(create_job(self.bucket.clone()))).await
+            // A job that only waits for a throttling store would be no faster, and would double its requests.
+            while !self.bucket.estimate_log_write_time(1).is_zero() {
+                let probe = self
+                    .runtimes
+                    .background
+                    .runtime
+                    .spawn(async { sleep(BACKGROUND_JOB_TIMEOUT / 2).await });
+                if !matches!(timeout(BACKGROUND_JOB_TIMEOUT, probe).await, Ok(Ok(()))) {
+                    break;
+                }
+            }
+            AbortOnDropHandle::new(tokio::spawn(create_job(self.pack_bucket.clone()))).await
         };
         let result = tokio::select! {
             biased;

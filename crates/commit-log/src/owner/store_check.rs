@@ -15,8 +15,7 @@ use std::{
 };
 
 use futures::TryFutureExt;
-use pagestore_bucket::{Bucket, BucketError, RetryPolicy};
-use pagestore_platform::Backoff;
+use pagestore_bucket::{Bucket, BucketError, LOG_PREFIX, RequestKind, RetryPolicy};
 use tokio::time::Instant;
 
 use super::shared::SharedState;
@@ -27,8 +26,6 @@ use crate::{
 
 const HEADER_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
-const INITIAL_BACKOFF: Duration = Duration::from_millis(2);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const RETRY_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 /// It has no lock, because tasks of the background runtime use it.
@@ -190,10 +187,11 @@ impl SharedState {
         // A retry inside the bucket could reach another store than the header read did.
         let single_attempt = RetryPolicy { retry_period: Duration::ZERO, ..RetryPolicy::default() };
         let bucket = bucket.clone().with_retry_policy(single_attempt);
-        let mut backoff = None;
+        let (mut retries, mut is_retry) =
+            (bucket.start_retries(RequestKind::Put, LOG_PREFIX), false);
         let mut warning_time = Instant::now() + RETRY_WARNING_INTERVAL;
         loop {
-            let needs_check = backoff.is_some() || !self.store_check.is_valid();
+            let needs_check = is_retry || !self.store_check.is_valid();
             let check = async {
                 match needs_check {
                     true => Box::pin(self.check_store(&bucket)).await,
@@ -210,6 +208,7 @@ impl SharedState {
                 }
                 (Ok(value), Ok(())) => {
                     self.store_check.is_failing.store(false, SeqCst);
+                    retries.record_success();
                     return Ok(value);
                 }
                 (Ok(_), Err(error)) => error,
@@ -221,7 +220,8 @@ impl SharedState {
                 tracing::warn!(%error, "retrying a commit log request");
                 warning_time = Instant::now() + RETRY_WARNING_INTERVAL;
             }
-            backoff.get_or_insert_with(|| self.create_backoff()).sleep().await;
+            is_retry = true;
+            retries.wait_for_retry().await;
         }
     }
 
@@ -234,9 +234,5 @@ impl SharedState {
         let put =
             |bucket: Bucket| async move { bucket.put(&encoded.key, encoded.chunks.clone()).await };
         self.write_checked(bucket, put).await
-    }
-
-    pub fn create_backoff(&self) -> Backoff {
-        Backoff::new(&self.environment, INITIAL_BACKOFF, MAX_BACKOFF)
     }
 }

@@ -178,8 +178,9 @@ impl Writer {
     fn complete_pack(&mut self, pack: StoredPack, result: &PackResult) {
         self.pack_hedge.record_latency(result);
         self.shared.ledger.lock().statistics.hedged_request_count += u64::from(result.was_hedged);
+        let write_time = self.shared.pack_bucket.estimate_log_write_time(1);
         self.shared.update_batcher(|batcher| {
-            batcher.adapt_bulk_policy(self.pack_hedge.get_median_latency());
+            batcher.adapt_bulk_policy(self.pack_hedge.get_median_latency(), write_time);
             batcher.complete_pack(pack, Instant::now());
         });
     }
@@ -224,7 +225,7 @@ async fn write_pack(
     }
     let encoded = builder.finish();
     // After an error the log has stopped, so no segment will refer to the pack.
-    let result = hedge.run_request(|| shared.put_checked(&shared.bucket, &encoded)).await;
+    let result = hedge.run_request(|| shared.put_checked(&shared.pack_bucket, &encoded)).await;
     let byte_count = encoded.get_byte_count();
     (StoredPack { sequence, byte_count, runs: encoded.runs, fragments }, result)
 }

@@ -13,3 +13,4 @@ mod replicated;
 mod salvage;
 mod sealing;
 mod segment_copies;
+mod throttling;

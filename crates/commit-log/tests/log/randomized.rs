@@ -101,6 +101,7 @@ pub fn generate_faults(random: &mut StdRng) -> MemoryFaults {
     MemoryFaults {
         latency: Duration::ZERO..=Duration::from_millis(random.random_range(0..20)),
         error_probability: probability,
+        throttling_probability: probability,
         conflict_probability: probability,
         lost_response_probability: probability,
         late_write_probability: probability,

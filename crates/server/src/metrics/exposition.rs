@@ -176,7 +176,15 @@ fn encode_bucket_metrics(
     })?;
     encode_family("object_store_duration_seconds", "Time spent in requests.", |totals| {
         totals.duration_us as f64 / 1e6
-    })
+    })?;
+    // The pools share their limits.
+    let limits = buckets[0].1.get_limit_statistics();
+    let help = "Requests and retries that wait for a limit.";
+    encode_gauge(encoder, "object_store_waiting_requests", help, limits.waiting_request_count)?;
+    let help = "Rate limits that the stores' throttling has caused.";
+    encode_gauge(encoder, "object_store_rate_limits", help, limits.rate_limit_count)?;
+    let help = "Stores whose latency has caused a limit on concurrent requests.";
+    encode_gauge(encoder, "object_store_concurrency_limits", help, limits.concurrency_limit_count)
 }
 
 fn encode_counter(

@@ -305,6 +305,31 @@ async fn queued_reads_are_refused_in_bounded_time_during_a_store_outage() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn concurrent_store_reads_follow_the_throttling_of_the_store() {
+    let node = TestServer::start_simulated(|_| {}).await;
+    let get_capacity = || {
+        let reports = node.server.get_engine().get_scheduler().list_reports();
+        reports.iter().find(|report| report.name == "store_reads").unwrap().capacity
+    };
+    let mut ids = Vec::new();
+    for _ in 0..30 {
+        ids.push(create_uncached_database(&node).await);
+    }
+    let (max_capacity, mut client) = (get_capacity(), node.connect().await);
+    node.store.set_faults(MemoryFaults { throttling_probability: 1.0, ..MemoryFaults::default() });
+    client.send_batch(ids.iter().map(|&id| create_read(id, 1, 0..1))).await;
+    let mut min_capacity = max_capacity;
+    for _ in 0..100 {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        min_capacity = min_capacity.min(get_capacity());
+    }
+    assert!(min_capacity <= 16 && max_capacity >= 32, "{min_capacity} of {max_capacity}");
+    node.store.set_faults(MemoryFaults::default());
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(get_capacity(), max_capacity);
+}
+
+#[tokio::test(start_paused = true)]
 async fn queued_reads_are_served_however_long_slow_fetches_make_them_wait() {
     let node = TestServer::start_simulated(|_| {}).await;
     let mut ids = Vec::new();

@@ -4,7 +4,7 @@ use std::task::{Context, Poll};
 
 use pagestore_log_protocol::{MemberRequest, MemberResponse};
 
-use super::{LinkEvent, MemberLink, tail::Tail};
+use super::{LinkEvent, MemberLink, sync_latency::SyncLatency, tail::Tail};
 use crate::owner::shared::SharedState;
 
 /// A slow member is sent the rest from the tail later, so it costs no more memory than this.
@@ -20,6 +20,7 @@ pub(super) struct MemberWriter {
     is_watching_space: bool,
     /// The space in the member's journal, if it has reported that.
     pub free_bytes: Option<u64>,
+    pub latency: SyncLatency,
 }
 
 impl MemberWriter {
@@ -48,6 +49,9 @@ impl MemberWriter {
                     }
                     // What a restarted member had synced must not count for a new ensemble.
                     self.synced_end.take_if(|_| link.has_restarted());
+                    if let Some(synced_end) = self.synced_end {
+                        self.latency.record_positions(synced_end, tail.get_end());
+                    }
                     return;
                 }
             }

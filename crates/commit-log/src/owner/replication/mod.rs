@@ -12,6 +12,7 @@ mod member_writer;
 mod placement;
 mod replicator;
 mod store_writer;
+mod sync_latency;
 mod tail;
 
 use std::sync::Arc;

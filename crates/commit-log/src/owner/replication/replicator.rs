@@ -20,6 +20,9 @@ use crate::owner::{
     shared::SharedState,
 };
 
+/// A segment and its copy.
+const WRITES_PER_SEGMENT: usize = 2;
+
 pub(in crate::owner) enum ReplicatorCommand {
     /// Starts to write to `destination` as well.
     PrepareChange { destination: Destination, ready: oneshot::Sender<()> },
@@ -76,6 +79,9 @@ impl Replicator {
         });
         DestinationStatus {
             store_queueing_delay: self.estimate_store_queueing_delay(),
+            segment_write_time: (self.store.as_ref()).map_or(Duration::ZERO, |_| {
+                self.shared.runtimes.segments.bucket.estimate_log_write_time(WRITES_PER_SEGMENT)
+            }),
             is_store_failing: self.shared.store_check.is_failing(),
             tail_bytes,
             free_space: TailSpace {
@@ -130,9 +136,33 @@ impl Replicator {
             }
             writer.poll_link(context, shared, link, tail);
         }
+        if has_ticked {
+            self.report_slow_members();
+        }
         self.advance_change();
         let ends = self.required.iter().map(|destination| self.get_end(destination));
         self.durable_position = self.durable_position.max(ends.min().flatten().unwrap_or(0));
+    }
+
+    fn report_slow_members(&mut self) {
+        let (links, health) = (&mut self.members.links, &self.shared.member_health);
+        let latencies = links.iter().filter_map(|(_, writer)| writer.latency.get_latency());
+        let Some(lowest_latency) = latencies.min() else { return };
+        let members = Vec::from_iter(links.iter().map(|(link, _)| link.member.incarnation));
+        for (link, writer) in links {
+            let (member, suspects) = (&link.member, health.list_excluded_members());
+            let has_suspected_peer = suspects
+                .iter()
+                .any(|suspect| *suspect != member.incarnation && members.contains(suspect));
+            if writer.latency.record_tick(lowest_latency, has_suspected_peer) {
+                if !suspects.contains(&member.incarnation) {
+                    let (id, latency) =
+                        (&member.id, writer.latency.get_latency().unwrap_or_default());
+                    tracing::warn!(%id, ?latency, ?lowest_latency, "a log server is much slower than its peers");
+                }
+                health.report_slowness(member.incarnation);
+            }
+        }
     }
 
     fn advance_change(&mut self) {

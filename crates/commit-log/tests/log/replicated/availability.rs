@@ -60,6 +60,34 @@ async fn one_failed_member_delays_nothing_and_is_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn member_is_suspected_only_while_it_is_much_slower_than_a_peer() {
+    for (sync_latencies_ms, expected) in [
+        ([1, 100, 1], &[1][..]),
+        ([1, 20, 1], &[]),
+        ([200, 200, 300], &[]),
+        // Both would send the log to the store, so only a high latency justifies that.
+        ([1, 80, 80], &[1]),
+        ([1, 300, 300], &[1, 2]),
+    ] {
+        let cluster = Cluster::start().await;
+        let run_commits = async |sync_latencies_ms: [u64; 3], duration_s: u64, first_lsn: u64| {
+            for (disk, latency_ms) in cluster.disks.iter().zip(sync_latencies_ms) {
+                disk.set_sync_latency(Duration::from_millis(latency_ms));
+            }
+            for lsn in first_lsn..first_lsn + duration_s * 50 {
+                drop(cluster.append(FIRST, create_small_commit(lsn)));
+                sleep(Duration::from_millis(20)).await;
+            }
+            cluster.list_suspected_servers()
+        };
+        assert_eq!(run_commits(sync_latencies_ms, 1, 1).await, [0; 0], "{sync_latencies_ms:?}");
+        assert_eq!(run_commits(sync_latencies_ms, 3, 51).await, expected, "{sync_latencies_ms:?}");
+        assert_eq!(cluster.log.get_statistics().responding_member_count, 3);
+        assert_eq!(run_commits([1; 3], 12, 201).await, [0; 0], "{sync_latencies_ms:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn commits_fall_back_to_the_store_and_return_without_a_controller() {
     for failed_count in [2, 3] {
         let cluster = Cluster::start().await;

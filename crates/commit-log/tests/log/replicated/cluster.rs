@@ -11,7 +11,9 @@ use pagestore_log_protocol::{EnsembleRequest, EnsembleSource};
 use pagestore_log_server::{LogServer, SimulatedJournalDisk};
 use pagestore_platform::Environment;
 use pagestore_simulated_node::{ADMIN_TOKEN, SimulatedNode, create_log_server_settings};
-use pagestore_types::{ApiError, DatabaseId, EnsembleMembers, Lsn, envelope::StoredFormat};
+use pagestore_types::{
+    ApiError, DatabaseId, EnsembleMembers, Incarnation, Lsn, envelope::StoredFormat,
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -22,14 +24,16 @@ pub const STORE_LATENCY: Duration = Duration::from_millis(30);
 /// An upper bound for an operation that does not wait for the store.
 pub const REPLICATED_LATENCY: Duration = Duration::from_millis(8);
 
-struct FixedEnsemble(Mutex<Result<Option<EnsembleMembers>, ApiError>>);
+/// The advice, and the suspected members of the last request.
+struct FixedEnsemble(Mutex<Result<Option<EnsembleMembers>, ApiError>>, Mutex<Vec<Incarnation>>);
 
 #[async_trait]
 impl EnsembleSource for FixedEnsemble {
     async fn place_ensemble(
         &self,
-        _: EnsembleRequest,
+        request: EnsembleRequest,
     ) -> Result<Option<EnsembleMembers>, ApiError> {
+        *self.1.lock() = request.suspected;
         self.0.lock().clone()
     }
 }
@@ -74,7 +78,7 @@ impl Cluster {
         let fixture = Fixture::with_config(config, seed).await;
         fixture.store.set_faults(MemoryFaults::with_latency(STORE_LATENCY));
         fixture.network.set_latency_ms(1..=1);
-        let advice = Arc::new(FixedEnsemble(Mutex::new(Ok(None))));
+        let advice = Arc::new(FixedEnsemble(Mutex::new(Ok(None)), Mutex::default()));
         let mut cluster = Self {
             fixture,
             disks: Vec::new(),
@@ -118,6 +122,14 @@ impl Cluster {
 
     pub fn advise_ensemble(&self, indexes: Option<[usize; 3]>) {
         *self.advice.0.lock() = Ok(self.get_members(indexes));
+    }
+
+    /// Returns the indexes of the log servers that the owner reports to the controller.
+    pub fn list_suspected_servers(&self) -> Vec<usize> {
+        let suspects = self.advice.1.lock();
+        let is_suspected =
+            |index: &usize| suspects.contains(&self.servers[*index].get_member().incarnation);
+        (0..SERVER_COUNT).filter(is_suspected).collect()
     }
 
     pub fn stop_advice(&self) {

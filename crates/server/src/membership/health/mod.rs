@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use pagestore_bucket::Bucket;
+use pagestore_bucket::{Bucket, RequestPriority};
 use pagestore_commit_log::CommitLog;
 use pagestore_node::ProcessMarker;
 use pagestore_platform::Environment;
@@ -59,6 +59,7 @@ pub(super) struct HealthMonitor {
 
 impl HealthMonitor {
     pub fn new(log: CommitLog, bucket: Bucket, write_start_time: Instant) -> Self {
+        let bucket = bucket.with_priority(RequestPriority::Critical);
         let has_several_stores = bucket.split_into_stores().count() > 1;
         Self {
             latency: StoreLatency::new(bucket.clone()),

@@ -15,6 +15,7 @@ use super::REPEATED_PROBE_COUNT;
 
 /// No object has this key or prefix. A gateway's rule for the keys of databases applies to it.
 const PROBE_KEY: &str = "databases/probes/reachability";
+/// The probes also show a restarted object server the latest write sequence, for which it waits twice this long.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Probes overlap, so a slow one does not delay the next, and its late response counts as a success.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
