@@ -12,7 +12,7 @@ Reads timed out until the run ended, and 3 to 6 healthy servers were failed over
 | A pool of threads, oldest first | In an overload every handshake waits until its client is about to give up. Not built. |
 | **A pool of threads, newest first** | Completed handshakes are fast, including that of a controller's new connection. One that has waited 1.5 s is closed, and has cost only the parsing of its hello. |
 
-@@TLS@@
+With a debug build, the script still failed: the servers used 66 s of CPU time, and 4 were failed over.
 
 ## The object server
 

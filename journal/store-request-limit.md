@@ -73,4 +73,12 @@ Each attach still lists every endpoint: keys are spread by their hash, so avoidi
 
 ## Results on real processes
 
-@@RESULTS@@
+One run of each script with a debug build, with priority over the machine's other work. An earlier run with the second version of the rate limit is in parentheses.
+
+| Store | Refusals per accepted request | Commit latency, ms |
+|---|---|---|
+| 300 GET/s | 0.014 (0.05), at 291 GET/s | p99 on the other server: 67 (132), and 43 before the limit |
+| 100 PUT/s | 0.024 (0.41), at 82 PUT/s | p50 57 (71), p99 140 (667) |
+| 1,000 writes/s | 0.006 (0.03), at 492 PUTs and 493 deletions a second | p50 27 (27), p99 82 (575) |
+
+The script for the last row allows 0.01, so its margin is small. The workloads were not run on this change alone, and neither was Amazon S3.
