@@ -33,8 +33,80 @@ EXIT_HANDLER = """
 import atexit
 atexit.register(lambda: cursor.close())
 """
-DISCARDING_PROGRAMS = {"finalizer": FINALIZER, "callback": CALLBACK, "exit_handler": EXIT_HANDLER}
+DISCARDING_PROGRAMS = {
+    "finalizer": FINALIZER,
+    "callback": CALLBACK,
+    "exit_handler": EXIT_HANDLER,
+    "finalizer_with_another_except": """
+class Result:
+    def __del__(self):
+        try:
+            cursor.close()
+        except sqlite3.ProgrammingError:
+            pass
+Result()
+""",
+    "exit_handler_with_finally": """
+import atexit
+@atexit.register
+def close_all():
+    try:
+        cursor.close()
+    finally:
+        connection.close()
+""",
+    "dropped_generator": """
+def list_rows():
+    try:
+        yield cursor.fetchone()
+    finally:
+        cursor.close()
+next(list_rows())
+""",
+}
 HANDLING_PROGRAMS = {
+    "collected_in_the_next_iteration": """
+import gc
+def run_job(job):
+    try:
+        job()
+    except Exception as error:
+        kept_error = error
+        raise
+for job in cursor.close, gc.collect:
+    try:
+        run_job(job)
+    except sqlite3.OperationalError:
+        print("caught")
+""",
+    "collected_by_the_calling_c_code": """
+import gc, operator
+def close_cursor():
+    try:
+        cursor.close()
+    except sqlite3.OperationalError as error:
+        kept_error = error
+        print("caught")
+list(map(operator.methodcaller("__call__"), [close_cursor, gc.collect]))
+""",
+    "task": """
+import asyncio
+async def close_cursor():
+    cursor.close()
+async def main():
+    task = asyncio.create_task(close_cursor())
+    await asyncio.wait([task])
+    if task.exception():
+        print("caught")
+asyncio.run(main())
+""",
+    "exit_in_except": """
+try:
+    cursor.close()
+except sqlite3.OperationalError:
+    print("caught")
+    sys.exit(0)
+""",
     "except": """
 try:
     cursor.close()

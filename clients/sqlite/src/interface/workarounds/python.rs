@@ -15,23 +15,11 @@ use crate::interface::{Connection, host::create_c_string};
 
 type Object = *mut c_void;
 
-const PY_EVAL_INPUT: c_int = 258;
+const PY_FILE_INPUT: c_int = 257;
 const PYBUF_WRITE: c_int = 0x200;
-/// An asynchronous exception is a class, which Python instantiates without arguments.
-///
-/// Python discards the exception of a finalizer, a callback or an exit handler. It has then never been
-/// instantiated, or the outermost frame of its traceback has not continued. A task keeps that of its coroutine,
-/// whose code has the flag 0x80.
-const CLASS_EXPRESSION: &CStr =
-    c"(lambda sqlite3: type('OperationalError', (sqlite3.OperationalError,), {
-    '__module__': 'sqlite3',
-    '__init__': lambda self: sqlite3.OperationalError.__init__(self, message) or is_caught.__setitem__(0, 1),
-    '__del__': lambda self: is_caught.__setitem__(0, (entry := self.__traceback__) is None
-        or entry.tb_frame.f_lasti != entry.tb_lasti or entry.tb_frame.f_code.co_flags & 0x80 != 0),
-    'sqlite_errorcode': code,
-    'sqlite_errorname': next((name for name, value in vars(sqlite3).items()
-        if name.startswith(('SQLITE_IOERR', 'SQLITE_FULL', 'SQLITE_BUSY')) and value == code), None),
-}))(__import__('sqlite3'))";
+/// Sets `exception_class`. It ends with a NUL.
+const PROGRAM: &str =
+    concat!(include_str!("python_exception.py"), "exception_class = create_class(*arguments)\n\0");
 
 /// # Safety
 ///
@@ -101,6 +89,8 @@ fn replace_exception(failure: Option<(c_int, &str, &'static AtomicBool)>) -> Opt
             find_function(c"Py_CompileString")?;
         let evaluate: unsafe extern "C" fn(Object, Object, Object) -> Object =
             find_function(c"PyEval_EvalCode")?;
+        let get_item: unsafe extern "C" fn(Object, *const c_char) -> Object =
+            find_function(c"PyDict_GetItemString")?;
         let get_thread_id: unsafe extern "C" fn() -> c_ulong =
             find_function(c"PyThread_get_thread_ident")?;
         let set_exception: unsafe extern "C" fn(c_ulong, Object) -> c_int =
@@ -120,23 +110,21 @@ fn replace_exception(failure: Option<(c_int, &str, &'static AtomicBool)>) -> Opt
         let [mut kind, mut value, mut traceback] = [ptr::null_mut(); 3];
         fetch_error(&mut kind, &mut value, &mut traceback);
         let variables = build_value(
-            c"{sssisN}".as_ptr(),
-            c"message".as_ptr(),
+            c"{s(siN)}".as_ptr(),
+            c"arguments".as_ptr(),
             message.as_ptr(),
-            c"code".as_ptr(),
             result_code,
-            c"is_caught".as_ptr(),
             view_memory(is_caught.as_ptr(), 1, PYBUF_WRITE),
         );
-        let code = compile(CLASS_EXPRESSION.as_ptr(), c"<pagestore>".as_ptr(), PY_EVAL_INPUT);
-        let class = match variables.is_null() || code.is_null() {
+        let code = compile(PROGRAM.as_ptr().cast(), c"<pagestore>".as_ptr(), PY_FILE_INPUT);
+        let result = match variables.is_null() || code.is_null() {
             true => ptr::null_mut(),
             false => evaluate(code, variables, variables),
         };
-        if !class.is_null() {
-            set_exception(get_thread_id(), class);
+        if !result.is_null() {
+            set_exception(get_thread_id(), get_item(variables, c"exception_class".as_ptr()));
         }
-        [class, code, variables].into_iter().for_each(|object| release_object(object));
+        [result, code, variables].into_iter().for_each(|object| release_object(object));
         restore_error(kind, value, traceback);
         release_lock(lock);
         Some(())
