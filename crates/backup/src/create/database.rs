@@ -239,18 +239,23 @@ async fn confirm_corruption(
     error: ApiError,
     layer_key: Option<String>,
 ) -> ApiError {
-    match database.verify_objects(layer_key).await {
-        Ok(()) => ApiError::unavailable(format!(
-            "the database's server does not confirm this error, so the bucket may be a copy of the \
-             cluster's: {}",
-            error.message
-        )),
+    apply_verification(error, database.verify_objects(layer_key).await)
+}
+
+fn apply_verification(error: ApiError, verification: Result<(), ApiError>) -> ApiError {
+    let reason = match verification {
+        Err(reply) if reply.code == ErrorCode::DataCorrupt => return error,
         // A server of release 0.5.0 lacks the request.
-        Err(reply) if matches!(reply.code, ErrorCode::DataCorrupt | ErrorCode::InvalidArgument) => {
-            error
+        Err(reply) if reply.code == ErrorCode::InvalidArgument => {
+            "cannot confirm this error until it is upgraded"
         }
-        Err(reply) => reply,
-    }
+        Err(reply) => return reply,
+        Ok(()) => "does not confirm this error",
+    };
+    ApiError::unavailable(format!(
+        "the database's server {reason}, so the bucket may be a copy of the cluster's: {}",
+        error.message
+    ))
 }
 
 /// A cluster on a copy of the bucket reaches the same LSNs with other commits, whose times differ.
@@ -272,5 +277,18 @@ fn describe_database(info: &DatabaseInfo, manifest: &Manifest) -> BackedUpDataba
         oldest_lsn: manifest.oldest_lsn,
         stored_bytes: manifest.layers.inline.iter().map(|layer| layer.byte_count).sum(),
         is_protected: info.is_protected,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_server_that_lacks_the_verification_confirms_no_damage() {
+        let refusal = ApiError::new(ErrorCode::InvalidArgument, "unknown variant `verify_objects`");
+        let error = apply_verification(create_absence_error("layer-key"), Err(refusal));
+        assert_eq!(error.code, ErrorCode::Unavailable);
+        assert!(error.message.contains("layer-key"), "{error}");
     }
 }
