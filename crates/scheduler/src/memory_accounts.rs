@@ -18,7 +18,7 @@ use std::sync::{
     atomic::{AtomicI64, AtomicU64, Ordering::SeqCst},
 };
 
-use parking_lot::RwLock;
+use pagestore_types::sync::RwLock;
 
 use crate::{Resource, resource::WeakResource};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
+use pagestore_types::sync::Mutex;
 
 use crate::{Resource, ResourceReport, WorkClass};
 

@@ -15,8 +15,7 @@ use std::{
     time::Duration,
 };
 
-use pagestore_types::{ApiError, DatabaseId};
-use parking_lot::Mutex;
+use pagestore_types::{ApiError, DatabaseId, sync::Mutex};
 use smallvec::SmallVec;
 use tokio::time::{Instant, timeout};
 

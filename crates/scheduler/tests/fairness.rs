@@ -8,7 +8,7 @@ use pagestore_scheduler::{
     WorkClass::{self, Compaction, Flush, Read},
 };
 use pagestore_types::DatabaseId;
-use parking_lot::Mutex;
+use pagestore_types::sync::Mutex;
 use proptest::prelude::*;
 use tokio::{
     task::JoinSet,

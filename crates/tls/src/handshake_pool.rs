@@ -4,9 +4,16 @@
 //! and uses a bounded share of the CPUs. The newest handshake runs first, so in an overload those that
 //! complete are fast, and the others are refused before they have cost anything.
 
-use std::{collections::BTreeMap, io, num::NonZero, sync::Arc, thread, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    num::NonZero,
+    sync::{Arc, Condvar, PoisonError},
+    thread,
+    time::Duration,
+};
 
-use parking_lot::{Condvar, Mutex};
+use pagestore_platform::sync::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
 const CPUS_PER_THREAD: usize = 4;
@@ -30,9 +37,9 @@ struct JobStack {
 impl JobStack {
     /// Returns `None` once the pool has been dropped.
     fn wait_for_job(&self) -> Option<Box<dyn FnOnce() + Send>> {
-        let mut state = self.state.lock();
-        self.change.wait_while(&mut state, |state| state.jobs.is_empty() && !state.is_closed);
-        state.jobs.pop_last().map(|(_, job)| job)
+        let is_idle = |state: &mut State| state.jobs.is_empty() && !state.is_closed;
+        let result = self.change.wait_while(self.state.lock(), is_idle);
+        result.unwrap_or_else(PoisonError::into_inner).jobs.pop_last().map(|(_, job)| job)
     }
 }
 

@@ -18,8 +18,7 @@ use std::{
 };
 
 use pagestore_scheduler::{Consumer, Permit, Resource, WorkClass};
-use pagestore_types::DatabaseId;
-use parking_lot::Mutex;
+use pagestore_types::{DatabaseId, sync::Mutex};
 use tokio::time::{Sleep, sleep};
 
 const MIN_ALLOWANCE_BYTES: u64 = 4 << 10;
