@@ -47,6 +47,8 @@ If a module exists and cannot be wrapped, the extension does not load.
 - `test_virtual_tables.py` stops a write to each of five modules at every step of the virtual machine, by an interrupt and by a progress handler.
 - Random statements ran on a local file in WAL mode, with SQLite 3.40, 3.51 and 3.54. They included triggers, external content, `fts5vocab`, renames and savepoints. Without the extension, 227 of 18,000 left a stale snapshot,
   and 121 of another 18,000 with random interrupts. With it none did, and the first series had identical rows and errors.
+- A tester, a model, extended that series by contentless, trigram and view-based FTS5 tables, deferred foreign keys and reconnections, and ran it with 16 versions from 3.39.2 to 3.50.4. Each left 30 to 43 stale snapshots
+  in 1,800 statements without the extension, and none with it.
 - The test of injected failures passed seven seeds with each of its four builds of SQLite.
 
 **Cost.** An R-tree opens its blob handle again for each row. These are microseconds of CPU time for each of 100,000 inserts in memory, in three alternating runs on a busy host:
@@ -59,7 +61,8 @@ If a module exists and cannot be wrapped, the extension does not load.
 
 The noise exceeds the difference, which is about 1 µs at most in the slow runs. The wrappers also apply to connections without a pagestore database.
 
-**What was given up.** The hook covered any module. A third-party module that keeps a blob handle between its calls now leaks the transaction, as it does on a local file. None was tested before or now.
+**What was given up.** The hook covered any module. A third-party module that keeps a blob handle between its calls now leaks the transaction, as it does on a local file. The expected failure is `test_another_module_with_a_blob_handle_releases_the_snapshot`, which release 0.5.0 passes: one statement reads the old snapshot, and a write gets `SQLITE_BUSY`.
+No single rule was found. That statement calls no VFS, the extension cannot list a connection's modules, and nothing but its `xRollback` makes an unknown module close its handle. Only the rollback hook sees the moment, and it needs the deleted code.
 
 **What stays.** The [interrupt after a nested I/O error](bugs/sqlite-discarded-errors-of-nested-statements.md) and the [reload of the schema](bugs/sqlite-virtual-table-keeps-failed-read.md) have no open wrong result.
 A wrapper could reset FTS5's totals instead of that reload, but it would write FTS5's constant in every version, and cover no other module.

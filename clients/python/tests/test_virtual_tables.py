@@ -8,6 +8,7 @@ import subprocess
 import sys
 from contextlib import closing, suppress
 
+import apsw
 import pytest
 from conftest import HANG_TIMEOUT_S
 from test_injected_failures import (
@@ -115,6 +116,42 @@ def test_a_table_works_after_a_stop_at_any_step(name, open_connection, module, i
             if not stops:
                 break
         assert step_count > 3
+
+
+class BlobTable:
+    """A module that keeps a blob handle from its first write until the end of the transaction."""
+
+    def __init__(self, connection):
+        self.connection, self.blob = connection, None
+
+    def Create(self, *_):  # noqa: N802
+        return "CREATE TABLE target(value)", self
+
+    def UpdateInsertRow(self, *_):  # noqa: N802
+        self.blob = self.connection.blob_open("main", "chunks", "content", 1, False)
+        raise apsw.ConstraintError
+
+    def Rollback(self):  # noqa: N802
+        self.blob.close()
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "BEGIN; ROLLBACK",
+        pytest.param("", marks=pytest.mark.xfail(raises=AssertionError, strict=True)),
+    ],
+)
+def test_another_module_with_a_blob_handle_releases_the_snapshot(name, script):
+    """A known issue: SQLite keeps the read transaction, and calls no VFS for the next statement."""
+    with connect(open_apsw, name) as connection, connect(open_apsw, name) as writer:
+        writer.execute("CREATE TABLE chunks AS SELECT x'00' AS content")
+        connection.create_module("blobs", BlobTable(connection))
+        connection.execute("CREATE VIRTUAL TABLE target USING blobs")
+        with pytest.raises(apsw.ConstraintError):
+            connection.execute("INSERT INTO target VALUES (1)")
+        connection.execute(script)
+        assert_new_snapshot(connection, writer, 1)
 
 
 LOCAL_PROGRAM = """
