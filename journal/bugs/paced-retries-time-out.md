@@ -32,12 +32,12 @@
 - **Wrong guesses:** that the disk's cost model stays at its minimum of 8 transfers. About 60 were in flight during the overloads. That fell to 11 in one burst of discards, and recovered within 2 s. The server keeps no debt of disk time, and the commits after 0.4.0 are not needed for the timeouts.
 - **Tests:** `repeated_refusals_in_a_slight_overload_cause_no_timeout` and `backlog_drains_after_an_overload_although_its_oldest_reads_are_timing_out`.
 
-## Still open: new reads overtake the refused ones
+## Fixed later: new reads overtook the refused ones
 
-A new read is sent at once, so the refused ones get only a part of the capacity. They wait up to three times as long as in their order of arrival, which causes the remaining timeouts in the table.
-The expected failure is `backlog_that_the_server_can_serve_within_the_timeout_causes_no_timeout`.
+A new read was sent at once, so the refused ones got only a part of the capacity. They waited up to three times as long as in their order of arrival, which caused the remaining timeouts in the table.
+The [fix](../reaction-budgets.md#one-pacer-for-throttled-reads) is the first option below, restricted to a backlog that advances. Its test is `backlog_that_the_server_can_serve_within_the_timeout_causes_no_timeout`.
 
-| Option, not built | Why |
+| Option, not built at first | Why |
 |---|---|
 | New reads queue behind an old backlog | Cached reads, 70% in this workload, would wait too. In a store outage or a heavy overload, the database would serve far less than it does now. |
 | More retries per success | They win capacity only by getting more requests refused, which costs the overloaded server CPU time. |

@@ -1,0 +1,45 @@
+# Reactions that multiplied an overload
+
+## Problem
+
+In the collapse that the [congestion window](congestion-window.md) describes, follower reads rose 87-fold, lookups 630-fold and connects 85-fold within 14 s. Each reaction was limited per request or per database,
+but a slow link affects all databases of a server at once. Each also took a delay for silence.
+
+## Decisions
+
+Each gain is from one seeded simulation in which only that change was switched off. The real reproduction passed with all of them together.
+
+| Reaction | Before | Now | Without it | With it |
+|---|---|---|---|---|
+| Silence | No read that began after the ping was answered within 24 ms | No byte on any connection, for that long plus twice the highest recent round trip | 40 clients at 3 times the capacity: 222 follower reads/s | 0 |
+| Lookup for a slow request | Per database, up to every 75 ms | None while the server acknowledges commits, and one per server after 16 that find nothing | 60 throttled writers: 142/s | 1/s |
+| Lookup after a failure | Per database, up to every 50 ms | The same budget, and one per database and second | 500 databases, failover after 1.4 s: 7,275 lookups, all served 345 ms later | 1,507 and 63 ms |
+| Connect | All at once | 16 at a time, and one more per prompt handshake | 500 reconnects at 20 ms per handshake: reads time out at 30 s | 500 handshakes, all reads within 12 s |
+| Failover | After 1 s without a heartbeat | Plus five times the recent queueing delay, of this server or the median one | Queues of 1 s on all links: 6 failovers | 0 |
+| Failback | After at most 32 s | Fourfold after each failure that follows a failback | Not run; about 14 failures in 400 s by the former delays | 5 |
+
+The failover is faster with the lookup budget because the first lookup that finds a new owner starts the deferred ones, which no longer wait for their next retry.
+
+| Option, not built | Why |
+|---|---|
+| A budget for all follower reads | In a real failure every read must go to a follower. Only the hedges that find the owner working are charged. |
+| A token bucket for lookups | A failover needs one lookup per database at once. Its tokens would take several retry intervals to build up. |
+| Heartbeats at a fixed interval, without waiting for the reply | They would arrive regularly through any steady queue, but the search for the active controller assumes one in flight. |
+| A priority for heartbeats, by DSCP | A tunnel or a single queue ignores it. |
+
+## One pacer for throttled reads
+
+A concurrency limit for new reads and a token pacer for retries were the same window twice, and are now one. It also fixes [the order of refused reads](bugs/paced-retries-time-out.md): a new read without a retry budget joins
+a backlog that is old and advancing. At 80% capacity for 24 s, 751 of 24,000 reads timed out, and now none does. A young backlog delays no cached read, and neither does one that makes no progress, as in a store outage.
+
+The first merged version had 36 late reads instead of at most 20. It began with 64 tokens, so refusals paused, the retry budget recovered, and more reads were retried. The reads in flight now become its tokens.
+
+## What failed
+
+- Raising the limit of the failback delay for every failure kept a flapping machine empty for minutes after it had healed. So did counting the failures at which it had databases, because idle ones had never left.
+- The allowance alone still gave 4 failovers at queues of 1 s. Pings and heartbeats timed out before their replies, so the delay was no longer measured. Their timeouts now grow with it.
+
+## Costs
+
+- A server that dies while it is congested is failed over up to 4 s later, unless its address refuses connections.
+- A client with one database per server cannot tell a queue from silence at first. It hedges about five reads while its estimate doubles.
