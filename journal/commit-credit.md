@@ -31,4 +31,4 @@ One simulated server has a link of 30 MB/s, three log servers and a follower. Co
 With real processes, one run had 1.3 bytes per accepted byte, and 25 and 27 commits/s, where 8 waiting writers get 31. Most of the remaining excess is probably each writer's first refusal.
 
 The guess was that the [congestion window](congestion-window.md) for commits would do much of this. It changes nothing in these runs, because the server's buffers fill before its link's queue does.
-It matters when the link alone is the limit.
+It matters when the link alone is the limit: one writer at 1.5 times a link of 10 MB/s makes a queue of 0.79 s without it, and of 0.34 s with it.

@@ -1,4 +1,4 @@
-//! Asks a server that has throttled a database for room, before further commits are sent to it.
+//! Asks a server that has throttled a database for capacity, before further commits are sent to it.
 //!
 //! A server can refuse a commit only after it has arrived, and then refuses its successors too. Resending
 //! them would fill the link with several bytes for each that is accepted.

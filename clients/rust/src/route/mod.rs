@@ -204,7 +204,7 @@ impl Route {
         self.state.lock().server_state.clone()
     }
 
-    /// Returns the call's place in a congestion window of the owner, if it needs one.
+    /// Returns the call's slot in a congestion window of the owner, if it needs one.
     #[inline]
     fn request_slot(&self, retry: &Retry, connection: &Connection) -> Option<WindowSlot> {
         let demand = retry.demand?;

@@ -30,7 +30,10 @@ use futures::FutureExt;
 use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{AtomicTime, Connection, Peer};
 use pagestore_types::ApiError;
-use tokio::{sync::oneshot, time::Instant};
+use tokio::{
+    sync::oneshot::{self, error::TryRecvError},
+    time::Instant,
+};
 
 use super::{
     probes::run_probes,
@@ -48,7 +51,7 @@ const INCREMENT_DIVISOR: usize = 32;
 /// Two requests of this size may always be in flight, so that the link is not idle between them.
 const LARGE_REQUEST_BYTES: usize = 64 << 10;
 /// A commit with no more than this before it never waits, because a bulk commit would take long to
-/// make room for it.
+/// free its bytes.
 const MAX_EXEMPT_COMMIT_BYTES: usize = 32 << 10;
 /// Requests are refused only once the limit has kept falling for this long. The backlog of a pause
 /// drains sooner.
@@ -143,7 +146,7 @@ pub(super) struct Transmission {
     pub in_flight_bytes: usize,
 }
 
-/// The place of one request in a window, or in its queue, until it is dropped.
+/// Counts one request in a window, or in its queue, until it is dropped.
 pub(crate) struct WindowSlot {
     window: Arc<CongestionWindow>,
     /// 0 after a refusal.
@@ -280,12 +283,12 @@ impl CongestionWindow {
 
     fn admit_waiters(&self, limit: &mut Limit) {
         let max_bytes = limit.max_bytes;
-        let has_room = |byte_count| {
+        let has_capacity = |byte_count| {
             let used_bytes = self.in_flight_bytes.load(SeqCst);
             used_bytes < max_bytes
                 || (byte_count >= LARGE_REQUEST_BYTES && used_bytes <= byte_count)
         };
-        while let Some(waiter) = limit.queue.pop_first_if(has_room) {
+        while let Some(waiter) = limit.queue.pop_first_if(has_capacity) {
             let earlier_bytes = self.in_flight_bytes.fetch_add(waiter.byte_count, Relaxed);
             _ = waiter.decision.send(Some(earlier_bytes + waiter.byte_count));
         }
@@ -442,10 +445,14 @@ impl Drop for WindowSlot {
     #[inline]
     fn drop(&mut self) {
         if let Some((key, decision)) = &mut self.wait {
-            // Decisions are made under the lock, so none follows the removal.
-            self.window.limit.lock().as_mut().and_then(|limit| limit.queue.remove_waiter(*key));
-            if !matches!(decision.try_recv(), Ok(Some(_))) {
-                return;
+            // Decisions are made under the lock. After one, `key` may name a request in a later queue.
+            let mut limit = self.window.limit.lock();
+            match (decision.try_recv(), &mut *limit) {
+                (Ok(Some(_)), _) => {}
+                (Err(TryRecvError::Empty), Some(limit)) => {
+                    return drop(limit.queue.remove_waiter(*key));
+                }
+                _ => return,
             }
         }
         if self.byte_count > 0 {

@@ -67,10 +67,13 @@ impl ServerState {
         wait_duration: Duration,
         timeout: Duration,
     ) -> bool {
-        let timeout = match self.peer.measure_silence() < timeout {
-            true => timeout + DOUBTFUL_SILENCE,
-            false => timeout,
-        };
+        let silence = self.peer.measure_silence();
+        // A read that waits for the window has no connection to ping, but the window's own ping is unanswered.
+        if self.read_window.is_limited() && silence.min(wait_duration) >= timeout + DOUBTFUL_SILENCE
+        {
+            return true;
+        }
+        let timeout = if silence < timeout { timeout + DOUBTFUL_SILENCE } else { timeout };
         wait_duration >= timeout && connection.probe_silence() >= timeout
     }
 }

@@ -62,12 +62,13 @@ impl WindowQueue {
             .or_else(|| self.others.remove(&key))
     }
 
-    /// Removes the first request if `has_room` accepts its size.
-    pub fn pop_first_if(&mut self, has_room: impl FnOnce(usize) -> bool) -> Option<Waiter> {
+    /// Removes the first request if `has_capacity` accepts its size.
+    pub fn pop_first_if(&mut self, has_capacity: impl FnOnce(usize) -> bool) -> Option<Waiter> {
         let candidates =
             self.refusable.first_key_value().into_iter().chain(self.others.first_key_value());
-        let (&key, _) =
-            candidates.min_by_key(|(key, _)| **key).filter(|(_, it)| has_room(it.byte_count))?;
+        let (&key, _) = candidates
+            .min_by_key(|(key, _)| **key)
+            .filter(|(_, it)| has_capacity(it.byte_count))?;
         self.admitted_tag = self.admitted_tag.max(key.0);
         self.remove_waiter(key)
     }

@@ -232,3 +232,26 @@ async fn only_a_throttled_writer_asks_for_credit_and_it_continues_without_an_ans
     assert_eq!(submit_commits().await, 0);
     assert_eq!(cluster.lock_model().list_lsns(), Vec::from_iter(1..=60));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_bulk_writer_keeps_the_queue_of_a_full_link_short() {
+    let cluster = MockCluster::start(1).await;
+    limit_link(&cluster, LINK_BYTES_PER_S);
+    let writer = cluster.open_database().await.open_writer().await.unwrap();
+    let mut records = RecordBatchBuilder::default();
+    (0..512).for_each(|page| records.push(page, Operation::Write { offset: 0, data: &[1; 512] }));
+    let (batches, mut max_delay) = (records.finish(), Duration::ZERO);
+    // That is 1.5 times the capacity.
+    for index in 0..400 {
+        _ = writer.submit(writer.get_submitted_lsn().next(), 512, batches.clone());
+        sleep(Duration::from_millis(17)).await;
+        if index >= 200 {
+            max_delay = max_delay.max(cluster.network.measure_queueing_delay("server-a"));
+        }
+    }
+    let ratio =
+        writer.get_durable_lsn().0 as f64 * f64::from(512 * 512) / (6.8 * LINK_BYTES_PER_S as f64);
+    println!("{ratio:.3} of the link, with a queue of {max_delay:?}");
+    assert!(max_delay <= Duration::from_millis(400), "the queue is {max_delay:?} long");
+    assert!(ratio >= 0.85, "{ratio:.2}");
+}
