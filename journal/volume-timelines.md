@@ -59,4 +59,5 @@ A postmaster that restarts keeps the `restore_command` of its first attempt. Tha
 - The reload logs that `hot_standby` and the recovery targets need a restart. None affects a primary.
 - `pg_ctl start` takes a recovery with `hot_standby = off` for a started standby, and returns at once (`pg_ctl_waits_for_the_end_of_the_timeline_switch`, an expected failure). With `on`, it would return while the server is read-only.
 - Single-user mode writes no `postmaster.opts`, so its options are not checked. Neither is a further `include` after the volume's line.
+- After a rewind to before a standby's promotion, the next promotion takes the same number unless its `restore_command` finds that history file (`promotion_after_a_rewind_to_a_standby_starts_an_unused_timeline`, an expected failure).
 - Only PostgreSQL 15 was run.

@@ -316,6 +316,22 @@ async fn pg_ctl_waits_for_the_end_of_the_timeline_switch() {
     assert_eq!(output, "failed\n", "pg_ctl has returned during the recovery");
 }
 
+#[tokio::test]
+#[ignore = "needs root, /dev/fuse and PostgreSQL"]
+#[should_panic = "the timeline was used before"]
+async fn promotion_after_a_rewind_to_a_standby_starts_an_unused_timeline() {
+    let cluster = start_cluster().await;
+    let server = ArchivingServer::initialize(&cluster).await;
+    server.run_script("touch mount/data/standby.signal").await;
+    let lsn = server.get_lsn().await;
+    let script =
+        "(until run_query 'SELECT FROM pg_promote()'; do sleep 0.05; done) >/dev/null 2>&1 &
+        start_server; print_timeline";
+    assert_eq!(server.run_script(script).await, "00000002\n");
+    server.rewind_volume(lsn).await;
+    assert_eq!(server.run_script(script).await, "00000003\n", "the timeline was used before");
+}
+
 /// `VOLUME_REWIND_SEED_COUNT` adds seeds.
 #[tokio::test]
 #[ignore = "needs root, /dev/fuse and PostgreSQL"]
