@@ -58,13 +58,73 @@ A connection could wait until its reads have finished. Instead they return to it
 
 The 20 s run, one run each:
 
-RESULTS
+| Build | Cores | Each of the reactors | p99 of large databases' reads in the median second, ms |
+|---|---|---|---|
+| 0.5.0, in earlier runs on a quiet machine | 7.4 to 7.8, saturated | | |
+| The loop with the old lookup, under `perf` | 7.26 | 0.93 | Not recorded |
+| With the [page directory](page-directory.md), under `perf -g` | 6.62 | 0.87 | Not recorded |
+| The same without `perf`, and with 5 reactors | 5.46 | 0.89 | 4.5 |
+| With merged transfers, reads decoded in place, and a shorter path to the open file | 5.70 | 0.78 | 2.8 |
+| The same with 5 reactors | 5.36 | 0.87 | 7.7 |
+| With 6 again, fewer prefetched lines, and `send` for one buffer | 5.69 | 0.79 | 2.1 |
+
+The two groups of small changes gave at most 0.1 cores and nothing measurable, which is within the noise of single runs. The loop's own gain was not measured without the directory and without `perf`.
+
+The profile of the third row, in cores on the reactors:
+
+| Kernel | | User | |
+|---|---|---|---|
+| Sending, with the delivery over loopback | 1.28 | The loop, connections, frames and the runtime's sockets | 0.40 |
+| Submitting disk reads; completing them | 0.66; 0.06 | The ring, gates and open files | 0.14 |
+| Receiving; the ACKs that this sends | 0.24; 0.20 | The directory; copies; checksums and LZ4 | 0.38; 0.15; 0.10 |
+| epoll and sleeping | 0.15 | Searches, the block cache, commits and the feed | 0.88 |
+| The rest | 0.12 | The runtime, clocks and the allocator | 0.24 |
+
+The first two user rows were 1.08 in 0.5.0, and 0.22 in the prototype, which had no limits, checks or fairness.
+
+### The number of reactors
+
+Five reactors save 0.34 cores, since their batches are larger and they sleep less. But they are then 87% busy, the backlog of the cold start lasted 5 s instead of 2, and the p99 was higher. The p99 is what counts, so the split stays at three quarters.
+A balancer that empties a reactor while the others would stay below 70% would not have acted at this load, and was not built. It becomes worthwhile once commits have left the reactors.
+
+### The slow seconds
+
+Seconds with a p99 of 50 to 400 ms remained, although no poll of a reactor took over 8 ms. A log of each slice with a backlog, and of the balancer's orders, showed one cause.
+Whether service workers get connections was decided from the last 25 ms. In a pause between two flushes, the connection of the busiest database moved to one. It then waited behind flushes until its cooldown of 0.5 s ended.
+The decision now uses an average over 250 ms. Its gain has not been measured by itself.
+
+Otherwise the tail is the disk's. Inside the server, 0.1% of the cached reads took over 0.5 ms, against 11% of the uncached ones, and 0.6% of those took over 2 ms.
 
 ## One very busy connection
 
 0.5.0 gave the fetches of such a connection to other reactors. That is deleted. One connection read one database in a closed loop, with 256 single pages or 12 ranges of 32 pages in flight:
 
-HOT
+| Thousands of pages per second | 0.5.0 | The loop |
+|---|---|---|
+| 780 MiB on the disk of a server with 256 MiB: single pages | 71, with 3.3 cores | 78, with 1.0 |
+| Ranges | 129 | 170 |
+| 156 MiB in memory: single pages | 204; 215 | 214; 287; 297 |
+| Ranges | 331 | **270** at first; then 387 |
+| Ranges of 128 pages, 4 in flight | 340 | 333 |
+
+The disk figures include merged transfers: adjacent blocks of one read share a transfer of up to 128 KiB.
+
+Ranges from memory lost at first, because 0.5.0 sent cached pages without a copy. A response above the quantum was copied twice, into the send buffer and then into buffers of its own.
+A slice now grows for a first read of up to 320 KiB, and a later read that does not fit waits for the next slice. Longer reads still have both copies.
+
+## Other loads
+
+256 databases in memory with one connection each, in a closed loop with 1 and with 32 reads in flight. Thousands of reads per second, one run of 3 s each, and the page directory is part of the gain:
+
+| Server | 0.5.0 | The loop |
+|---|---|---|
+| 2 CPUs | 94; 303 | 140; 440 |
+| 2 CPUs, TLS | 100; 243 | 100; 248 |
+| 2 CPUs, pages of 1 KiB | 134; 558 | 186; 1,250 |
+| 2 CPUs, pages of 64 KiB | 59; 68 | 75; **65** |
+| 16 CPUs, where the generator is the limit | 427; 945, with 7.2 cores | 431; 938, with 6.9 |
+
+Both builds held all 12 thresholds of `capacity/overload-reads.toml`. The goodput under its two overloads rose from 21,000 and 21,000 reads/s to 36,000 and 31,000.
 
 ## Pings behind pages
 
