@@ -28,3 +28,13 @@ seconds of each change, utilization is above 95% at a mean latency below 1.2 and
 - Reads and changes have separate threads and stall separately, because a frozen or full file system still serves reads.
 - The caller's future owns the content of a write. A thread that is blocked in the kernel retains one piece, not a whole layer.
 - The tests block system calls through seccomp's user notifications. `fsfreeze` would need root and a loop device.
+
+## Latency that the server does not cause
+
+In `reference-production`, the move of a busy database made the reads of large databases wait for 2 s, during 4 s in which `disk_time_ns` was saturated. The destination writes to the same device.
+
+The model took every latency above its goal for its own queue. If another process causes it, a shorter queue lowers the throughput and not the latency, the lower throughput becomes the next estimate, and the queue falls to its
+minimum of 8. In the unit test, a latency of 1.5 ms left 4% of the device's throughput.
+
+Each increase of the costs is now checked against the next interval. If the throughput has fallen by more than the square root of the queue's reduction, the increase is undone, and the next waits for 0.5 s. The test then has 75%.
+The first version derived the throughput from the factor that it had asked for. The limits of the costs often allow less, so it undid increases on a slow volume too, and failed the older test.
