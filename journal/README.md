@@ -50,6 +50,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [A copy of each segment instead of a watermark](segment-copies.md)
 - [Rare flushes of small databases](rare-flushes.md)
 - [The log server](log-server.md)
+- [Log servers that are slow, but not silent](slow-log-servers.md)
 - [The owner and the sealer of a replicated log](log-replication.md)
 - [Streamed commits](streamed-commits.md)
 - [Lost stores, damaged logs and large commits](log-damage.md)
@@ -91,6 +92,7 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 ## Object storage, damage and recovery
 
 - [Digests, timeouts and the start-up probe of the S3 client](s3-transport.md)
+- [One adaptive limit on store requests](store-request-limit.md)
 - [Review of the S3 client](s3-client-review.md)
 - [The write path of the object server](object-server-write-path.md)
 - [Torn, damaged and missing files in the object server](object-server-integrity.md)
@@ -117,6 +119,10 @@ when it was written; the [manual](../docs/README.md) describes today's product. 
 - [Cost of a request in the client](client-connection.md)
 - [Retries and resends in the client](client-retries.md)
 - [The client under overload](client-overload.md)
+- [Reactions that multiplied an overload](reaction-budgets.md)
+- [Bursts of connections, and lost peers](connection-storms.md)
+- [A congestion window per server](congestion-window.md)
+- [Credit for throttled writers](commit-credit.md)
 - [The HTTP API is a client](http-api-over-the-client.md)
 - [Reads through Python and HTTP](python-and-http-reads.md)
 - [An import is ordinary commits](import-through-commits.md)
