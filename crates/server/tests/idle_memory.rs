@@ -85,7 +85,7 @@ async fn idle_databases_and_connections_retain_little_memory() {
 
     println!("{database_bytes} bytes per database, {connection_bytes} bytes per connection");
     // An attachment with one layer is charged this much.
-    assert!(database_bytes < 13 << 10, "{database_bytes}");
+    assert!(database_bytes < (12 << 10) + 1280, "{database_bytes}");
     assert!(connection_bytes < 16 << 10, "{connection_bytes}");
 }
 

@@ -40,7 +40,7 @@ pub struct StorageTuning {
     #[arg(long, value_name = "BOOL", action = ArgAction::Set)]
     pub compression: Option<bool>,
 
-    /// Cache reconstructed pages [default: true].
+    /// Keep page directories and reconstructed pages [default: true].
     #[arg(long, value_name = "BOOL", action = ArgAction::Set)]
     pub page_cache: Option<bool>,
 }

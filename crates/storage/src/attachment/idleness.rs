@@ -12,7 +12,7 @@ use super::Attachment;
 /// The memory of an attachment without layers, with its entries in the engine's tables.
 pub(crate) const ATTACHMENT_BASE_BYTES: u64 = 12 << 10;
 /// A layer's handle, its descriptors, its entries in the layer map and the record of its local file.
-const BYTES_PER_LAYER: u64 = 1 << 10;
+const BYTES_PER_LAYER: u64 = 1280;
 /// At least this many databases of any size can stay attached. The cache yields the rest of their memory.
 const MIN_ATTACHMENT_COUNT: u64 = 16;
 /// A parent looks for the layers that its branches have dropped within this many times `orphan_sweep_delay`.
