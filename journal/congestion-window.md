@@ -32,10 +32,10 @@ One scan keeps 32 reads of 64 KiB in flight on a simulated link of 10 MB/s. The 
 | No window | 0.98 | 0.87 | 0.67 | 0.93 | 0.77 | 0.80 | 0.94 |
 | 25 ms | 0.97 | 0.69 | 0.79 | 0.92 | 0.66 | 0.89 | 0.67 |
 | 25 ms, or twice the round trip | 0.97 | 0.71 | 0.67 | 0.97 | 0.72 | 0.91 | 0.95 |
-| **50 ms** | 0.97 | 0.82 | 0.83 | 0.94 | 0.66 | 0.89 | 0.92 |
+| **50 ms** | 0.98 | 0.82 | 0.67 | 0.94 | 0.67 | 0.90 | 0.92 |
 | 75 ms | 0.98 | 0.91 | 0.67 | 0.96 | 0.71 | 0.91 | 0.94 |
 
-The worst loss at 50 ms is 14%. A higher target comes close to the 100 ms from which the controller takes a server for slow.
+The other rows are from an earlier build, which began to probe later. The worst loss at 50 ms is 13%. A higher target comes close to the 100 ms from which the controller takes a server for slow.
 
 ## Result
 
