@@ -24,11 +24,15 @@ use crate::{
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) const MAX_LOOKUP_INTERVAL: Duration = Duration::from_secs(5);
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
-/// A failing database may ask this often even without a budget. Its failure may be its own, and the
-/// controller counts the databases whose clients keep reporting a server as unreachable.
-const EXEMPT_FAILURE_INTERVAL: Duration = Duration::from_secs(1);
-/// The same for a database whose requests have only been slow for this long.
+/// A failing database may ask at intervals that triple up to this, even without a budget. Its failure may be
+/// its own, and the controller counts the databases whose clients report a server as unreachable. It also
+/// recovers those first that were looked up between a fault and its verdict.
+const MAX_EXEMPT_FAILURE_INTERVAL: Duration = Duration::from_secs(1);
+/// A database whose requests have only been slow for this long may ask this often.
 const EXEMPT_DELAY_INTERVAL: Duration = Duration::from_secs(10);
+/// A slow request counts as failed if its server has sent nothing for this long. That exceeds the interval
+/// between the pings of a connection.
+const MAX_SILENCE: Duration = Duration::from_millis(600);
 /// A server that has acknowledged a commit this recently has not been failed over.
 const ACKNOWLEDGEMENT_VALIDITY: Duration = Duration::from_millis(750);
 
@@ -71,10 +75,13 @@ impl Route {
             return;
         }
         let owner = state.server_state.clone();
+        let cause =
+            if owner.peer.measure_silence() >= MAX_SILENCE { LookupCause::Failure } else { cause };
         let may_start = match cause {
             LookupCause::Failure => {
-                owner.lookup_budget.try_start_lookup(interval)
-                    || idle_duration >= EXEMPT_FAILURE_INTERVAL
+                let exempt_interval =
+                    (failure_start.elapsed() * 2 / 3).min(MAX_EXEMPT_FAILURE_INTERVAL);
+                owner.lookup_budget.try_start_lookup(interval) || idle_duration >= exempt_interval
             }
             LookupCause::Delay
                 if idle_duration.min(failure_start.elapsed()) >= EXEMPT_DELAY_INTERVAL =>

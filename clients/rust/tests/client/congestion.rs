@@ -187,7 +187,7 @@ async fn a_failover_costs_few_lookups_and_connects_per_database_and_no_time() {
         expect_successes(reads, 1400 + 400).await;
         let lookup_count = cluster.lock_model().get_request_count("controller-a");
         println!("{is_silent}: {lookup_count} lookups, {:?}", failover_time.elapsed());
-        assert!(lookup_count <= 500 * 3 + 100, "{lookup_count} lookups");
+        assert!(lookup_count <= 500 * 7, "{lookup_count} lookups");
     }
 }
 
