@@ -13,7 +13,7 @@ Each gain is from one seeded simulation in which only that change was switched o
 |---|---|---|---|---|
 | Silence | No read that began after the ping was answered within 24 ms | No byte on any connection, for that long plus twice the highest recent round trip | 40 clients at 3 times the capacity: 222 follower reads/s | 0 |
 | Lookup for a slow request | Per database, up to every 75 ms | None while the server acknowledges commits, and one per server after 16 that find nothing | 60 throttled writers: 142/s | 1/s |
-| Lookup after a failure | Per database, up to every 50 ms | The same budget, and one per database and second | 500 databases, failover after 1.4 s: 7,275 lookups, all served 345 ms later | 1,507 and 63 ms |
+| Lookup after a failure | Per database, up to every 50 ms | The same budget, and per database at intervals that triple up to 1 s | 500 databases, failover after 1.4 s: 7,275 lookups, all served 345 ms later | 2,515 and 68 ms |
 | Connect | All at once | 16 at a time, and one more per prompt handshake | 500 reconnects at 20 ms per handshake: reads time out at 30 s | 500 handshakes, all reads within 12 s |
 | Failover | After 1 s without a heartbeat | Plus five times the recent queueing delay, of this server or the median one | Queues of 1 s on all links: 6 failovers | 0 |
 | Failback | After at most 32 s | Fourfold after each failure that follows a failback | Not run; about 14 failures in 400 s by the former delays | 5 |
@@ -36,6 +36,8 @@ The first merged version had 36 late reads instead of at most 20. It began with 
 
 ## What failed
 
+- The first lookup budget allowed each database only one lookup per second, and 1,507 in that test. But a lookup also tells the controller which databases to claim at its verdict, during the seal. Those that missed it took
+  the slower path, and in one of six seeds a commit waited 690 instead of 420 ms. An existing test of the [claim order](claim-order.md) found that.
 - Raising the limit of the failback delay for every failure kept a flapping machine empty for minutes after it had healed. So did counting the failures at which it had databases, because idle ones had never left.
 - The allowance alone still gave 4 failovers at queues of 1 s. Pings and heartbeats timed out before their replies, so the delay was no longer measured. Their timeouts now grow with it.
 
