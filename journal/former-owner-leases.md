@@ -42,7 +42,7 @@ Only the chosen ones were built. The others were rejected by the history given h
 
 - The lease without log servers rose from 30 to 32 s. Heartbeats had renewed it every 250 ms, and checks do so every 2 s, so 30 s would have ended reads after 28 s of an outage.
 - With log servers, reads now end after 6 s instead of 30 s if the store and two log servers are unreachable together. Checks run every second there.
-- A crashed server has no lease, but nothing proves its crash: a refused connection can come from a firewall, and a new process with its address can be on another machine. So the calls also wait after a crash.
+- A crashed server has no lease, but a refused connection can come from a firewall, and a new process with its address can be on another machine. So the calls also wait after a crash, until a restart [proves the exit](#a-restart-proves-the-exit).
 - A process that has not witnessed a failover counts from its first attach of a database that records it. The first version did not read the header then, so a revocation
   after a further move took 32.3 s with log servers. A test of every call after every history found that.
 - An idle database that is never released or written gains one log id per failover.
@@ -52,6 +52,30 @@ Only the chosen ones were built. The others were rejected by the history given h
 - **The revocation of a prefix token** skipped the databases that answered `database_not_found`. One whose deletion is waiting for a lease gives that answer while its former owner still serves the token. The call now waits until such a database has left the catalog.
 - **The first lease** counted from the start of the server, which follows the creation of its log by the scan of the cache directory. It now counts from before that creation.
 - **Deletions** use the client's `operation_timeout`, like moves, because 32 s exceed the default `request_timeout`. A client of 0.5.0 gets a timeout then, and repeats the call.
+
+## A restart proves the exit
+
+The first version waited for the whole lease after every crash. `soak.toml` kills a server without log servers, restarts it after 1 s, and deletes databases throughout with a timeout of 30 s, so those deletions would have timed out.
+The restarted process now reports the log of its predecessor, which it reads from the data directory under that directory's lock.
+
+| Evidence | Result |
+|---|---|
+| The same server id or address | A partitioned machine and its replacement have both. |
+| A file in the data directory | A copy of the disk has it too, while the original runs. |
+| That file, with the same boot id, device and inode, read under the directory's lock | Chosen. A reboot voids it, but usually takes as long as the lease. |
+
+Other servers do not learn of the exit, so a revocation on one of them still waits.
+
+## Measured
+
+On the simulated cluster of `former_owners.rs`, with a store latency of 5 ms, from the call to its return:
+
+| The call starts | With log servers | Without |
+|---|---|---|
+| At the partition | 7.1 s | 33.2 s |
+| Just after the failover, a release, a second failover or a restart of the controller | 6.0 to 6.2 s | 32.2 to 32.5 s |
+| Just after a further move | 6.0 s; a revocation 9.0 s, because it first waits 3 s for followers and then reads the header | 32.2 to 32.3 s |
+| For a database of another server, or after the lease | not measured | under 250 ms |
 
 ## Remains
 

@@ -25,7 +25,7 @@ pub(crate) fn select_lease_duration(has_ensemble: bool) -> Duration {
     if has_ensemble { MIN_LEASE_DURATION } else { MAX_LEASE_DURATION }
 }
 
-/// For each log that this process has seen sealed, a time after which its owner has no lease.
+/// For each log that this process has seen sealed, or whose process has exited, a time after which its owner has no lease.
 #[derive(Clone, Default)]
 pub struct LeaseDeadlines(Arc<Mutex<BTreeMap<LogId, Instant>>>);
 
@@ -40,6 +40,11 @@ impl LeaseDeadlines {
     /// header, the longest lease counts from the first call.
     pub fn record_seal(&self, log_id: LogId) -> Instant {
         self.lower_deadline(log_id, MAX_LEASE_DURATION)
+    }
+
+    /// Records that the process of the log has exited. Its lease has ended with it, even if the log is open.
+    pub fn record_exit(&self, log_id: LogId) {
+        self.lower_deadline(log_id, Duration::ZERO);
     }
 
     /// Returns false also if it is unknown whether the log is sealed.

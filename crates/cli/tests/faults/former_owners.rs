@@ -2,12 +2,16 @@
 
 use pagestore_client::{Access, Client, ClientConfig};
 use pagestore_local_cluster::{NodeConfig, Signal};
+use pagestore_manifest::read_existing_manifest;
 use pagestore_platform::Environment;
 use pagestore_protocol::{Connection, ReadRequest, Request};
 use pagestore_types::ReadTarget;
 use tokio::time::{Duration, Instant, sleep, timeout};
 
-use crate::support::{HANG_TIMEOUT, TestCluster, append_commit};
+use crate::{
+    outage::connect_to_bucket,
+    support::{HANG_TIMEOUT, TestCluster, append_commit},
+};
 
 /// A resumed server with a lease answers after 3 s without a confirmation.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
@@ -77,4 +81,18 @@ async fn check_calls_wait_for_the_lease(log_server_count: usize) {
 #[tokio::test]
 async fn a_former_owner_that_is_cut_off_serves_no_purged_data_and_no_revoked_token() {
     tokio::join!(check_calls_wait_for_the_lease(0), check_calls_wait_for_the_lease(3));
+}
+
+#[tokio::test]
+async fn a_restart_on_the_same_data_directory_ends_the_lease_of_a_crashed_server() {
+    let cluster = TestCluster::start(|_| {}).await;
+    let database = cluster.create_database("orders").await;
+    append_commit(&database).await;
+    cluster.get_server().kill().await.unwrap();
+    cluster.get_server().start().await.unwrap();
+    append_commit(&database).await;
+    database.detach().await.unwrap();
+    let stored =
+        read_existing_manifest(&connect_to_bucket(&cluster), database.get_id()).await.unwrap();
+    assert_eq!(stored.manifest.owner.former_owners, [].into());
 }

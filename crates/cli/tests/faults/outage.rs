@@ -39,7 +39,7 @@ fn submit_large_commits(writer: &Writer) {
     }
 }
 
-fn connect_to_bucket(cluster: &TestCluster) -> Bucket {
+pub fn connect_to_bucket(cluster: &TestCluster) -> Bucket {
     let url = cluster.processes.get_node(Role::ObjectServer, 0).get_url();
     let Secrets { access_key_id, secret_access_key, .. } = cluster.processes.get_secrets();
     Bucket::connect(&BucketConfig::new(url, access_key_id, secret_access_key)).unwrap()

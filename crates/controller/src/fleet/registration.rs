@@ -42,6 +42,9 @@ impl Fleet {
         let takeover_memory_bytes = self.get_view().estimate_takeover_memory(&heartbeat.server.id);
         let id = heartbeat.server.id.clone();
         if !is_fenced {
+            if let Some(log_id) = heartbeat.exited_log_id {
+                self.term.recovery.get_lease_deadlines().record_exit(log_id);
+            }
             let zone = heartbeat.zone.clone();
             self.health.lock().record_heartbeat(heartbeat);
             self.record_zone(id.clone(), zone);

@@ -13,7 +13,7 @@ use pagestore_manifest::{
 };
 use pagestore_protocol::control::ServerRequest;
 use pagestore_types::{ApiError, LogId, ServerAddress, Timestamp};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Attempt;
 use crate::{
@@ -21,6 +21,8 @@ use crate::{
     cleanup::SECOND_TRIM_DELAY,
     placement::{Placement, create_no_server_error},
 };
+
+const LEASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Attempt {
     /// The tombstone replaces only a released manifest, whose layers have every acknowledged commit.
@@ -170,11 +172,15 @@ impl Attempt {
         // A log counts as trimmed only `SECOND_TRIM_DELAY` after its seal, which an earlier term may have timed.
         log_ids.retain(|log_id| !state.trimmed_logs.contains(log_id));
         drop(state);
-        if let Some(deadline) = self.term.recovery.find_lease_deadline(log_ids).await {
-            self.awaits_leases.store(true, Relaxed);
-            sleep_until(deadline).await;
-            self.awaits_leases.store(false, Relaxed);
+        let recovery = &self.term.recovery;
+        let Some(deadline) = recovery.find_lease_deadline(log_ids.clone()).await else { return };
+        self.awaits_leases.store(true, Relaxed);
+        // The restart of a server ends the lease of its earlier process before `deadline`.
+        while !log_ids.iter().all(|&log_id| recovery.get_lease_deadlines().has_lease_ended(log_id))
+        {
+            sleep_until(deadline.min(Instant::now() + LEASE_POLL_INTERVAL)).await;
         }
+        self.awaits_leases.store(false, Relaxed);
     }
 
     /// Returns once `owner` can acknowledge no further commit of the database, and has no follower of it.

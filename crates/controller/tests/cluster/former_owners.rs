@@ -230,6 +230,36 @@ async fn no_call_waits_for_the_lease_of_another_database_or_for_one_that_has_end
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_deletion_stops_waiting_once_a_restarted_server_confirms_the_exit() {
+    for (call, is_confirmed) in [(Call::Delete, true), (Call::Purge, true), (Call::Purge, false)] {
+        let (mut cluster, _) = start_cluster(false).await;
+        let id = cluster.create_counter("orders", 0).await.id;
+        let (log_id, client) = (cluster.get_server(0).await.log_id, cluster.client.clone());
+        cluster.kill_server(0).await;
+        let start_time = Instant::now();
+        let deletion = async {
+            match call {
+                Call::Delete => client.delete_database(id).await,
+                _ => client.purge_database(id).await,
+            }
+        };
+        let restart = async {
+            sleep(Duration::from_secs(10)).await;
+            cluster.start_server_with(0, |it| {
+                it.settings.exited_log_id = is_confirmed.then_some(log_id)
+            });
+        };
+        futures::join!(deletion, restart).0.unwrap();
+        let expected_s = if is_confirmed { 10..12 } else { 32..35 };
+        assert!(
+            expected_s.contains(&start_time.elapsed().as_secs()),
+            "{call:?}: {:?}",
+            start_time.elapsed()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_controller_renews_the_lease_of_a_sealed_log_that_its_catalog_lists_as_live() {
     for restarts_controller in [false, true] {
         let mut cluster = Cluster::start(1).await;

@@ -453,6 +453,9 @@ pub struct OperationInfo {
 pub struct Heartbeat {
     pub server: ServerAddress,
     pub log_id: LogId,
+    /// The log of an earlier process that the sender knows to have exited.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exited_log_id: Option<LogId>,
     #[serde(flatten)]
     pub health: HealthReport,
     /// The duration of the previous heartbeat, if a controller accepted it.
@@ -527,6 +530,7 @@ impl Heartbeat {
         Self {
             server,
             log_id,
+            exited_log_id: None,
             health: HealthReport::default(),
             round_trip_ms: None,
             active_database_count: 0,
