@@ -50,6 +50,7 @@ Only the chosen ones were built. The others were rejected by the history given h
 ## What else had to change
 
 - **The revocation of a prefix token** skipped the databases that answered `database_not_found`. One whose deletion is waiting for a lease gives that answer while its former owner still serves the token. The call now waits until such a database has left the catalog.
+  The first version did so only after that answer. A tester, a model, found that an unreachable owner gives a timeout instead, so the call failed after 30 s.
 - **The first lease** counted from the start of the server, which follows the creation of its log by the scan of the cache directory. It now counts from before that creation.
 - **Deletions** use the client's `operation_timeout`, like moves, because 32 s exceed the default `request_timeout`. A client of 0.5.0 gets a timeout then, and repeats the call.
 
@@ -76,6 +77,8 @@ On the simulated cluster of `former_owners.rs`, with a store latency of 5 ms, fr
 | Just after the failover, a release, a second failover or a restart of the controller | 6.0 to 6.2 s | 32.2 to 32.5 s |
 | Just after a further move | 6.0 s; a revocation 9.0 s, because it first waits 3 s for followers and then reads the header | 32.2 to 32.3 s |
 | For a database of another server, or after the lease | not measured | under 250 ms |
+
+That tester also ran 17 histories of 10 calls on real processes: owners that were cut off or suspended, restarts, two failovers and moves. No read succeeded after a call had returned, whereas release 0.5.0 failed the same script. Healthy deletions took 11 to 62 ms.
 
 ## Remains
 

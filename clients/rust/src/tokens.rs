@@ -11,8 +11,8 @@ use pagestore_platform::sync::Mutex;
 use pagestore_protocol::{
     Access, ControllerLink, ExchangedToken, compute_call_digest,
     control::{
-        ControllerRequest, DatabaseInfo, DatabaseSelector, IssuedPrefixToken, IssuedToken,
-        PrefixRights, PrefixTokenInfo, PrefixTokenRequest, ServerRequest,
+        ControllerRequest, DatabaseInfo, DatabaseSelector, DatabaseState, IssuedPrefixToken,
+        IssuedToken, PrefixRights, PrefixTokenInfo, PrefixTokenRequest, ServerRequest,
     },
     is_prefix_token,
 };
@@ -176,10 +176,11 @@ impl Client {
     /// A database that is being deleted can revoke nothing, but a former owner may serve its tokens until the
     /// deletion has left the catalog.
     async fn start_revocation_unless_deleted(&self, id: DatabaseId) -> Result<Instant, ApiError> {
-        match self.start_revocation(id.into()).await {
-            Err(error) if error.code == ErrorCode::DatabaseNotFound => {}
-            result => return result,
-        }
+        let error = match self.start_revocation(id.into()).await {
+            Ok(end_time) => return Ok(end_time),
+            Err(error) => error,
+        };
+        let has_tombstone = error.code == ErrorCode::DatabaseNotFound;
         let deadline = Instant::now() + self.get_operation_timeout();
         loop {
             match self.get_catalog_entry(id).await {
@@ -187,6 +188,10 @@ impl Client {
                     return Ok(Instant::now());
                 }
                 Err(error) => return Err(error),
+                // A deletion keeps the route to a failed owner, so the revocation may have timed out.
+                Ok(info) if !has_tombstone && info.state != DatabaseState::Deleting => {
+                    return Err(error);
+                }
                 Ok(_) if Instant::now() < deadline => sleep(DELETION_POLL_INTERVAL).await,
                 Ok(_) => {
                     return Err(ApiError::unavailable(format!(

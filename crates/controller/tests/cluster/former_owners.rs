@@ -204,6 +204,24 @@ async fn the_revocation_of_a_prefix_token_waits_for_a_deletion_in_progress() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_revocation_of_a_prefix_token_outlasts_the_deletion_of_a_database_whose_owner_is_unreachable()
+ {
+    let (cluster, _) = start_cluster(false).await;
+    let id = cluster.create_counter("orders", 0).await.id;
+    let rights = PrefixRights { access: Some(Access::Read), ..PrefixRights::default() };
+    let issued =
+        cluster.client.issue_prefix_token(parse_name("ord"), rights, TOKEN_TTL).await.unwrap();
+    cluster.network.isolate_host("server-0");
+    cluster.set_store_disconnected(0, true);
+    let revocation = async {
+        sleep(Duration::from_millis(100)).await;
+        cluster.client.revoke_prefix_token(issued.info.id).await.unwrap();
+        assert!(cluster.client.list_all_databases(true).await.unwrap().is_empty());
+    };
+    futures::join!(run_call(&cluster, Call::Purge, id), revocation);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_call_waits_for_the_lease_of_another_database_or_for_one_that_has_ended() {
     let (mut cluster, _) = start_cluster(false).await;
     let calls = [Call::Revoke, Call::Delete, Call::Purge];

@@ -620,3 +620,9 @@ async fn the_merge_of_a_pruned_delta_is_marked_incomplete() {
     keys.retain(|key| !earlier_keys.contains(key));
     assert!(!keys.is_empty() && keys.iter().all(|key| is_marked_incomplete(&cluster, key)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn damage_keeps_no_expired_data_of_other_pages_before_the_finalization() {
+    let (cluster, _server, database) = compact_above_damage(FormatLevel::MIN_WRITABLE).await;
+    assert!(!has_secret(&cluster, &database), "the expired data is still stored");
+}
