@@ -37,8 +37,8 @@ pub(crate) struct Context {
     pub is_store_replaced: Cell<bool>,
     /// No host with one of these roles restarts.
     pub stopped_roles: watch::Sender<&'static [Role]>,
-    /// When the finalization of an upgrade has returned.
-    pub finalization_time: Cell<Option<tokio::time::Instant>>,
+    /// When the leases end that began before the finalization of an upgrade, and that no manifest records.
+    pub unrecorded_lease_end: Cell<Option<tokio::time::Instant>>,
     /// The highest token generation whose revocation has returned. A deletion ends all of them.
     pub ended_token_generations: RefCell<BTreeMap<DatabaseId, u64>>,
     /// The clients of the writers, once they have a prefix token.
@@ -58,7 +58,7 @@ impl Context {
         let store = MemoryStore::with_seed(random.generate_u64());
         store.set_faults(scenario.store_faults.clone());
         Rc::new(Self {
-            finalization_time: Cell::default(),
+            unrecorded_lease_end: Cell::default(),
             random,
             scenario,
             recorder: Recorder::new(),

@@ -2,6 +2,7 @@
 
 use std::{rc::Rc, time::Duration};
 
+use pagestore_commit_log::MAX_LEASE_DURATION;
 use pagestore_platform::Environment;
 use pagestore_store_identity::create_cluster_at_level;
 use pagestore_types::envelope::FormatLevel;
@@ -38,6 +39,7 @@ async fn finalize_cluster(context: Rc<Context>, delay: Duration) {
         }
         sleep(RETRY_DELAY).await;
     }
-    context.finalization_time.set(Some(Instant::now()));
+    let lease_duration = MAX_LEASE_DURATION * u32::from(context.may_have_failed_over.get());
+    context.unrecorded_lease_end.set(Some(Instant::now() + lease_duration));
     context.recorder.record_event("cluster finalized", format_args!("{:?}", FormatLevel::LATEST));
 }

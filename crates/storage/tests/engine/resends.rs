@@ -96,7 +96,7 @@ async fn only_the_stored_records_are_acknowledged_after_flushes_moves_and_crashe
 
 #[tokio::test(start_paused = true)]
 async fn the_latest_commit_can_be_resent_after_the_version_before_it_has_expired() {
-    let (mut cluster, a, mut b, mut database) = start_at_level(FormatLevel::LATEST).await;
+    let (mut cluster, a, mut b, mut database) = start_at_level(FormatLevel::MIN_WRITABLE).await;
     database.commit(create_commit(10, 1)).await;
     database.commit(create_commit(20, 1)).await;
     database.attachment.retention.expire_versions(Lsn(20)).await.unwrap();

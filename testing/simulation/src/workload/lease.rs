@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagestore_commit_log::MAX_LEASE_DURATION;
 use pagestore_platform::Environment;
 use pagestore_protocol::{Connection, ReadRequest, Request};
 use pagestore_types::{ErrorCode, Lsn, ReadTarget, Secret};
@@ -21,7 +20,7 @@ const READ_TIMEOUT: Duration = Duration::from_secs(2);
 /// Below format level 5, no manifest records its former owners, so their leases can outlast the finalization.
 pub(super) fn are_former_owners_recorded(context: &Context) -> bool {
     context.scenario.finalization_delay.is_none()
-        || context.finalization_time.get().is_some_and(|time| time.elapsed() >= MAX_LEASE_DURATION)
+        || context.unrecorded_lease_end.get().is_some_and(|time| time <= Instant::now())
 }
 
 /// Reads `database` from every server with `token`. Call it as soon as `call`, which must end those reads,
