@@ -366,10 +366,22 @@ async fn a_purge_waits_for_the_leases_of_all_inherited_logs_at_once() {
         .kill_server(parse_server_index(&manifest.owner.ownership.get_server().unwrap().id))
         .await;
     let start_time = Instant::now();
-    cluster.client.purge_database(counter.id).await.unwrap();
-    // The controller fences the last server only after 5 s. The followers' leases end within its own.
-    let max_duration = Duration::from_secs(5) + FOLLOWER_LEASE_DURATION + MAX_LEASE_DURATION;
-    assert!(start_time.elapsed() < max_duration, "{:?}", start_time.elapsed());
+    let tombstone = async {
+        wait_until(async || cluster.get_manifest(counter.id).await.is_purged()).await;
+        start_time.elapsed()
+    };
+    let (purge, tombstone_delay) =
+        tokio::join!(cluster.client.purge_database(counter.id), tombstone);
+    purge.unwrap();
+    // The controller fences the last server only after 5 s. The tombstone follows the leases of the followers,
+    // and the return those of the former owners.
+    let max_delay = Duration::from_secs(5) + 2 * FOLLOWER_LEASE_DURATION;
+    assert!(tombstone_delay < max_delay, "{tombstone_delay:?}");
+    assert!(
+        start_time.elapsed() < tombstone_delay + MAX_LEASE_DURATION,
+        "{:?}",
+        start_time.elapsed()
+    );
 }
 
 #[tokio::test(start_paused = true)]
