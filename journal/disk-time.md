@@ -38,3 +38,6 @@ minimum of 8. In the unit test, a latency of 1.5 ms left 4% of the device's thro
 
 Each increase of the costs is now checked against the next interval. If the throughput has fallen by more than the square root of the queue's reduction, the increase is undone, and the next waits for 0.5 s. The test then has 75%.
 The first version derived the throughput from the factor that it had asked for. The limits of the costs often allow less, so it undid increases on a slow volume too, and failed the older test.
+
+**On the real disk this showed no gain.** In one run of `reference-production` each, on a busy machine, the reads of large databases had a p99 of 32 ms with and without it, and the second of the busy move 1.1 and 0.6 s.
+The queue never fell below 56 transfers with it, or 22 without. So the guess was wrong for that workload: the device itself is slow during the move, and the writes must be paced. The check stays for the collapse that the unit test shows.

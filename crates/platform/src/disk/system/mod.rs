@@ -9,6 +9,7 @@ mod file;
 mod read;
 mod ring;
 mod ring_account;
+mod ring_queue;
 mod shared_ring;
 mod thread_pool;
 mod write;
