@@ -1,5 +1,7 @@
 # The page table, and misses that search once
 
+The [page directory](page-directory.md) has replaced this design.
+
 ## Problem
 
 Every hit loaded the layer map and searched the memory layers, only to learn that its [version](page-versions.md) was still current. A miss searched three times and inserted twice.

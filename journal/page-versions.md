@@ -1,5 +1,7 @@
 # Page versions, and databases that overwrite themselves
 
+The [page directory](page-directory.md) has replaced this design.
+
 ## Problem
 
 On `reference-disk` the reactors were 88% busy. Finding pages took about 1.5 of their 5.6 CPUs, nearly all in CPU cache misses: a read made three cache

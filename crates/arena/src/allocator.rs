@@ -70,17 +70,9 @@ pub(crate) struct SlabTrim {
 /// An allocated extent of the cache.
 #[derive(Clone, Copy, Debug)]
 pub struct CachedExtent {
-    /// The arguments of [`Arena::allocate_cached`] and [`crate::SharedBuffer::replace_second_tag`].
-    /// They are arbitrary until the allocation has returned.
-    pub tags: [u64; 2],
+    /// The argument of [`Arena::allocate_cached`]. It is arbitrary until the allocation has returned.
+    pub tag: u64,
     pub address: usize,
-}
-
-impl CachedExtent {
-    /// Returns the distinct tags.
-    pub fn iter_tags(self) -> impl Iterator<Item = u64> {
-        self.tags.into_iter().take(1 + usize::from(self.tags[0] != self.tags[1]))
-    }
 }
 
 /// The owner of the cached extents.
@@ -229,8 +221,8 @@ impl Allocator {
     }
 
     #[inline]
-    pub fn get_tags(&self, slab_index: usize, extent_index: usize) -> &[AtomicU64; 2] {
-        self.tags.get_tags(slab_index, extent_index)
+    pub fn get_tag(&self, slab_index: usize, extent_index: usize) -> &AtomicU64 {
+        self.tags.get_tag(slab_index, extent_index)
     }
 
     #[inline]
@@ -306,7 +298,7 @@ impl Allocator {
             }
         };
         if class.is_cached {
-            self.get_tags(slab_index, extent_index).iter().for_each(|it| it.store(tag, Relaxed));
+            self.get_tag(slab_index, extent_index).store(tag, Relaxed);
         }
         Some(self.locate_extent(class, slab_index, extent_index))
     }

@@ -6,12 +6,12 @@ use std::{
     ops::{Deref, DerefMut, Range},
     ptr::NonNull,
     slice,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::Arc,
 };
 
 use bytes::Bytes;
 
-use crate::{BUFFER_ALIGNMENT, allocator::Arena, prefetch_value};
+use crate::{BUFFER_ALIGNMENT, allocator::Arena};
 
 /// An eviction frees no slab if a reader still holds one of its extents.
 const MAX_EVICTION_COUNT: usize = 8;
@@ -186,12 +186,11 @@ impl AppendBuffer {
     }
 }
 
-/// An immutable buffer whose clones share the content. Unlike a [`Bytes`], the last one can become
-/// mutable again.
+/// An immutable buffer whose clones share the content. It is half as large as a [`Bytes`].
 #[derive(Clone, Debug)]
 pub struct SharedBuffer {
     owner: Arc<ArenaBuffer>,
-    /// A copy from `owner`, so that the CPU cache misses of the two can overlap.
+    /// A copy from `owner`, so that a search for the holder of an extent does not load that.
     address: usize,
 }
 
@@ -209,32 +208,9 @@ impl SharedBuffer {
         self.address
     }
 
-    /// Records that a second cache entry, which `tag` finds, holds the buffer. Returns the former one's.
-    pub fn replace_second_tag(&self, tag: u64) -> Option<u64> {
-        let Origin::Arena(arena) = &self.owner.origin else { return None };
-        let (slab_index, extent_index) = arena.0.identify_extent(self.owner.start);
-        let [first_tag, second_tag] = arena.0.get_tags(slab_index, extent_index);
-        Some(second_tag.swap(tag, Relaxed)).filter(|&tag| tag != first_tag.load(Relaxed))
-    }
-
-    /// Starts to load the reference count and the start of the content.
-    #[inline]
-    pub fn prefetch_content(&self) {
-        prefetch_value(Arc::as_ptr(&self.owner));
-        for offset in (0..512).step_by(64) {
-            prefetch_value(std::ptr::without_provenance::<u8>(self.address + offset));
-        }
-    }
-
     #[inline]
     pub fn into_bytes(self) -> Bytes {
         Bytes::from_owner(SharedOwner(self.owner))
-    }
-
-    /// Fails if a clone exists.
-    #[inline]
-    pub fn try_into_mut(self) -> Result<ArenaBuffer, Self> {
-        Arc::try_unwrap(self.owner).map_err(|owner| Self { owner, address: self.address })
     }
 }
 

@@ -25,7 +25,7 @@ impl Evacuation<'_> {
         let free_extents = allocator.get_free_extents(slab_index);
         let indexes = (0..class.extent_count).filter(move |&index| !free_extents.contains(index));
         indexes.map(move |index| CachedExtent {
-            tags: allocator.get_tags(slab_index, index).each_ref().map(|tag| tag.load(Relaxed)),
+            tag: allocator.get_tag(slab_index, index).load(Relaxed),
             address: allocator.locate_extent(class, slab_index, index).addr().get(),
         })
     }

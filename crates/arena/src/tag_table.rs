@@ -1,4 +1,4 @@
-//! The two tags of each cached extent, and the memory that they occupy.
+//! The tag of each cached extent, and the memory that the tags occupy.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -9,8 +9,6 @@ use crate::{SLAB_BYTES, mapping::WordArray, size_class::MIN_EXTENT_BYTES};
 /// The tags of this many extents of each slab are stored densely. That covers extents of 4 KiB and more.
 const DENSE_COUNT: usize = 64;
 const MAX_EXTENT_COUNT: usize = SLAB_BYTES / MIN_EXTENT_BYTES;
-
-type Tags = [AtomicU64; 2];
 
 pub(crate) struct TagTable {
     dense: WordArray,
@@ -24,18 +22,18 @@ pub(crate) struct TagTable {
 impl TagTable {
     pub fn new(slab_count: usize) -> Self {
         Self {
-            dense: WordArray::new(2 * slab_count * DENSE_COUNT),
-            overflow: WordArray::new(2 * slab_count * MAX_EXTENT_COUNT),
+            dense: WordArray::new(slab_count * DENSE_COUNT),
+            overflow: WordArray::new(slab_count * MAX_EXTENT_COUNT),
             resident_bytes: WordArray::new(slab_count),
             total_resident_bytes: AtomicU64::new(0),
         }
     }
 
     #[inline]
-    pub fn get_tags(&self, slab_index: usize, extent_index: usize) -> &Tags {
+    pub fn get_tag(&self, slab_index: usize, extent_index: usize) -> &AtomicU64 {
         match extent_index.checked_sub(DENSE_COUNT) {
-            None => &self.dense.as_chunks().0[slab_index * DENSE_COUNT + extent_index],
-            Some(index) => &self.overflow.as_chunks().0[slab_index * MAX_EXTENT_COUNT + index],
+            None => &self.dense[slab_index * DENSE_COUNT + extent_index],
+            Some(index) => &self.overflow[slab_index * MAX_EXTENT_COUNT + index],
         }
     }
 
@@ -45,13 +43,13 @@ impl TagTable {
     ///
     /// The caller must have taken the slab from the pool, so that nothing else accesses its tags.
     pub unsafe fn resize_slab(&self, slab_index: usize, tagged_count: usize) {
-        let byte_count = tagged_count.saturating_sub(DENSE_COUNT) * size_of::<Tags>();
+        let byte_count = tagged_count.saturating_sub(DENSE_COUNT) * size_of::<AtomicU64>();
         let byte_count = byte_count.next_multiple_of(page_size());
         let old_bytes = self.resident_bytes[slab_index].swap(byte_count as u64, Relaxed);
         if byte_count as u64 != old_bytes {
             self.total_resident_bytes
                 .fetch_add((byte_count as u64).wrapping_sub(old_bytes), Relaxed);
-            let start = slab_index * MAX_EXTENT_COUNT * size_of::<Tags>();
+            let start = slab_index * MAX_EXTENT_COUNT * size_of::<AtomicU64>();
             // SAFETY: the range belongs to the caller's slab.
             unsafe { self.overflow.release_bytes(start + byte_count..start + old_bytes as usize) };
         }

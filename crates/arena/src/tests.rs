@@ -14,7 +14,7 @@ struct TestCache(Mutex<BTreeMap<u64, ArenaBuffer>>);
 
 impl ExtentEvictor for TestCache {
     fn evict_extent(&self, extent: CachedExtent) {
-        self.0.lock().unwrap().remove(&extent.tags[0]);
+        self.0.lock().unwrap().remove(&extent.tag);
     }
 }
 
@@ -40,10 +40,10 @@ impl TestCache {
     fn evacuate_slabs(&self, arena: &Arena) {
         for evacuation in arena.plan_evacuations() {
             for extent in evacuation.iter_extents() {
-                let entry = self.0.lock().unwrap().remove(&extent.tags[0]);
+                let entry = self.0.lock().unwrap().remove(&extent.tag);
                 if let Some(buffer) = entry {
-                    assert!(buffer.iter().all(|&byte| byte == extent.tags[0] as u8));
-                    self.insert_entry(arena, extent.tags[0], buffer.len());
+                    assert!(buffer.iter().all(|&byte| byte == extent.tag as u8));
+                    self.insert_entry(arena, extent.tag, buffer.len());
                 }
             }
         }
@@ -212,10 +212,10 @@ fn concurrent_users_never_share_an_extent_or_leak_a_slab() {
 fn the_tags_of_small_extents_occupy_memory_only_until_their_slab_has_another_class() {
     let arena = Arena::new(SLAB_BYTES as u64);
     let extents = Vec::from_iter((0..).map_while(|tag| arena.allocate_cached(64, tag)));
-    assert_eq!((extents.len(), arena.get_tag_bytes()), (4096, 64 << 10));
-    let tags = arena.0.get_tags(0, 4095);
-    assert_eq!(tags[0].load(std::sync::atomic::Ordering::Relaxed), 4095);
+    assert_eq!((extents.len(), arena.get_tag_bytes()), (4096, 32 << 10));
+    let tag = arena.0.get_tag(0, 4095);
+    assert_eq!(tag.load(std::sync::atomic::Ordering::Relaxed), 4095);
     drop(extents);
     let _page = arena.allocate_cached(8192, 0).unwrap();
-    assert_eq!((arena.get_tag_bytes(), tags[0].load(std::sync::atomic::Ordering::Relaxed)), (0, 0));
+    assert_eq!((arena.get_tag_bytes(), tag.load(std::sync::atomic::Ordering::Relaxed)), (0, 0));
 }

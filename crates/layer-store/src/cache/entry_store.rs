@@ -1,6 +1,6 @@
 //! The entries of the cache, whose content is in the arena.
 //!
-//! Invariant: each entry that holds an extent has the hash of its key among the tags of that extent, so
+//! Invariant: each entry that holds an extent has the hash of its key as the tag of that extent, so
 //! an evacuation finds it.
 
 use std::{hash::BuildHasher, sync::Arc};
@@ -144,14 +144,9 @@ impl EntryStore {
             true
         };
         for evacuation in self.arena.plan_evacuations() {
-            for extent in evacuation.iter_extents() {
-                for hash in extent.iter_tags() {
-                    self.leaves.evacuate_extent(hash, extent.address, true);
-                    self.table.relocate_entry(
-                        hash,
-                        |entry| entry.holds_address(extent.address),
-                        relocate,
-                    );
+            for CachedExtent { tag, address } in evacuation.iter_extents() {
+                if !self.leaves.evacuate_extent(tag, address, true) {
+                    self.table.relocate_entry(tag, |entry| entry.holds_address(address), relocate);
                 }
             }
             drop(evacuation);
@@ -161,14 +156,9 @@ impl EntryStore {
 }
 
 impl ExtentEvictor for EntryStore {
-    fn evict_extent(&self, extent: CachedExtent) {
-        for hash in extent.iter_tags() {
-            self.leaves.evacuate_extent(hash, extent.address, false);
-            self.table.relocate_entry(
-                hash,
-                |entry| entry.holds_address(extent.address),
-                |_, _| false,
-            );
+    fn evict_extent(&self, CachedExtent { tag, address }: CachedExtent) {
+        if !self.leaves.evacuate_extent(tag, address, false) {
+            self.table.relocate_entry(tag, |entry| entry.holds_address(address), |_, _| false);
         }
     }
 }

@@ -181,23 +181,25 @@ impl LeafRegistry {
     }
 
     /// Frees the extent at `address`, if `tag` names the entry that holds it. With `relocates`, the content
-    /// moves to another extent if there is one. It never sleeps on the lock of an entry.
-    pub fn evacuate_extent(&self, tag: u64, address: usize, relocates: bool) {
-        let Some((key, index)) = decode_tag(tag) else { return };
+    /// moves to another extent if there is one. Returns `false` if it has not found the entry,
+    /// on whose lock it never sleeps.
+    pub fn evacuate_extent(&self, tag: u64, address: usize, relocates: bool) -> bool {
+        let Some((key, index)) = decode_tag(tag) else { return false };
         let leaf = spin_for_lock(&self.slab).and_then(|leaves| leaves.get(key)?.upgrade());
-        let Some(leaf) = leaf else { return };
-        let Some(mut entry) = spin_for_lock(&leaf.entries[index].0) else { return };
+        let Some(leaf) = leaf else { return false };
+        let Some(mut entry) = spin_for_lock(&leaf.entries[index].0) else { return false };
         let (entry, memory) = (&mut *entry, leaf.get_memory(index));
         let is_base = entry.base.get_address() == address;
         let buffer = if is_base { &mut entry.base } else { &mut entry.tail.0 };
         if buffer.get_address() != address {
-            return;
+            return false;
         }
         match relocates.then(|| memory.copy_to_buffer(buffer)).flatten() {
             Some(copy) => memory.replace_buffer(buffer, copy),
             None if is_base => memory.free_buffer(buffer),
             None => entry.reset_to(entry.end_lsn, memory),
         }
+        true
     }
 }
 
