@@ -27,6 +27,11 @@ const MIN_FILE_DIVISOR: u64 = 128;
 /// A partition is *sparse* if its pages would fill this many layers. Its image searches every run for
 /// each page and takes seconds, so flushes are merged before they enter it.
 const SPARSE_PARTITION_FACTOR: u64 = 64;
+/// A partition gets an image once that would have saved this many disk reads for each of its pages, which
+/// is a few times its own cost. See `journal/page-directory.md`.
+const AVOIDABLE_READS_PER_PAGE: u64 = 2;
+/// The requests of an image cost about as much as this many disk reads.
+const MIN_AVOIDABLE_READ_COUNT: u64 = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct CompactionPolicy {
@@ -113,10 +118,21 @@ impl CompactionPolicy {
                     map.get_partition(first_page).list_visible_layers(Lsn::MAX);
                 deltas.retain(|layer| is_in_scope(Some(layer)));
                 let is_forced = deltas.last().map(|&layer| is_forced(Some(layer)))?;
+                let layers = deltas.iter().copied().chain(image);
+                let page_count = estimate_page_count(layers.clone(), &pages);
+                let can_create_image = || {
+                    image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn)
+                        && map.is_intact(&pages, image_lsn)
+                };
+                let min_read_count = (AVOIDABLE_READS_PER_PAGE.saturating_mul(page_count))
+                    .saturating_add(MIN_AVOIDABLE_READ_COUNT);
+                if layers.map(|layer| layer.count_avoidable_reads()).sum::<u64>() >= min_read_count
+                    && can_create_image()
+                {
+                    return Some(CompactionJob::Image { pages, lsn: image_lsn });
+                }
                 self.plan_partition_merge(map, &pages, &deltas, is_forced).or_else(|| {
-                    let layers = deltas.iter().copied().chain(image);
-                    let image_bytes =
-                        estimate_page_count(layers, &pages) * u64::from(map.page_size);
+                    let image_bytes = page_count * u64::from(map.page_size);
                     // A larger partition is sparse or compressible, and its image will divide it.
                     let image_bytes = image_bytes.min(2 * self.target_layer_bytes);
                     let mut max_run_count = 3 * self.image_run_count;
@@ -128,10 +144,8 @@ impl CompactionPolicy {
                             && sum_bytes(deltas.iter().copied())
                                 >= DELTA_BYTES_PER_IMAGE_BYTE * image_bytes)
                         || is_forced;
-                    let is_new =
-                        image.is_none_or(|image| image.get_descriptor().end_lsn < image_lsn);
-                    (is_due && is_new && map.is_intact(&pages, image_lsn))
-                        .then_some(CompactionJob::Image { pages, lsn: image_lsn })
+                    (is_due && can_create_image())
+                        .then(|| CompactionJob::Image { pages: pages.clone(), lsn: image_lsn })
                 })
             });
         first_job.into_iter().chain(partition_jobs)

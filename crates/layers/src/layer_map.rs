@@ -37,6 +37,11 @@ pub trait LayerHandle: 'static {
         self.get_descriptor().name.id
     }
 
+    /// Returns how many disk reads an image would have saved the reads whose oldest chunk is in this file.
+    fn count_avoidable_reads(&self) -> u64 {
+        0
+    }
+
     /// Returns whether the file is known to be corrupt or missing. No job is planned that reads it.
     fn is_damaged(&self) -> bool {
         false

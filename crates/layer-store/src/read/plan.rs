@@ -386,6 +386,10 @@ impl LayerStore {
         output: &mut [u8],
     ) -> bool {
         let directory = &*self.page_directory;
+        // An image does not shorten a read of history.
+        if let Some((layer, _)) = plan.chunks.last().filter(|_| plan.is_stored) {
+            layer.avoidable_read_count.add(plan.missing_indexes.len().saturating_sub(1) as u64);
+        }
         let records = plan.is_stored.then(|| plan.encode_tail(self)).flatten();
         let base = records.as_ref().and(plan.search.get_base()).cloned();
         let Some(result) = CacheProvider::for_client(self).try_resolve(|source| {

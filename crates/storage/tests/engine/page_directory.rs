@@ -247,3 +247,37 @@ async fn hot_pages_stay_cached_during_hours_of_scattered_reads_and_writes() {
     }
     assert!(miss_count <= 2 * HOT_PAGE_COUNT, "{miss_count} reads of hot pages have searched");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_gets_an_image_once_many_misses_have_needed_several_chunks() {
+    let mut config = StorageConfig { max_concurrent_compactions: 1, ..create_config() };
+    config.compaction.target_layer_bytes = 64 << 10;
+    (config.compaction.merge_run_count, config.compaction.image_run_count) = (4, 8);
+    let (cluster, a, _, mut database) = start_cluster(config).await;
+    let mut random = SmallRng::seed_from_u64(0);
+    // The records of a page are too many for a tail, and the deltas are too large for a merge.
+    let mut flush_writes = async |database: &mut Database| {
+        let records = (0..PAGE_COUNT).map(|page| {
+            let data = (0..200).map(|_| random.random()).collect();
+            Record { page, operation: Operation::Write { offset: 0, data } }
+        });
+        let lsn = database.history.get_last_lsn() + 1;
+        database.commit(Commit { lsn, page_count: PAGE_COUNT, records: records.collect() }).await;
+        database.attachment.flusher.flush().await.unwrap();
+        wait_for_background_work().await;
+    };
+    limit_cache(&a, 24 << 10).await;
+    for _ in 0..4 {
+        flush_writes(&mut database).await;
+    }
+    assert_eq!(measure_reads(&cluster, &a, &database, 4).await.1, 4);
+    flush_writes(&mut database).await;
+    assert_eq!(a.engine.get_statistics().images, 0);
+
+    for _ in 0..10 {
+        measure_reads(&cluster, &a, &database, 5).await;
+    }
+    flush_writes(&mut database).await;
+    assert_eq!(a.engine.get_statistics().images, 1);
+    assert!(measure_reads(&cluster, &a, &database, 6).await.1 <= 1);
+}
