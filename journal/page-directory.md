@@ -48,6 +48,37 @@ because the lowest of a sample from one leaf would evict hot pages of a hot data
 **What stayed.** The block cache keeps the pages of new, loaded and inherited files, because followers, promotions and branches share them by layer id. A first read moves a page from there to the directory.
 Chunk groups stay for the deltas of databases that have no leaf yet, such as those of a follower. The cache's read history is gone, since the entries count misses.
 
+## Measurements
+
+`reference-production` ran on a quiet machine, alternately with release 0.5.0. The new build has the directory and the [read loop](read-loop.md) together. I did not measure the directory by itself.
+
+| | Release 0.5.0 | Directory and read loop |
+|---|---|---|
+| CPU time per operation, µs | 50; 51; 49 | 47; 46; 44 |
+| Read p99, ms | 603; 6,152; 1,581 | 280; 143; 259 |
+| Blocks read from the disk, millions | 3.18; 3.43; 3.02 | 2.88; 3.00; 2.84 |
+| Searches per read | 0.44, in an earlier profile | 0.13 |
+| Steal time, s | 0.9; 2.5; 0.7 | 28; 5.0; 0.5 |
+
+**The targets of 2 ms and 5 cores are missed.** The calmest run used 6.2 to 6.9 cores. Its median second had a p99 of 1.5 ms, and its slow seconds were the first four and those of the busy move.
+Most searches are the first miss of a page; the prototype resolved 64 pages at once. The directory had 1.2 GB of the cache's 1.3 at the end of a run.
+
+In a profile on a busy machine, seconds 15 to 50, the directory's own functions took about 0.3 cores, the searches 0.1, and lookups in the block cache 0.07. The rest of the 6.1 cores is mostly the kernel (3.3) and ingest.
+Half of the directory's time is waiting for the slot and then the entry of a page. In the first two seconds, searches, block lookups and evictions take 0.5 cores more.
+
+## Hours instead of a minute
+
+A run of 60 s hides what happens when the tails outgrow the cache. So I ran the engine for a simulated hour: one database of 8,192 pages of 8 KiB, a cache of 9 MiB, 1,000 reads and 200 records per second with the skew
+and record sizes of `reference-production`, and a flush every 15 s. The memory leveled off, but the disk reads did not. Merges kept the number of runs low, so no image was ever due.
+
+| Blocks read per page read | Minute 2 | 8 | 10 | 30 | 50 | Uploaded in 50 minutes |
+|---|---|---|---|---|---|---|
+| Images by the size and number of deltas | 0.42 | 0.78 | 1.07 | 2.85 | 3.95 | 294 MB |
+| **Also by avoidable reads** | 0.42 | 0.78 | 0.60 | 0.46 | 0.44 | 481 MB |
+
+A miss now counts the chunks that it has read beyond the first. A partition gets an image once those are two per page. The result is a cycle of ten minutes between 0.40 and 0.93, with a mean of 0.60.
+It costs 64% more uploads, and as much more stored history. I tried no other factor, and did not run release 0.5.0 or a real server for that long.
+
 ## Mistakes
 
 - The first version trusted a search's result down to the LSN of its image. But below `oldest_lsn` the map may lack shrinks, and a read that had checked the older `oldest_lsn` could have used the entry. Ranges now start no lower.
@@ -55,4 +86,7 @@ Chunk groups stay for the deltas of databases that have no leaf yet, such as tho
 - The load of pinned pages checked the page count before its task started, and read it again in the task. In seed 285 of the random test, the database grew to 2^64 - 1 pages in between, and the load never ended.
 - A leaf was first evicted only once it was empty. In a sparse database, a tail of 64 bytes that had been read once scored as high as a hot page, and kept 2 KiB alive. Hot pages were evicted instead: 210 of their
   16,000 reads searched in a test. I first blamed the speed at which the threshold adapts, and changing that gave 223. Now a leaf is also scored as a whole, and only the first 16 reads search.
+- That load also took an entry's page at the end of its range, where the applier may have appended only some records of a commit. A review found it; it needs two preemptions and was not reproduced. Every copy of a page is now at a durable LSN.
+- I expected that scaling the read counts by their database's current rate would shorten the rise of misses after a shift of the load. It gave no measurable gain: 58, 48, 45 and 44 thousand misses in the four seconds after
+  a shift, against 52, 49, 46 and 44 with a cache that was 50 MB larger. It stayed, because it also gives a new database its short window.
 - The range check ran before each search, and took a third as long as the search. Only a page of zeros can be above the page count, so only that result is checked.

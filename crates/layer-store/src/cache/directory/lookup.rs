@@ -203,8 +203,9 @@ impl PageDirectory {
         Miss { coverage, read_count: entry.count_reads(), is_pinned: self.is_pinned() }
     }
 
-    /// Returns the page at the covered `lsn`, if that needs no block.
-    pub(super) fn copy_version(&self, entry: &Entry, lsn: Lsn) -> Option<PageVersion> {
+    /// Returns the page at the covered `lsn`, if that needs no block. `lsn` must be durable, since the entry
+    /// may have only some records of the commit at its `end_lsn`.
+    fn copy_version(&self, entry: &Entry, lsn: Lsn) -> Option<PageVersion> {
         let mut page = entry.has_content(self.page_bytes).then(|| vec![0; self.page_bytes])?;
         let image = entry.load_page(lsn, &mut page).then(|| Bytes::from(page))?;
         Some(PageVersion { image, start_lsn: lsn, end_lsn: lsn })

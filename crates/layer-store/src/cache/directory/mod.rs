@@ -54,7 +54,7 @@ pub(crate) use self::{
 };
 pub use self::{
     lookup::{Lookup, Miss, SearchStart},
-    pinned::{RetainedVersions, VersionState},
+    pinned::RetainedVersions,
 };
 use crate::{StorageConfig, cache::EntryStore};
 

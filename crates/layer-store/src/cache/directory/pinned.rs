@@ -25,15 +25,6 @@ use super::{
 };
 use crate::cache::EntryStore;
 
-/// The result of [`PageDirectory::check_pinned_page`].
-pub enum VersionState {
-    Pinned,
-    /// The page needs a search, which can start from this version.
-    Missing(Option<PageVersion>),
-    /// The cache has more valuable entries.
-    Refused,
-}
-
 /// A copy of a page that is charged to the cache.
 struct RetainedPage(ArenaBuffer, Arc<EntryStore>);
 
@@ -92,24 +83,19 @@ impl PageDirectory {
         self.pinned_reads_per_s.set(if self.is_enabled { reads_per_s } else { 0.0 });
     }
 
-    /// Returns whether the next flush above `flushed_lsn` can advance `page`.
-    pub fn check_pinned_page(self: &Arc<Self>, page: u64, flushed_lsn: Lsn) -> VersionState {
+    /// Returns whether the next flush above `flushed_lsn` could not advance `page`, and that is worth its memory.
+    pub fn needs_pinned_page(self: &Arc<Self>, page: u64, flushed_lsn: Lsn) -> bool {
         let check_entry = || {
             self.visit_entry(page, flushed_lsn, |LockedEntry { entry, .. }| {
-                if is_plain(entry, self.page_bytes) && entry.end_lsn >= flushed_lsn {
-                    VersionState::Pinned
-                } else if self.is_page_worth_caching(entry.count_reads(), self.page_bytes) {
-                    VersionState::Missing(self.copy_version(entry, entry.end_lsn))
-                } else {
-                    VersionState::Refused
-                }
+                !(is_plain(entry, self.page_bytes) && entry.end_lsn >= flushed_lsn)
+                    && self.is_page_worth_caching(entry.count_reads(), self.page_bytes)
             })
         };
-        let state = check_entry().or_else(|| {
+        let is_needed = check_entry().or_else(|| {
             self.create_leaf(page);
             check_entry()
         });
-        state.unwrap_or(VersionState::Refused)
+        is_needed == Some(true)
     }
 
     /// Stores `content` as `page` from `start_lsn` through the durable `lsn`, unless the entry is newer.
