@@ -1,5 +1,7 @@
 # Batched reads, hot connections and the backlog
 
+[The read loop](read-loop.md) has since replaced the task per connection and the delegation of fetches.
+
 ## Problem
 
 In `reference-disk`, the read p99 was seconds. The plan was a loop that receives the requests of all connections, prefetches their pages and then sends.

@@ -1,12 +1,63 @@
 # Where the time of the reference workload goes
 
+## With the page directory and the read loop
+
+The server now keeps up with `reference-production` on about 6 of its 8 CPUs, which is 1.8 times the 3.45 cores of a bare program with the same reads, ingest and flushes. **No reference workload passes.**
+The median second has a read p99 near the target. The whole run does not, because of a few seconds in which the disk is slow.
+
+Each column is **one run** of the unchanged file, of the code at 758e8b22 without LTO, driven by the generator of 0.5.0. The machine is that of the earlier table, but builds and tests of lower priority kept 80 to 220 threads runnable,
+on all CPUs except server 0's, and wrote to the same disk. Server 1 had 4 CPUs. **Latencies are therefore upper bounds, and those of commits and moves say little.**
+
+| Figure | Limit | `production` | `disk` | `s3` | `double` |
+|---|---|---|---|---|---|
+| Thresholds that held; violations | | 3 of 11; 0 | 7 of 16; 0 | 4 of 14; 0 | 7 of 16; 0 |
+| Steal time, s | | 2.2 | 5.6 | 2.0 | 3.9 |
+| Initial load; traffic; shutdown of server 0, s | Traffic: 60 | 39; 60; 1.1 | 9.4; 60; 0.8 | 35; 60; 1.2 | 9.5; 60; 1.0 |
+| Reads that finished after the 60 s | | 19 | 20 | 15 | 19 |
+| CPUs that server 0 used, of 8 | 3.45 for the first two | 6.1 | 6.1 | 5.0 | 6.5 |
+| CPU time of both servers per operation, µs | | 42 | 41 | 36 | 24 |
+| All reads: median / p99, ms | Median 0.13 to 0.17, a bare exchange | 0.16 / 10 | 0.17 / 96 | 0.10 / 1.3 | 0.13 / 4.7 |
+| Their p99 in the median second, ms | | 1.9 | 2.7 | 0.9 | 1.2 |
+| p99 from second 3: large; small databases, ms | | 33; 4.6 | 12; 3.8 | 0.93; 1.2 | 2.4; 1.5 |
+| The longest read, ms | | 1,633 | 1,121 | 279 | 1,227 |
+| Commits of medium databases: median / p99, ms | | 4.3 / 34 | 8.2 / 16 | 2.3 / 169 | 8.1 / 15 |
+| Bulk commits: median / p99, ms | | 81 / 185 | 19 / 263 | 79 / 256 | 18 / 52 |
+| Moves of medium databases: median / longest, ms | | 532 / 876 | 116 / 155 | 401 / 724 | 88 / 108 |
+| The move of the busy database, ms | | 3,529 | 1,795 | 1,919 | 712 |
+| **Server 0 from second 3** | | | | | |
+| CPUs in user space; kernel; interrupts, % | | 33; 29; 11 | 35; 28; 10 | 27; 21; 11 | 35; 28; 15 |
+| CPUs idle with `iowait`; otherwise, % | | 2; 25 | 2; 24 | 1; 39 | 1; 21 |
+| 6 reactors: running / waiting for a CPU | | 4.8 / 0.03 | 4.8 / 0.04 | 3.9 / 0.05 | 5.2 / 0.04 |
+| Time in which work waited for `executor_cpus`; `reactor_cpus`; `disk_time_ns`, s of 60 | | 17; 3.0; 7.1 | 17; 4.5; 5.2 | 12; 1.1; 0 | 14; 4.9; 0 |
+| Reads of the device per second; their mean time, ms | | 46,000; 0.52 | 46,000; 0.48 | Under 600 | Under 600 |
+| Cached; uncached reads that took over 2 ms in the server, % | | 0.08; 10 | 0.24; 7.2 | 0.05; few reads | 0.33; few reads |
+
+[The read loop's entry](read-loop.md#what-each-change-gave) divides the reactors' time: 2.7 cores are in the kernel, nearly half of that for sending.
+
+On a quiet machine, three alternating runs of `reference-production` at 5725d805, which lacks the later changes of the loop and the directory, took 44 to 47 µs per operation against 49 to 51 for 0.5.0.
+Their read p99 was 143 to 280 ms against 603 to 6,152, and the median second of the calmest had 1.5 ms.
+
+### Why the slowest were slowest
+
+**Measured.** In `production` and `disk`, the slow reads are the uncached ones of large databases, in bursts of 2 to 4 s.
+
+- The bursts are at the cold start, at the busy database's move, and often at seconds 20 and 40, when the working set of the medium databases shifts. Others come at varying times, probably from the other users of the disk.
+- In each burst of the `production` run, most transfers took the device over 1 ms for several tenths of a second, although at least 56 were allowed in flight. The device was the limit, and not the server's [estimate of it](disk-time.md#latency-that-the-server-does-not-cause).
+- In `double`, the first two seconds are the worst, and the server uses 7.5 to 7.8 CPUs for the first six. Its directory is empty then, so reads search.
+
+**What stands in the way:** the disk at the start and during the move, and then the reactors' slack. They are 80% busy, so a stall takes four times its length to drain. Commits are still handled one by one on them.
+
+**Not measured:** more than one run each, a quiet machine for this commit, the other CPUs' use, and the time of the store's requests. There are two unequal servers and a fixed schedule, so the times at which half and 90% of the machines finish do not apply.
+
+## Release 0.5.0
+
 The reference workload offers 150,000 reads/s and 14,600 commits/s to 2,000 databases for 60 s, with moves, creates and deletes. With its data in memory, the loaded server uses 6 of its 8 CPUs and keeps up.
 With data three times its memory, it uses 7 to 7.7, and reads queue for up to seconds. That is 2.1 to 2.3 times a lower bound of the CPU time.
 
 **The size is one virtual machine with 32 AMD EPYC vCPUs and one virtual disk.** No cluster was available, so all traffic uses loopback, and two server processes stand in for machines.
 Each has 8 CPUs. Server 0 starts with all databases, and server 1 receives the moved ones. Objects are on tmpfs, behind 5 ms of added latency.
 
-## The table
+### The table
 
 Each cell has three runs of commit ed613505, in their order. **The host withheld much CPU time from the first run of each workload.** Latency counts from the intended send time, over the whole run.
 The letters refer to [how the limits were counted](#limits).
@@ -83,7 +134,7 @@ The letters refer to [how the limits were counted](#limits).
 
 Steal time is the remainder of server 0's CPU shares. A thread sleeps whenever it neither runs nor waits for a CPU.
 
-## Limits
+### Limits
 
 - (a) The load is open loop, so the schedule sets the least time and the throughput. A server that falls behind shows in latency and in late requests. The rates include those late requests.
 - (b) A bare server without a storage engine needed 17.5 to 18 µs per read, which is 2.7 CPUs at 150,000 reads/s. Submitting 46,000 disk reads/s at [14 µs each](reference-disk-capacity.md#where-the-77-cores-go) adds 0.6.
@@ -92,7 +143,7 @@ Steal time is the remainder of server 0's CPU shares. A thread sleeps whenever i
 - (d) The median of a page's exchange over a bare loopback socket, in the same runs. It runs on other CPUs than the server, and its p99 of 1.5 to 3.8 ms is no limit for the server's.
 - (e) One write to the object store, whose added latency is 5 ms.
 
-## Why the slowest were slowest
+### Why the slowest were slowest
 
 **Measured.**
 
@@ -109,14 +160,14 @@ Steal time is the remainder of server 0's CPU shares. A thread sleeps whenever i
 - The busy database's move adds work to a server that has no CPU time to spare. A backlog that grows toward the end of the run, or the disk's [slow phase](disk-footprint.md), would fit the same times. No run omitted the move.
 - The tail of the first `reference-resident` run comes from the host.
 
-## Not measured
+### Not measured
 
 - The times at which half, 90% and all machines finish. There are two unequal servers, and the schedule sets the end of their traffic. The initial load was not timed per server, nor was the end of the backlog.
 - Sending apart from other kernel work. The earlier profile has 1.5 CPUs for sending, 0.6 for receiving and 0.7 for submitting disk reads. No real network was involved.
 - The path of any single slow request, the time of the object store's requests, and why the slowest 1% in `reference-resident` take five times the median.
 - CPU shares during the initial load and the shutdown, and the cost of the sampler.
 
-## Method
+### Method
 
 ```sh
 pagestore bench workloads/reference-disk.toml --object-store-dir /dev/shm --seed SEED --report report.json
