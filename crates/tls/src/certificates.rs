@@ -45,7 +45,11 @@ impl Certificates {
     pub fn secure_environment(&self, mut environment: Environment) -> Environment {
         if self.config.tls_cert_file.is_some() || self.config.tls_ca_file.is_some() {
             let contexts = self.contexts.clone();
-            environment.network = Arc::new(TlsNetwork { transport: environment.network, contexts });
+            environment.network = Arc::new(TlsNetwork {
+                transport: environment.network,
+                contexts,
+                backlog: Arc::default(),
+            });
         }
         environment
     }

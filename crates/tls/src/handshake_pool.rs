@@ -14,11 +14,27 @@ use std::{
 };
 
 use pagestore_platform::sync::Mutex;
-use tokio::{sync::oneshot, time::timeout};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, timeout},
+};
 
 const CPUS_PER_THREAD: usize = 4;
 /// A client abandons its connection after 2 s, so a later handshake would be wasted.
 const MAX_WAIT: Duration = Duration::from_millis(1500);
+/// A longer wait is a backlog, which is then reported for `BACKLOG_REPORT_TIME`.
+const MAX_NORMAL_WAIT: Duration = Duration::from_millis(250);
+const BACKLOG_REPORT_TIME: Duration = Duration::from_secs(2);
+
+/// When the wait of a handshake last exceeded [`MAX_NORMAL_WAIT`].
+#[derive(Default)]
+pub(crate) struct HandshakeBacklog(Mutex<Option<Instant>>);
+
+impl HandshakeBacklog {
+    pub fn is_recent(&self) -> bool {
+        self.0.lock().is_some_and(|time| time.elapsed() < BACKLOG_REPORT_TIME)
+    }
+}
 
 #[derive(Default)]
 struct State {
@@ -54,18 +70,21 @@ impl Drop for QueuedJob<'_> {
 }
 
 /// Dropping it ends its threads.
-pub(crate) struct HandshakePool(Arc<JobStack>);
+pub(crate) struct HandshakePool {
+    stack: Arc<JobStack>,
+    backlog: Arc<HandshakeBacklog>,
+}
 
 impl HandshakePool {
-    pub fn start() -> io::Result<Self> {
+    pub fn start(backlog: Arc<HandshakeBacklog>) -> io::Result<Self> {
         let cpu_count = thread::available_parallelism().map_or(1, NonZero::get);
-        Self::start_threads(cpu_count.div_ceil(CPUS_PER_THREAD))
+        Self::start_threads(cpu_count.div_ceil(CPUS_PER_THREAD), backlog)
     }
 
-    fn start_threads(thread_count: usize) -> io::Result<Self> {
-        let pool = Self(Arc::default());
+    fn start_threads(thread_count: usize, backlog: Arc<HandshakeBacklog>) -> io::Result<Self> {
+        let pool = Self { stack: Arc::default(), backlog };
         for _ in 0..thread_count {
-            let stack = pool.0.clone();
+            let stack = pool.stack.clone();
             let run_jobs =
                 move || std::iter::from_fn(|| stack.wait_for_job()).for_each(|job| job());
             thread::Builder::new().name("handshakes".to_owned()).spawn(run_jobs)?;
@@ -78,15 +97,22 @@ impl HandshakePool {
         &self,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> io::Result<T> {
-        let (sender, result) = oneshot::channel();
+        let (sender, mut result) = oneshot::channel();
         let _queued_job = {
-            let state = &mut *self.0.state.lock();
+            let state = &mut *self.stack.state.lock();
             state.next_number += 1;
             state.jobs.insert(state.next_number, Box::new(|| _ = sender.send(job())));
-            QueuedJob(&self.0, state.next_number)
+            QueuedJob(&self.stack, state.next_number)
         };
-        self.0.change.notify_one();
-        timeout(MAX_WAIT, result).await.ok().and_then(Result::ok).ok_or_else(|| {
+        self.stack.change.notify_one();
+        let outcome = match timeout(MAX_NORMAL_WAIT, &mut result).await {
+            Err(_) => {
+                *self.backlog.0.lock() = Some(Instant::now());
+                timeout(MAX_WAIT - MAX_NORMAL_WAIT, result).await
+            }
+            outcome => outcome,
+        };
+        outcome.ok().and_then(Result::ok).ok_or_else(|| {
             let message = format!("the TLS handshake has waited for a CPU for {MAX_WAIT:?}");
             io::Error::new(io::ErrorKind::TimedOut, message)
         })
@@ -95,8 +121,8 @@ impl HandshakePool {
 
 impl Drop for HandshakePool {
     fn drop(&mut self) {
-        self.0.state.lock().is_closed = true;
-        self.0.change.notify_all();
+        self.stack.state.lock().is_closed = true;
+        self.stack.change.notify_all();
     }
 }
 
@@ -110,7 +136,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn overloaded_pool_runs_the_newest_jobs_first_and_no_expired_ones() {
-        let pool = HandshakePool::start_threads(1).unwrap();
+        let pool = HandshakePool::start_threads(1, Arc::default()).unwrap();
         let ((sender, started_jobs), (release, blocker)) = (mpsc::channel(), mpsc::channel::<()>());
         let run_job =
             async |name: &'static str, delay: Duration, blocker: Option<mpsc::Receiver<()>>| {
@@ -122,6 +148,7 @@ mod tests {
         let mut blocking_job = pin!(run_job("blocking", Duration::ZERO, Some(blocker)));
         timeout(MAX_WAIT / 100, &mut blocking_job).await.unwrap_err();
         assert_eq!(started_jobs.recv(), Ok("blocking"));
+        assert!(!pool.backlog.is_recent());
 
         // The timers of this runtime show that the running job does not block it.
         let mut later_jobs = pin!(async {
@@ -133,9 +160,12 @@ mod tests {
             }
             _ = &mut later_jobs => panic!("the later jobs have ended before the first"),
         }
+        assert!(pool.backlog.is_recent());
         drop(release);
         assert_eq!([started_jobs.recv(), started_jobs.recv()], [Ok("newer"), Ok("older")]);
-        assert!(pool.0.state.lock().jobs.is_empty());
+        assert!(pool.stack.state.lock().jobs.is_empty());
         assert!(started_jobs.try_recv().is_err());
+        sleep(BACKLOG_REPORT_TIME).await;
+        assert!(!pool.backlog.is_recent());
     }
 }

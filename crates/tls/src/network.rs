@@ -11,7 +11,7 @@ use tokio_rustls::{
     rustls::{pki_types::ServerName, server::Acceptor},
 };
 
-use crate::handshake_pool::HandshakePool;
+use crate::handshake_pool::{HandshakeBacklog, HandshakePool};
 
 /// Keeps a silent client from holding a descriptor.
 const ACCEPT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,6 +32,7 @@ impl TlsContexts {
 pub(crate) struct TlsNetwork {
     pub transport: Arc<dyn Network>,
     pub contexts: Arc<ArcSwap<TlsContexts>>,
+    pub backlog: Arc<HandshakeBacklog>,
 }
 
 #[async_trait]
@@ -57,8 +58,13 @@ impl Network for TlsNetwork {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         self.contexts.load().get_acceptor()?;
         let transport = self.transport.listen(address).await?;
-        let (contexts, pool) = (self.contexts.clone(), Arc::new(HandshakePool::start()?));
+        let (contexts, pool) =
+            (self.contexts.clone(), Arc::new(HandshakePool::start(self.backlog.clone())?));
         Ok(Box::new(TlsListener { transport, contexts, pool }))
+    }
+
+    fn has_handshake_backlog(&self) -> bool {
+        self.backlog.is_recent()
     }
 
     fn is_encrypted(&self) -> bool {

@@ -186,6 +186,8 @@ impl Assessment<'_> {
     /// Returns for how long the process has failed `criterion` without a break, if it fails it now.
     fn measure_failure(&self, criterion: Criterion) -> Option<Duration> {
         let &Self { process, now, .. } = self;
+        // A storm of connections delays the probes, and would follow the databases to another server.
+        let max_duration = now - process.handshake_backlog_time;
         let duration = match criterion {
             // The latencies of a process with a fault are outdated, and its transfers would follow it.
             Criterion::Latency
@@ -193,9 +195,11 @@ impl Assessment<'_> {
             {
                 None
             }
-            Criterion::Latency => Some(process.slowness.measure_duration(now)),
+            Criterion::Latency => Some(process.slowness.measure_duration(now).min(max_duration)),
             Criterion::StoreAccess => Some(process.get_store_stall()),
-            Criterion::Reachability => process.measure_link_failure(now),
+            Criterion::Reachability => {
+                process.measure_link_failure(now).map(|it| it.min(max_duration))
+            }
         };
         duration.filter(|duration| !duration.is_zero())
     }
@@ -280,5 +284,26 @@ impl Assessment<'_> {
 
     fn is_recent(&self, time: Duration) -> bool {
         self.now - time <= MAX_EVIDENCE_AGE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fleet::observation::LinkState;
+
+    #[test]
+    fn failed_pings_count_only_from_the_end_of_a_handshake_backlog() {
+        let (detector, now) =
+            (FailureDetector::new(Duration::from_secs(1)), Duration::from_secs(20));
+        let (mut process, start_time) = (Observation::new(LogId(1), now), Duration::from_secs(10));
+        process.link = LinkState::Failed { start_time, refusal_time: None, cause: String::new() };
+        for (backlog_time_s, expected_s) in [(0, Some(10)), (19, Some(1)), (20, None)] {
+            process.handshake_backlog_time = Duration::from_secs(backlog_time_s);
+            let actual = detector
+                .assess_process(&process, &[], now)
+                .measure_failure(Criterion::Reachability);
+            assert_eq!(actual, expected_s.map(Duration::from_secs));
+        }
     }
 }

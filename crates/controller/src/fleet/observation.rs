@@ -71,6 +71,8 @@ pub(super) struct Observation {
     pub slowness: Slowness,
     pub congestion: Congestion,
     pub client_reports: ClientReports,
+    /// The time of the latest heartbeat that reported a backlog of TLS handshakes.
+    pub handshake_backlog_time: Duration,
     /// The databases with traffic.
     pub active_database_count: usize,
     /// When the process last had many databases to attach. It is busy and its caches are cold then.
@@ -111,6 +113,7 @@ impl Observation {
             slowness: Slowness::default(),
             congestion: Congestion::default(),
             client_reports: ClientReports::default(),
+            handshake_backlog_time: Duration::ZERO,
             active_database_count: 0,
             takeover_time: None,
             stall: Duration::ZERO,
@@ -138,6 +141,9 @@ impl Observation {
         self.peak_stall = self.peak_stall.max(self.stall).max(self.read_stall).min(MAX_PEAK_STALL);
         self.log_write_time = now.saturating_sub(Duration::from_millis(health.log_write_age_ms));
         self.write_sizes = health.write_sizes;
+        if health.has_handshake_backlog {
+            self.handshake_backlog_time = now;
+        }
         if heartbeat.shortages.is_empty() {
             self.headroom_time = now;
         }

@@ -34,6 +34,11 @@ pub trait Network: Send + Sync {
     /// Listens on `address`. Port 0 selects a free port.
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 
+    /// Returns whether handshakes of accepted connections have recently waited long for a CPU.
+    fn has_handshake_backlog(&self) -> bool {
+        false
+    }
+
     /// Returns whether streams are encrypted and their servers authenticated.
     fn is_encrypted(&self) -> bool {
         false

@@ -503,6 +503,9 @@ pub struct HealthReport {
     pub stored_heartbeat_sequence: u64,
     /// The duration of the latest read of a key that all servers probe.
     pub store_probe_latency_ms: Option<u64>,
+    /// TLS handshakes are waiting for a CPU, so connections reach the server although some of them fail.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_handshake_backlog: bool,
 }
 
 /// Shows whether the object store is full for all servers or for one. 0 means no such write.

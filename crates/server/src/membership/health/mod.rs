@@ -74,7 +74,7 @@ impl HealthMonitor {
         }
     }
 
-    pub fn create_report(&self) -> HealthReport {
+    pub fn create_report(&self, environment: &Environment) -> HealthReport {
         let convert_to_ms = |duration: Duration| duration.as_millis() as u64;
         let LogHealth { stall, write_age } = self.measure_log_health();
         let refusals = &self.refusals;
@@ -86,6 +86,7 @@ impl HealthMonitor {
             write_sizes: self.refusals.get_write_sizes(),
             stored_heartbeat_sequence: self.sequence.load(Relaxed),
             store_probe_latency_ms: self.latency.get_probe_latency().map(convert_to_ms),
+            has_handshake_backlog: environment.network.has_handshake_backlog(),
         }
     }
 
