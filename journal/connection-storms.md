@@ -12,7 +12,20 @@ Reads timed out until the run ended, and 3 to 6 healthy servers were failed over
 | A pool of threads, oldest first | In an overload every handshake waits until its client is about to give up. Not built. |
 | **A pool of threads, newest first** | Completed handshakes are fast, including that of a controller's new connection. One that has waited 1.5 s is closed, and has cost only the parsing of its hello. |
 
-With a debug build, the script still failed: the servers used 66 s of CPU time, and 4 were failed over.
+The guess that the pool alone suffices was wrong. The reset also hits the controller's connection, and its new handshake can be buried under later ones and refused. The server then looks unreachable.
+Heartbeats therefore report a backlog of handshakes, during which the timeouts for latency and reachability do not run. A flag in the hello that puts nodes first was rejected, since any client could set it.
+
+These are all runs of the script. Other work saturated the machine in each, and the clients' new budgets were added after the first two.
+
+| Version | Build | Slowest read | Read p99 from 30 s after the reset | Failovers | Servers' CPU time |
+|---|---|---|---|---|---|
+| Pool | debug | 35 s | 16 s, and 2.8 s before the reset | 1 | 26 s |
+| Pool | debug | 31 s | 30 s | 4 | 66 s |
+| Pool | release | 22 s | 89 ms | 1 | 22 s |
+| Pool | release | 6.5 s | 86 ms | 0 | 12 s |
+| Pool and report | debug | 5.3 s | 87 ms | 0 | 13 s |
+
+No ping failed in the last run, so it does not show the report's own gain. Only unit tests cover that.
 
 ## The object server
 
