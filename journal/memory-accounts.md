@@ -60,6 +60,34 @@ The poll had also hidden three consumers, which now have a count or cannot grow:
 
 Receive queues cannot be reserved without giving up the kernel's sizing, so the sweep charges them up to 100 ms late.
 
+## Result
+
+| Check | Before | After |
+|---|---|---|
+| The outage at 256 MiB, peak resident MiB, debug builds, 4 or 5 runs at once on 24 CPUs | 236 to 248; up to 265 on an idle host with 32 | 235 to 242 |
+| 300 stalled readers at 512 MiB, resident size and socket memory | Above the limit | 427 and 14 MiB |
+| `reference-production`, peak charge of the two cgroups of 2,048 MiB, two runs on a busy machine | About 1,950 | 1,958 and 1,947; 1,960 and 1,943 |
+
+The changes were not measured one by one. In the first run of `reference-production`, `connection_buffer_bytes` refused 1,160 requests, beside 274,000 refusals for the disk and the reactors. It is half as large as before.
+
+## The heap of `reference-production`
+
+The cache had about 1,300 MiB in those runs. The arena's limit decided that, and not the accounts, so only a smaller heap can enlarge it. The heap had 360 to 475 MiB, of which 25 to 60 were usually free.
+These are two samples of one run's heap profile, in MiB:
+
+| Use | Near the end | At the peak | Possible remedy; none is built |
+|---|---|---|---|
+| Unflushed commits below 16 KiB, and their indexes | 105 | 80 | None. They are charged. |
+| The directory's leaves | 58 | 50 | None. They are charged to the cache. |
+| The tables of the block cache | 47 | 68 | They were sized by the initial load, when the cache held only blocks, and seem never to shrink. |
+| Receive buffers of connections to the store | 29 | 74 | hyper keeps 400 KiB for each connection that has had a long response. reqwest has no setting for that, and `hyper_util` has. |
+| Commits that wait for admission | Under 2 | 30 | None. They are charged to `io`. |
+
+Two purges ran in 95 s, and no allocation waited. The initial load left about 100 MiB free, which the reads' start then used. Its peak of 447 MiB was followed by 150 to 175 free MiB for 4 s.
+
+Pacing the downloads of a moving database to 120 MiB/s gained nothing in one run: the worst second of the busy move had a read p99 of 2.7 s, against 0.6 s without it. Both runs shared the machine with builds, and had
+other seconds above 1 s. So this is no proof against it, but it was not kept.
+
 ## What went wrong
 
 - The first version of the accounts made the test worse: 244 to 263 MiB in five concurrent runs, against 236 to 248 for 0.5.0. It granted exactly what the plan allowed, and so exposed the missing charges above.
