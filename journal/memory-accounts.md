@@ -65,6 +65,8 @@ Receive queues cannot be reserved without giving up the kernel's sizing, so the 
 | Check | Before | After |
 |---|---|---|
 | The outage at 256 MiB, peak resident MiB, debug builds, 4 or 5 runs at once on 24 CPUs | 236 to 248; up to 265 on an idle host with 32 | 235 to 242 |
+| The same at a load average of 160 to 225 | Not measured | **6 of 21 runs exceeded the limit,** [which is open](bugs/smallest-server-exceeds-its-limit-on-an-idle-host.md) |
+| 2,500 databases, 2,000 idle connections and commits of up to 58 MiB, at that load | 284 to 295 in a larger variant | 234 to 254 in ten runs |
 | 300 stalled readers at 512 MiB, resident size and socket memory | Above the limit | 427 and 14 MiB |
 | `reference-production`, peak charge of the two cgroups of 2,048 MiB, two runs on a busy machine | About 1,950 | 1,958 and 1,947; 1,960 and 1,943 |
 
