@@ -36,6 +36,8 @@ The first merged version had 36 late reads instead of at most 20. It began with 
 
 ## What failed
 
+- The first heartbeat to a new leader includes its timeout at the former one. Counted as a queue, that lengthened the pause after the loss of a zone with the leader from 4.0 to 5.9 s, within the test's limit of 8 s.
+  Only a comparison with the figures of 0.5.0 showed it. That round trip is now ignored.
 - The first lookup budget allowed each database only one lookup per second, and 1,507 in that test. But a lookup also tells the controller which databases to claim at its verdict, during the seal. Those that missed it took
   the slower path, and in one of six seeds a commit waited 690 instead of 420 ms. An existing test of the [claim order](claim-order.md) found that.
 - Raising the limit of the failback delay for every failure kept a flapping machine empty for minutes after it had healed. So did counting the failures at which it had databases, because idle ones had never left.

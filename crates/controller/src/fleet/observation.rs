@@ -149,9 +149,7 @@ impl Observation {
         }
         self.record_liveness(heartbeat.load, now);
         self.slowness.record_heartbeat(heartbeat);
-        if let Some(round_trip_ms) = heartbeat.round_trip_ms {
-            self.congestion.record_round_trip(Duration::from_millis(round_trip_ms));
-        }
+        self.congestion.record_heartbeat(heartbeat.round_trip_ms.map(Duration::from_millis));
         self.active_database_count = heartbeat.active_database_count;
     }
 
