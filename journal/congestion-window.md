@@ -48,6 +48,18 @@ The other rows are from an earlier build, which began to probe later. The worst 
 
 With real processes behind six links of 8 MB/s, one run served 4,458 and 4,456 reads/s within 1 s, of the 4,700 that a closed loop gets. Latency was normal in the first second after the overload.
 
+On a healthy cluster, the same nodes served both clients, in alternating runs on a busy host. The new one was built without LTO. Both runs are from before the last fixes.
+
+| | 0.5.0 | With the window |
+|---|---|---|
+| 150,000 reads/s on 2,000 connections: p50, ms | 0.115; 0.116 | 0.127; 0.121 |
+| p99 of the median second, ms | 2.1; 1.7 | 2.2; 0.8 |
+| Pause after the loss of the server, ms | 526; 605 | 536; 960 |
+| 32 reads in flight on each of 1,000 connections, million reads/s | 1.07; 0.98; 1.00 | 1.09; 0.97; 1.08 |
+| Their p50 from the intended time, with a saturated generator, ms | 288; 157; 72 | 1,320; 198; 191 |
+
+The pause of 960 ms had the [deferred lookups](reaction-budgets.md#what-failed) that were fixed afterwards, and was not measured again. The last row may show a higher cost per read, or only the build.
+
 ## What failed, and wrong guesses
 
 - **A moving average of the latency** as the drain time of the window. It lags behind a shrinking queue, so decreases were too small, clients adopted the queue as their round trip, and it grew from 48 to 148 ms.

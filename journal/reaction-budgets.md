@@ -45,5 +45,7 @@ The first merged version had 36 late reads instead of at most 20. It began with 
 
 ## Costs
 
+- In the simulation, the longest pause of a flapping machine is 1.54 s, and was 1.29 s in 0.5.0. It was still 1.29 s when these changes were first complete, so a later one causes it, which was not identified.
+  A client notices a new owner at a tick of its connection, every 250 ms, which probably magnifies a small delay.
 - A server that dies while it is congested is failed over up to 4 s later, unless its address refuses connections.
 - A client with one database per server cannot tell a queue from silence at first. It hedges about five reads while its estimate doubles.
