@@ -23,6 +23,8 @@ use tokio::time::{Sleep, sleep};
 
 const MIN_ALLOWANCE_BYTES: u64 = 4 << 10;
 const MAX_ALLOWANCE_BYTES: u64 = 64 << 10;
+/// A send of at most this size into an almost empty queue is never split. It holds a page of 16 KiB.
+const MAX_UNSPLIT_BYTES: u64 = 20 << 10;
 /// Permits are multiples of this, so that most sends do not change them.
 const CHARGE_STEP_BYTES: u64 = 64 << 10;
 /// The receive buffer of a new socket. The kernel enlarges it only for a socket that has received more.
@@ -170,6 +172,10 @@ impl SocketState {
         };
         if get_room(self) < byte_count && self.queued_bytes > 0 {
             self.measure_queues();
+        }
+        // The peer delays its acknowledgement of a part by 40 ms, and the rest would wait for that.
+        if byte_count <= MAX_UNSPLIT_BYTES && self.queued_bytes < MIN_ALLOWANCE_BYTES {
+            return byte_count;
         }
         if get_room(self) < byte_count {
             let missing_bytes =
@@ -324,6 +330,16 @@ mod tests {
         memory.sweep_sockets();
         assert_eq!(memory.resource.get_usage(), 0);
         assert_eq!(memory.allowance_bytes.load(Relaxed), MAX_ALLOWANCE_BYTES);
+    }
+
+    #[tokio::test]
+    async fn an_idle_socket_sends_one_whole_page_while_the_memory_is_exhausted() {
+        const RESPONSE_BYTES: usize = 32 + (8 << 10);
+        let (memory, mut pairs) = connect_streams(1).await;
+        let consumer = Consumer::for_server(WorkClass::Read);
+        let _permit = memory.resource.force_acquire(consumer, 2 * CAPACITY_BYTES);
+        memory.allowance_bytes.store(MIN_ALLOWANCE_BYTES, Relaxed);
+        assert_eq!(pairs[0].0.write(&[0; RESPONSE_BYTES]).await.unwrap(), RESPONSE_BYTES);
     }
 
     #[tokio::test]
