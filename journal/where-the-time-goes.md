@@ -37,6 +37,9 @@ on all CPUs except server 0's, and wrote to the same disk. Server 1 had 4 CPUs. 
 On a quiet machine, three alternating runs of `reference-production` at 5725d805, which lacks the later changes of the loop and the directory, took 44 to 47 µs per operation against 49 to 51 for 0.5.0.
 Their read p99 was 143 to 280 ms against 603 to 6,152, and the median second of the calmest had 1.5 ms.
 
+At ed2532c7, with the memory accounts and the limits of clients and store requests, the same comparison gave a read p99 of 20, 178 and 24 ms against 2,138, 2,727 and 4,415, and 46 to 48 µs against 50 to 52.
+So the tail has shrunk a hundredfold, but CPU time by only 9%, where the prototype had saved 22%. That gap is not explained. [Performance](../docs/performance.md#reference-workloads) has all runs.
+
 ### Why the slowest were slowest
 
 **Measured.** In `production` and `disk`, the slow reads are the uncached ones of large databases, in bursts of 2 to 4 s.
