@@ -170,11 +170,13 @@ async fn check_timelines_after_crashes(
     expected_timelines: [u32; 3],
 ) {
     // A checkpoint would archive each segment without a status, although it is incomplete.
+    // A killed server would leave its System V segment, which concurrent starts can take for one in use.
     let script = format!(
         "{FUNCTIONS}start_server; print_timeline; print_names; cd mount/data/pg_wal
         for name in $(ls | grep -E '^.{{24}}$' | grep -v ^$(print_timeline)); do
             test -e archive_status/$name.done || test -e archive_status/$name.ready || echo $name
-        done"
+        done
+        stop_server"
     );
     let outputs = run_in_each_version(cluster, lsns, &script).await;
     let mut distinct_outputs = Vec::from_iter(outputs.values());
